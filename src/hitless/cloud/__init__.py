@@ -1,0 +1,1 @@
+"""The built-in cloud, written on version-neutral types."""

@@ -1,0 +1,1 @@
+"""The hypervisor: runs guests, relays their packets and serves their volumes."""

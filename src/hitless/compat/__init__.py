@@ -1,0 +1,1 @@
+"""Member registry, version cap, versioned codecs and schema steps."""

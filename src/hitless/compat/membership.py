@@ -1,0 +1,43 @@
+"""The membership messages, which are the same in every release (frame version 0)."""
+
+from contextlib import AbstractContextManager
+from typing import Protocol
+
+from hitless.protocol.configuration import Strict
+
+
+class VersionState(Strict, frozen=True):
+    epoch: int  # Increases with every change below.
+    cap: int  # The format of messages and rows. Features gated on activation need cap >= N.
+    floor: int  # The oldest release that may register.
+    contracted: int  # Features gated on contract need contracted >= N.
+
+
+class NodeDescription(Strict, frozen=True):
+    """A row of the `nodes` table, written when a member of that node registers."""
+
+    name: str
+    role: str
+    agent_address: str  # HOST:PORT of the node agent.
+    rack: str = ""
+    pool: str = ""
+    memory_mib: int = 0
+    tunnel_address: str = ""
+    health_address: str = ""
+    migration_address: str = ""
+    migration_mib_per_s: float = 0
+    rack_uplink_mib_per_s: float = 0
+
+
+class Membership(Protocol):
+    """This process's entry in the registry."""
+
+    @property
+    def state(self) -> VersionState: ...
+
+    def pin_version(self) -> AbstractContextManager[VersionState]:
+        """Yield the current state. No newer epoch is acknowledged until the block ends."""
+
+    async def register(self, *, sole: bool) -> None: ...
+
+    async def retire_peer(self, incarnation: str) -> None: ...

@@ -1,0 +1,1 @@
+"""PostgreSQL access that stays correct across a failover."""

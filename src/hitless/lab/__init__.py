@@ -1,0 +1,1 @@
+"""A whole cloud in namespaces, with load, faults and a promise checker."""

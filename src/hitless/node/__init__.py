@@ -1,0 +1,1 @@
+"""The node agent: stages bundles, supervises services and switches them."""

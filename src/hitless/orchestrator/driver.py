@@ -1,0 +1,179 @@
+"""The operations that differ between clouds.
+
+Every method is idempotent. Each raises ConnectionError when the cloud cannot be reached (the
+outcome is then unknown), `BlockedError` for a named obstacle, and `StaleEpochError` once `fence`
+was called with a newer epoch anywhere.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, Protocol
+
+import msgspec
+
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+
+PauseReason = Literal[
+    "member_unreachable",
+    "member_version_mismatch",
+    "insufficient_capacity",
+    "migration_not_converging",
+    "guest_not_migratable",
+    "step_failed",
+    "schema_lock_timeout",
+    "api_unhealthy",
+    "guest_probe_failed",
+    "window_closing",
+    "operator_hold",
+]
+
+
+class Blocker(msgspec.Struct, frozen=True):
+    reason: PauseReason
+    subject: str  # A node, "NODE/COMPONENT", a guest ID, a pool or a step.
+    detail: str
+
+
+class BlockedError(Exception):
+    def __init__(self, *blockers: Blocker) -> None:
+        super().__init__("; ".join(f"{item.subject}: {item.detail}" for item in blockers))
+        self.blockers = blockers
+
+
+class Guarantees(msgspec.Struct, frozen=True):
+    atomic_reservations: bool
+    fenced_effects: bool
+    rollback_after_activation: bool
+
+
+class Node(msgspec.Struct, frozen=True):
+    name: str
+    role: str
+    agent_address: str
+    rack: str = ""
+
+
+class Member(msgspec.Struct, frozen=True):
+    node: str
+    component: str
+    incarnation: str
+    release: str
+    reachable: bool
+    acknowledged: bool  # It applies the current cap, or its exit is confirmed.
+
+
+class CloudVersion(msgspec.Struct, frozen=True):
+    cap: str  # The release whose formats are in use.
+    floor: str  # The oldest release that may run.
+    contracted: str  # The release that the cloud is fully on.
+
+
+class SchemaProgress(msgspec.Struct, frozen=True):
+    done: bool
+    completed_row_count: int = 0
+    total_row_count: int = 0
+
+
+class Move(msgspec.Struct, frozen=True):
+    migration_id: str
+    guest_id: str
+    source: str
+    destination: str
+
+
+class Migration(msgspec.Struct, frozen=True):
+    """In the last two states both hosts have cleaned up and the spare claim is released."""
+
+    move: Move
+    state: Literal["reserved", "running", "completed", "aborted"]
+    copied_mib: float = 0
+    link_mib_per_s: float = 0
+    reason: Literal["", "not_converging", "not_migratable", "cancelled", "failed"] = ""
+    detail: str = ""
+
+
+class Driver(Protocol):
+    guarantees: Guarantees
+
+    async def fence(self, epoch: int) -> None:
+        """Act as the leader of `epoch` from now on, and reject the effects of older leaders."""
+
+    async def list_nodes(self) -> list[Node]: ...
+
+    async def list_members(self) -> list[Member]:
+        """Every registered member, reachable or not."""
+
+    async def get_version(self) -> CloudVersion: ...
+
+    async def set_cap(self, release: str) -> None:
+        """Return once every member applies the cap of `release`.
+
+        Raising it is atomic with registration, and raises the floor. Lowering it also converts
+        stored data and then lowers the floor; it is refused after `commit_contract`.
+        """
+
+    async def commit_contract(self, release: str) -> None:
+        """End the ability to roll back. The contract schema steps follow."""
+
+    async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        """Do a bounded part of `step`, yielding to tenants. Call again until `done`."""
+
+    async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        """Undo a step that was applied wholly, partly or not at all."""
+
+    async def cordon(self, node: str, owner: str) -> None:
+        """Keep new guests off a host, or move a node's traffic away. `owner` names the reason."""
+
+    async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        """Remove the cordon of `owner` only, and optionally set the host's preference."""
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        """Replace the set of hosts that new guests go to first."""
+
+    async def prepare_reboot(self, node: str) -> None:
+        """Return once nothing depends on the cordoned `node`: no guest, primary or traffic.
+
+        Raises BlockedError while the loss of `node` would not be safe.
+        """
+
+    async def record_baseline(self, node: str) -> bytes:
+        """Observe what works before maintenance. The result is opaque, and can be journaled."""
+
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        """Run the named checks on `node`. Missing evidence is a blocker."""
+
+    async def check_cloud(self) -> list[Blocker]:
+        """Check what is not specific to a node, such as API health."""
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        """Return the hosts that differ from `known_revisions`; None for a removed host."""
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        """Claim every destination, and cordon the host `cordon` for `owner`, or change nothing.
+
+        Returns False if a placement rule refuses a move, if a guest is no longer on its source, or
+        if `cordon` would keep an incoming reservation.
+        """
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None: ...
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        """Release a reservation, or ask a running migration to abort; it may still complete."""
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        """Return every unfinished migration, and those in `migration_ids`."""
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        """Return when a host or a migration may have changed since the previous return."""
+
+    async def remove_member(self, node: str, component: str) -> None:
+        """The operator's command: deregister the member and fence its incarnations."""
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        """Fence the host's members, release its reservations and return its guests' IDs.
+
+        Their volumes are released only with `powered_off`.
+        """

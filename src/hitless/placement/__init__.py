@@ -1,0 +1,1 @@
+"""Pure placement rules, shared by the scheduler and the drain planner."""

@@ -1,0 +1,1 @@
+"""Contracts between the orchestrator, node agents, services and guests."""

@@ -1,0 +1,114 @@
+"""A bundle is `MAGIC`, an Ed25519 signature, and the signed ZIP archive with `manifest.toml`."""
+
+import dataclasses
+import hashlib
+import io
+import zipfile
+import zlib
+from collections.abc import Mapping
+from pathlib import Path, PurePosixPath
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from hitless.protocol.configuration import ConfigurationError, decode_toml
+from hitless.protocol.manifest import Manifest
+
+MAGIC = b"hitless-bundle-1\n"
+MANIFEST_PATH = "manifest.toml"
+MAX_BUNDLE_BYTES = 15 << 20
+MAX_EXTRACTED_BYTES = 256 << 20
+MAX_FILE_COUNT = 10_000
+_ARCHIVE_OFFSET = len(MAGIC) + 64
+
+
+class BundleError(ValueError):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class Bundle:
+    """A bundle whose signature and paths were verified."""
+
+    manifest: Manifest
+    digest: str
+    content: bytes = dataclasses.field(default=b"", repr=False)
+    files: Mapping[str, bytes] = dataclasses.field(default_factory=dict, repr=False)
+
+
+def pack_bundle(files: Mapping[str, bytes], private_key_pem: bytes) -> bytes:
+    """Return a signed bundle. The same `files` and key give the same bytes."""
+    key = serialization.load_pem_private_key(private_key_pem, password=None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise BundleError(f"the signing key is a {type(key).__name__}, expected Ed25519")
+    _check_files(files)
+    archive = pack_archive(files, zipfile.ZIP_DEFLATED)
+    if (size := _ARCHIVE_OFFSET + len(archive)) > MAX_BUNDLE_BYTES:
+        raise BundleError(f"bundle of {size} bytes exceeds {MAX_BUNDLE_BYTES}")
+    return MAGIC + key.sign(archive) + archive
+
+
+def pack_archive(files: Mapping[str, bytes], compression: int) -> bytes:
+    output = io.BytesIO()
+    with zipfile.ZipFile(output, "w") as archive:
+        for path in sorted(files):
+            archive.writestr(zipfile.ZipInfo(path), files[path], compression)
+    return output.getvalue()
+
+
+def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
+    """Verify the signature before parsing anything else. Raises BundleError."""
+    if len(content) > MAX_BUNDLE_BYTES:
+        raise BundleError(f"bundle of {len(content)} bytes exceeds {MAX_BUNDLE_BYTES}")
+    if not content.startswith(MAGIC):
+        raise BundleError(f"not a bundle: expected the header {MAGIC!r}")
+    key = serialization.load_pem_public_key(public_key_pem)
+    if not isinstance(key, Ed25519PublicKey):
+        raise BundleError(f"the release key is a {type(key).__name__}, expected Ed25519")
+    try:
+        key.verify(content[len(MAGIC) : _ARCHIVE_OFFSET], content[_ARCHIVE_OFFSET:])
+    except InvalidSignature:
+        raise BundleError("the bundle's signature does not match the release key") from None
+    files = _read_archive(content[_ARCHIVE_OFFSET:])
+    return Bundle(_check_files(files), hashlib.sha256(content).hexdigest(), content, files)
+
+
+def load_bundle(path: str | Path, public_key_path: str | Path) -> Bundle:
+    with open(path, "rb") as file:
+        content = file.read(MAX_BUNDLE_BYTES + 1)
+    try:
+        return open_bundle(content, Path(public_key_path).read_bytes())
+    except BundleError as error:
+        raise BundleError(f"{path}: {error}") from None
+
+
+def _read_archive(content: bytes) -> dict[str, bytes]:
+    try:
+        with zipfile.ZipFile(io.BytesIO(content)) as archive:
+            entries = [entry for entry in archive.infolist() if not entry.is_dir()]
+            if len(entries) > MAX_FILE_COUNT:
+                raise BundleError(f"{len(entries)} files exceed the limit of {MAX_FILE_COUNT}")
+            if (size := sum(entry.file_size for entry in entries)) > MAX_EXTRACTED_BYTES:
+                raise BundleError(f"{size} extracted bytes exceed {MAX_EXTRACTED_BYTES}")
+            return {entry.filename: archive.read(entry) for entry in entries}
+    except (zipfile.BadZipFile, zlib.error, NotImplementedError, EOFError) as error:
+        raise BundleError(f"malformed archive: {error}") from None
+
+
+def _check_files(files: Mapping[str, bytes]) -> Manifest:
+    for name in files:
+        path = PurePosixPath(name)
+        if path.is_absolute() or ".." in path.parts or not path.parts:
+            raise BundleError(f"path {name!r} leaves the bundle's directory")
+    if MANIFEST_PATH not in files:
+        raise BundleError(f"the bundle has no {MANIFEST_PATH}")
+    try:
+        manifest = decode_toml(files[MANIFEST_PATH], Manifest, MANIFEST_PATH)
+    except ConfigurationError as error:
+        raise BundleError(str(error)) from None
+    for step in manifest.schema_steps:
+        for name in filter(None, (step.file, step.undo_file)):
+            if name not in files:
+                raise BundleError(f"schema step {step.name} names the missing file {name!r}")
+    return manifest

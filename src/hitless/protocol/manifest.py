@@ -1,0 +1,133 @@
+"""The release manifest: all that the orchestrator and the node agent know about a release.
+
+A command is an argument vector and never passes through a shell. `{bundle}` (the extracted bundle),
+`{python}`, `{node}`, `{state_directory}` and the node's `variables` are substituted in it.
+"""
+
+import fnmatch
+import graphlib
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from hitless.protocol.configuration import Strict
+
+Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+Command = Annotated[tuple[str, ...], Meta(min_length=1)]
+Seconds = Annotated[float, Meta(gt=0, le=86400)]
+SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]
+
+
+class Role(Strict, frozen=True):
+    """A kind of node. Nodes of one role are switched one at a time, unless they run guests."""
+
+    name: Name
+    runs_guests: bool = False
+    after: tuple[Name, ...] = ()  # Roles that are upgraded completely before this one starts.
+
+
+class Component(Strict, frozen=True):
+    name: Name
+    roles: tuple[Name, ...]
+    switch: SwitchMethod = "restart"
+    command: tuple[str, ...] = ()  # Every method but systemd.
+    unit: str = ""  # Only systemd.
+    environment: dict[str, str] = {}
+    after: tuple[Name, ...] = ()  # Components on the same node that are switched first.
+    # Exits 0 once the service is ready. Without it the service speaks the supervision protocol.
+    readiness_command: tuple[str, ...] = ()
+    start_timeout_s: Seconds = 30
+    stop_timeout_s: Seconds = 30
+    watchdog_s: Seconds = 120  # A supervised process that is silent for this long is replaced.
+
+
+class SchemaStep(Strict, frozen=True):
+    """Run by the driver: `file` is a path in the bundle, `command` runs on a node of `role`."""
+
+    name: Name
+    phase: Literal["expand", "migrate", "contract"]
+    file: str = ""
+    undo_file: str = ""
+    command: tuple[str, ...] = ()
+    role: str = ""
+    timeout_s: Seconds = 3600
+
+
+class Feature(Strict, frozen=True):
+    name: Name
+    gate: Literal["activation", "contract"]
+
+
+class Reboot(Strict, frozen=True):
+    nodes: tuple[str, ...]  # Glob patterns of node names.
+    install: Command
+    reboot: Command
+    verify: Command
+    undo: Command  # Replaces `install` in a rollback.
+    verify_undo: tuple[str, ...] = ()  # Replaces `verify` in a rollback.
+    expected_duration_s: Seconds = 300
+    timeout_s: Seconds = 900
+
+
+class Manifest(Strict, frozen=True):
+    format_version: Literal[1]
+    release: Name
+    roles: tuple[Role, ...]
+    components: tuple[Component, ...]
+    upgrades_from: tuple[Name, ...] = ()
+    schema_steps: tuple[SchemaStep, ...] = ()
+    features: tuple[Feature, ...] = ()
+    reboot: Reboot | None = None
+    # "contract", or "role:NAME": the switch of that role's last node cannot be undone.
+    rollback_ends_at: str = "contract"
+
+    def __post_init__(self) -> None:
+        _check_graph("role", [(role.name, role.after) for role in self.roles])
+        _check_graph("component", [(item.name, item.after) for item in self.components])
+        _check_graph("schema step", [(step.name, ()) for step in self.schema_steps])
+        role_names = {role.name for role in self.roles}
+        for component in self.components:
+            _check_component(component, role_names)
+        for step in self.schema_steps:
+            if bool(step.file) == bool(step.command):
+                raise ValueError(f"schema step {step.name} needs either file or command")
+            if step.command and step.role not in role_names:
+                raise ValueError(f"schema step {step.name} names the unknown role {step.role!r}")
+        boundaries = ["contract", *(f"role:{name}" for name in sorted(role_names))]
+        if self.rollback_ends_at not in boundaries:
+            raise ValueError(f"rollback_ends_at={self.rollback_ends_at!r} is not in {boundaries}")
+
+    def get_components(self, role: str) -> list[Component]:
+        return [component for component in self.components if role in component.roles]
+
+    def requires_reboot(self, node: str) -> bool:
+        patterns = self.reboot.nodes if self.reboot else ()
+        return any(fnmatch.fnmatchcase(node, pattern) for pattern in patterns)
+
+
+def _check_component(component: Component, role_names: set[str]) -> None:
+    prefix = f"component {component.name} with switch={component.switch}"
+    if unknown_roles := set(component.roles) - role_names:
+        raise ValueError(f"{prefix} names unknown roles {sorted(unknown_roles)}")
+    if component.switch == "systemd":
+        if not (component.unit and component.readiness_command):
+            raise ValueError(f"{prefix} needs unit and readiness_command")
+    elif not component.command:
+        raise ValueError(f"{prefix} needs command")
+    elif component.switch != "restart" and component.readiness_command:
+        raise ValueError(f"{prefix} reports its own readiness; remove readiness_command")
+
+
+def _check_graph(kind: str, entries: list[tuple[str, tuple[str, ...]]]) -> None:
+    graph: dict[str, tuple[str, ...]] = {}
+    for name, dependencies in entries:
+        if name in graph:
+            raise ValueError(f"{kind} {name} is declared twice")
+        graph[name] = dependencies
+    for name, dependencies in entries:
+        if unknown := set(dependencies) - graph.keys():
+            raise ValueError(f"{kind} {name} comes after undeclared {sorted(unknown)}")
+    try:
+        graphlib.TopologicalSorter(graph).prepare()
+    except graphlib.CycleError as error:
+        raise ValueError(f"{kind} dependencies form a cycle: {error.args[1]}") from None

@@ -1,0 +1,218 @@
+"""Calls with deadlines over TLS or a Unix stream socket.
+
+A frame is a 4-byte big-endian length and the MessagePack array `Frame`. This envelope never
+changes; `version` names the format of `body`, and 0 marks a body that is the same in every release.
+"""
+
+import asyncio
+import enum
+import itertools
+import logging
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+import msgspec
+
+from hitless.rpc.tls import Identity, get_identity
+
+MAX_FRAME_BYTES = 16 << 20
+MAX_CONCURRENT_REQUESTS = 1024
+HANDSHAKE_TIMEOUT_S = 5.0
+_HEADER_BYTES = 4
+_log = logging.getLogger(__name__)
+
+
+class FrameKind(enum.IntEnum):
+    REQUEST = 0
+    REPLY = 1
+    ERROR = 2
+
+
+class Frame(msgspec.Struct, array_like=True):
+    kind: FrameKind
+    call_id: int
+    method: str
+    version: int
+    body: bytes
+
+
+class RemoteError(Exception):
+    """A refusal with a stable `code`. A handler raises it, and the caller receives it."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+Handler = Callable[["Peer", Frame], Awaitable[bytes]]
+_frame_decoder = msgspec.msgpack.Decoder(Frame)
+
+
+class Peer(asyncio.Protocol):
+    """One connection. Requests run concurrently, and continue if their caller disconnects."""
+
+    def __init__(self, handler: Handler | None = None, peers: set["Peer"] | None = None) -> None:
+        self.identity: Identity | None = None
+        self.closed = asyncio.Event()
+        self._handler = handler
+        self._peers = set() if peers is None else peers
+        self._buffer = bytearray()
+        self._call_ids = itertools.count()
+        self._calls: dict[int, asyncio.Future[Frame | None]] = {}
+        self._requests: set[asyncio.Task[None]] = set()
+
+    async def call(self, method: str, body: bytes, *, version: int = 0, timeout_s: float) -> bytes:
+        """Return the reply's body.
+
+        Raises RemoteError for a refusal. After ConnectionError or TimeoutError (both are OSError)
+        the outcome is unknown.
+        """
+        if self.closed.is_set():
+            raise ConnectionError(f"connection closed before the call of {method}")
+        call_id = next(self._call_ids)
+        future: asyncio.Future[Frame | None] = asyncio.get_running_loop().create_future()
+        self._calls[call_id] = future
+        try:
+            self._send(Frame(FrameKind.REQUEST, call_id, method, version, body))
+            async with asyncio.timeout(timeout_s):
+                reply = await future
+        except TimeoutError:
+            raise TimeoutError(f"no reply to {method} within {timeout_s:g} s") from None
+        finally:
+            del self._calls[call_id]
+        if reply is None:
+            raise ConnectionError(f"connection closed during the call of {method}")
+        if reply.kind is FrameKind.ERROR:
+            raise RemoteError(*msgspec.msgpack.decode(reply.body, type=tuple[str, str]))
+        return reply.body
+
+    def close(self) -> None:
+        self.closed.set()
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._peers.add(self)
+        if (ssl_object := transport.get_extra_info("ssl_object")) is not None:
+            self.identity = get_identity(ssl_object)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed.set()
+        self._peers.discard(self)
+        for future in self._calls.values():
+            if not future.done():
+                future.set_result(None)
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= _HEADER_BYTES:
+            end = _HEADER_BYTES + int.from_bytes(buffer[:_HEADER_BYTES])
+            if end > MAX_FRAME_BYTES:
+                self._reject(f"frame of {end} bytes exceeds {MAX_FRAME_BYTES}")
+                return
+            if len(buffer) < end:
+                return
+            try:
+                frame = _frame_decoder.decode(buffer[_HEADER_BYTES:end])
+            except (ValueError, RecursionError) as error:
+                self._reject(f"malformed frame: {error}")
+                return
+            del buffer[:end]
+            self._dispatch(frame)
+
+    def _reject(self, reason: str) -> None:
+        _log.warning("closing the connection to %s: %s", self.identity, reason)
+        self.close()
+
+    def _dispatch(self, frame: Frame) -> None:
+        if frame.kind is not FrameKind.REQUEST:
+            future = self._calls.get(frame.call_id)
+            if future is not None and not future.done():
+                future.set_result(frame)
+        elif self._handler is None or len(self._requests) >= MAX_CONCURRENT_REQUESTS:
+            self._send_error(frame, "overloaded", "this connection accepts no more requests")
+        else:
+            task = asyncio.get_running_loop().create_task(self._answer(self._handler, frame))
+            self._requests.add(task)
+            task.add_done_callback(self._requests.discard)
+
+    async def _answer(self, handler: Handler, request: Frame) -> None:
+        try:
+            body = await handler(self, request)
+            self._send(msgspec.structs.replace(request, kind=FrameKind.REPLY, body=body))
+        except RemoteError as error:
+            self._send_error(request, error.code, str(error))
+        except OSError as error:
+            self._send_error(request, "unavailable", str(error))
+        except Exception as error:
+            _log.exception("handler of %s failed", request.method)
+            self._send_error(request, "internal", f"{type(error).__name__}: {error}")
+
+    def _send_error(self, request: Frame, code: str, message: str) -> None:
+        body = msgspec.msgpack.encode((code, message))
+        self._send(msgspec.structs.replace(request, kind=FrameKind.ERROR, body=body))
+
+    def _send(self, frame: Frame) -> None:
+        payload = msgspec.msgpack.encode(frame)
+        if len(payload) + _HEADER_BYTES > MAX_FRAME_BYTES:
+            raise ValueError(f"{frame.method}: {len(payload)} bytes exceed {MAX_FRAME_BYTES}")
+        if not self.closed.is_set() and not self._transport.is_closing():
+            self._transport.write(len(payload).to_bytes(_HEADER_BYTES) + payload)
+
+
+class Listener:
+    """Accepts connections on a listening socket, which stays open for a successor."""
+
+    def __init__(self, server: asyncio.Server, peers: set[Peer]) -> None:
+        self._server = server
+        self.peers = peers
+
+    def close(self) -> None:
+        self._server.close()
+        for peer in list(self.peers):
+            peer.close()
+
+
+async def serve(
+    listening_socket: socket.socket, handler: Handler, context: ssl.SSLContext | None
+) -> Listener:
+    """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
+    peers: set[Peer] = set()
+    server = await asyncio.get_running_loop().create_server(
+        lambda: Peer(handler, peers),
+        sock=listening_socket.dup(),
+        backlog=socket.SOMAXCONN,
+        ssl=context,
+        ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_S,
+    )
+    return Listener(server, peers)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal():
+        raise ValueError(f"address {address!r} is not of the form HOST:PORT")
+    return host, int(port)
+
+
+async def connect_tls(
+    address: str, node: str, context: ssl.SSLContext, timeout_s: float = HANDSHAKE_TIMEOUT_S
+) -> Peer:
+    """Connect to `address` (HOST:PORT), which must present the certificate of `node`."""
+    host, port = split_address(address)
+    try:
+        async with asyncio.timeout(timeout_s):
+            _, peer = await asyncio.get_running_loop().create_connection(
+                Peer, host, port, ssl=context, server_hostname=node
+            )
+    except TimeoutError:
+        raise TimeoutError(f"no connection to {node} at {address} in {timeout_s:g} s") from None
+    return peer
+
+
+async def connect_unix(path: str) -> Peer:
+    _, peer = await asyncio.get_running_loop().create_unix_connection(Peer, path)
+    return peer

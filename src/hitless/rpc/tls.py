@@ -1,0 +1,44 @@
+"""Mutual TLS. A certificate names a node (common name and DNS name) and a role (unit name)."""
+
+import os
+import ssl
+from typing import NamedTuple
+
+import msgspec
+
+ORCHESTRATOR_ROLE = "orchestrator"
+
+
+class TlsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Paths of PEM files."""
+
+    authority: str
+    certificate: str
+    key: str
+
+
+class Identity(NamedTuple):
+    name: str
+    role: str
+
+
+def create_context(config: TlsConfig, *, server_side: bool) -> ssl.SSLContext:
+    """Return a TLS 1.3 context that requires a peer certificate from `config.authority`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(config.authority)
+    context.load_cert_chain(config.certificate, config.key)
+    if server_side:
+        context.num_tickets = 0
+    # The convention of ssl.create_default_context, which lets an operator decode a capture.
+    if key_log_path := os.environ.get("SSLKEYLOGFILE"):
+        context.keylog_filename = key_log_path
+    return context
+
+
+def get_identity(connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
+    """Return the verified identity of the other end of `connection`."""
+    certificate = connection.getpeercert() or {}
+    subject = {name[0][0]: name[0][1] for name in certificate.get("subject", ())}
+    return Identity(subject.get("commonName", ""), subject.get("organizationalUnitName", ""))

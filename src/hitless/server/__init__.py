@@ -1,0 +1,1 @@
+"""The orchestrator's daemon and HTTP API."""

@@ -1,0 +1,36 @@
+"""The operator's configuration file. `hitless server` reads `[server]`, the CLI `[client]`."""
+
+from typing import Any, Literal
+
+from hitless.database.config import DatabaseConfig
+from hitless.protocol.configuration import Strict
+from hitless.rpc.tls import TlsConfig
+
+
+class User(Strict, frozen=True):
+    name: str
+    role: Literal["viewer", "operator"]
+    token_sha256: str
+
+
+class ServerConfig(Strict, frozen=True):
+    name: str
+    listen: str  # HOST:PORT, HTTPS.
+    url: str  # How clients reach this server.
+    tls: TlsConfig  # A certificate with the orchestrator role.
+    journal: DatabaseConfig  # An existing database; the server creates its tables.
+    release_key: str
+    bundle_directory: str  # Holds *.bundle files; the same ones on every server.
+    users: tuple[User, ...]
+    driver: dict[str, Any]  # `kind` selects the driver, which validates the other keys.
+
+
+class ClientConfig(Strict, frozen=True):
+    urls: tuple[str, ...]
+    authority: str
+    token_file: str
+
+
+class OperatorConfig(Strict, frozen=True):
+    server: ServerConfig | None = None
+    client: ClientConfig | None = None
