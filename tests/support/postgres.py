@@ -1,0 +1,77 @@
+"""Throwaway PostgreSQL servers on loopback."""
+
+import contextlib
+import shutil
+import socket
+import subprocess
+import tempfile
+import uuid
+from pathlib import Path
+
+import pytest
+
+from hitless.database.config import DatabaseConfig
+
+PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+class PostgresServer:
+    def __init__(self):
+        self.directory = Path(tempfile.mkdtemp(prefix="hitless-postgres-"))
+        self.data_directory = self.directory / "data"
+        shutil.chown(self.directory, "postgres")
+        self.port = find_free_port()
+        self.address = f"127.0.0.1:{self.port}"
+        (self.directory / "password").write_text("unused\n")
+
+    def run_program(self, name, *arguments):
+        command = [PROGRAM_DIRECTORY / name, *arguments]
+        subprocess.run(command, user="postgres", cwd="/", check=True, stdout=subprocess.DEVNULL)
+
+    def run_sql(self, sql, database="postgres"):
+        address = ["-h", "127.0.0.1", "-p", str(self.port), "-d", database]
+        self.run_program("psql", *address, "-v", "ON_ERROR_STOP=1", "-c", sql)
+
+    def initialize(self):
+        self.run_program("initdb", "--no-sync", "-A", "trust", "-E", "UTF8", self.data_directory)
+
+    def start(self):
+        options = f"-p {self.port} -k '' -h 127.0.0.1 -c fsync=off -c max_connections=300"
+        log_path = self.directory / "log"
+        self.run_program(
+            "pg_ctl", "-D", self.data_directory, "-o", options, "-l", log_path, "start"
+        )
+
+    def stop(self):
+        self.run_program("pg_ctl", "-D", self.data_directory, "-m", "immediate", "stop")
+
+    def remove(self):
+        with contextlib.suppress(subprocess.CalledProcessError):
+            self.stop()
+        shutil.rmtree(self.directory)
+
+    def create_database(self):
+        name = f"test_{uuid.uuid4().hex}"
+        self.run_sql(f"CREATE DATABASE {name}")
+        return DatabaseConfig((self.address,), name, "postgres", str(self.directory / "password"))
+
+
+@pytest.fixture(scope="session")
+def postgres_server():
+    server = PostgresServer()
+    try:
+        server.initialize()
+        server.start()
+        yield server
+    finally:
+        server.remove()
+
+
+@pytest.fixture
+def database_config(postgres_server):
+    return postgres_server.create_database()
