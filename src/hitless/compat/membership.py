@@ -1,9 +1,11 @@
 """The membership messages, which are the same in every release (frame version 0)."""
 
 from contextlib import AbstractContextManager
-from typing import Protocol
+from typing import Literal, Protocol
 
 from hitless.protocol.configuration import Strict
+
+HEARTBEAT_INTERVAL_S = 1.0
 
 
 class VersionState(Strict, frozen=True):
@@ -27,6 +29,46 @@ class NodeDescription(Strict, frozen=True):
     migration_address: str = ""
     migration_mib_per_s: float = 0
     rack_uplink_mib_per_s: float = 0
+
+
+class Registration(Strict, frozen=True):
+    node: NodeDescription
+    component: str
+    incarnation: str
+    release: int
+    sole: bool  # The node agent confirmed the exit of every earlier process of the component.
+
+
+class Heartbeat(Strict, frozen=True):
+    """Answered when the epoch exceeds `known_epoch`, or after `HEARTBEAT_INTERVAL_S`."""
+
+    incarnation: str
+    known_epoch: int
+    acknowledged_epoch: int
+
+
+class HeartbeatReply(Strict, frozen=True):
+    state: VersionState
+    standing: Literal["registered", "unregistered", "fenced"]
+
+
+class Retirement(Strict, frozen=True):
+    node: str
+    incarnation: str
+
+
+class RegistrationRefusedError(Exception):
+    pass
+
+
+class RegistryApi(Protocol):
+    """The registry, reached directly or through a conductor. OSError means: try again."""
+
+    async def register(self, registration: Registration) -> VersionState: ...
+
+    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply: ...
+
+    async def retire(self, retirement: Retirement) -> None: ...
 
 
 class Membership(Protocol):

@@ -60,3 +60,6 @@ CREATE TABLE schema_progress (
     last_key bigint NOT NULL DEFAULT 0,
     PRIMARY KEY (release, step)
 );
+
+-- What converts a release's stored data when its cap is lowered; saved by its expand steps.
+CREATE TABLE downgrades (release integer PRIMARY KEY, statements text NOT NULL);

@@ -1,0 +1,152 @@
+"""An agent's connection to the conductors: its membership, and its calls at the cap."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+from collections.abc import Mapping
+from typing import TypeVar, cast
+
+import msgspec
+
+from hitless.compat.codec import Codec, Request
+from hitless.compat.member import Member, retry_until_answered
+from hitless.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    HeartbeatReply,
+    Registration,
+    RegistrationRefusedError,
+    Retirement,
+    VersionState,
+)
+from hitless.rpc.peer import Peer, RemoteError, connect_tls
+
+ReplyT = TypeVar("ReplyT")
+CALL_TIMEOUT_S = 30.0
+_CONNECT_TIMEOUT_S = 1.0
+_MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
+_RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
+
+
+class _RemoteRegistry:
+    """The registry behind one conductor at a time; a silent conductor is replaced."""
+
+    def __init__(self, addresses: Mapping[str, str], context: ssl.SSLContext, member: str) -> None:
+        self._addresses = list(addresses.items())
+        self._index = random.randrange(len(addresses))
+        self._context = context
+        self._incarnation = member
+        self._peer: Peer | None = None
+        self._connect_lock = asyncio.Lock()
+
+    async def get_peer(self) -> Peer:
+        async with self._connect_lock:
+            if self._peer is None or self._peer.closed.is_set():
+                self._index = (self._index + 1) % len(self._addresses)
+                node, address = self._addresses[self._index]
+                peer = await connect_tls(address, node, self._context, _CONNECT_TIMEOUT_S)
+                try:
+                    await self._call_on(peer, "identify", self._incarnation)
+                except BaseException:
+                    peer.close()
+                    raise
+                self._peer = peer
+            return self._peer
+
+    async def register(self, registration: Registration) -> VersionState:
+        reply = await self._call_on(await self.get_peer(), "register", registration)
+        return msgspec.msgpack.decode(reply, type=VersionState)
+
+    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        return msgspec.msgpack.decode(reply, type=HeartbeatReply)
+
+    async def retire(self, retirement: Retirement) -> None:
+        await self._call_on(await self.get_peer(), "retire", retirement)
+
+    def close(self) -> None:
+        if self._peer is not None:
+            self._peer.close()
+
+    async def _call_on(self, peer: Peer, method: str, message: object) -> bytes:
+        body = msgspec.msgpack.encode(message)
+        try:
+            return await peer.call(method, body, timeout_s=_MEMBERSHIP_TIMEOUT_S)
+        except TimeoutError:
+            peer.close()
+            raise
+        except RemoteError as error:
+            if error.code == "refused":
+                raise RegistrationRefusedError(str(error)) from None
+            if error.code == "isolated":
+                peer.close()
+            raise ConnectionError(str(error)) from None
+
+
+class ConductorLink(Member):
+    def __init__(
+        self,
+        addresses: Mapping[str, str],
+        context: ssl.SSLContext,
+        registration: Registration,
+        codec: Codec,
+    ) -> None:
+        """`addresses` maps each conductor's node to its HOST:PORT."""
+        self._remote = _RemoteRegistry(addresses, context, registration.incarnation)
+        super().__init__(self._remote, registration)
+        self._codec = codec
+        self._attempts: set[asyncio.Timeout] = set()
+
+    async def close(self) -> None:
+        await super().close()
+        self._remote.close()
+
+    async def call(self, request: Request[ReplyT]) -> ReplyT:
+        """Repeat the idempotent `request` until a conductor answers. Never returns once fenced."""
+
+        async def attempt() -> ReplyT:
+            if self.fenced.is_set():
+                await asyncio.Event().wait()
+            try:
+                return await self.call_peer(await self._remote.get_peer(), request)
+            except RemoteError as error:
+                if error.code in _RETRYABLE_CODES:
+                    raise ConnectionError(str(error)) from None
+                raise
+
+        return await retry_until_answered(attempt)
+
+    async def call_peer(
+        self, peer: Peer, request: Request[ReplyT], timeout_s: float = CALL_TIMEOUT_S
+    ) -> ReplyT:
+        """Send the idempotent `request` at the cap, and again if the cap changes meanwhile."""
+        await self.state_known.wait()
+        while True:
+            if self.state.cap not in self._codec.formats_by_version:
+                raise ConnectionError(f"this release cannot send version {self.state.cap}")
+            attempt = asyncio.timeout(None)
+            try:
+                async with attempt:
+                    self._attempts.add(attempt)
+                    return await self._send(peer, request, timeout_s)
+            except TimeoutError:
+                if not attempt.expired():
+                    raise
+            finally:
+                self._attempts.discard(attempt)
+
+    async def _send(self, peer: Peer, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        with self.pin_version() as state:
+            body = self._codec.encode(request, state.cap)
+            method = type(request).__name__
+            reply = await peer.call(method, body, version=state.cap, timeout_s=timeout_s)
+            return cast(ReplyT, self._codec.decode(reply, request.reply_type, state.cap))
+
+    def _apply_state(self, state: VersionState) -> None:
+        if state.epoch > self.state.epoch:
+            # A long poll in the previous format would delay the acknowledgement.
+            for attempt in self._attempts:
+                with contextlib.suppress(RuntimeError):  # It is already expiring.
+                    attempt.reschedule(0)
+        super()._apply_state(state)

@@ -1,0 +1,120 @@
+"""A process's own entry in the registry: it registers, learns the cap and acknowledges it."""
+
+import asyncio
+import collections
+import contextlib
+import logging
+import random
+from collections.abc import Awaitable, Callable, Iterator
+from typing import TypeVar
+
+import msgspec
+
+from hitless.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    Registration,
+    RegistrationRefusedError,
+    RegistryApi,
+    Retirement,
+    VersionState,
+)
+from hitless.rpc.tasks import Signal, TaskSet
+
+T = TypeVar("T")
+_log = logging.getLogger(__name__)
+
+
+async def retry_until_answered(attempt: Callable[[], Awaitable[T]]) -> T:
+    """Repeat `attempt` while it raises OSError, with a short and jittered backoff."""
+    delay_s = 0.005
+    while True:
+        with contextlib.suppress(OSError):
+            return await attempt()
+        await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+        delay_s = min(delay_s * 3, 0.5)
+
+
+class Member:
+    def __init__(self, registry: RegistryApi, registration: Registration) -> None:
+        self.registration = registration
+        self.state_known = asyncio.Event()
+        self.fenced = asyncio.Event()
+        self._registry = registry
+        # Until the registry answers, only the oldest format that this release knows is safe.
+        oldest = max(registration.release - 1, 1)
+        self._state = VersionState(epoch=0, cap=oldest, floor=oldest, contracted=oldest)
+        self._pin_counts: collections.Counter[int] = collections.Counter()
+        self._unpinned = Signal()
+        self._registered = False
+        self._tasks = TaskSet()
+
+    @property
+    def state(self) -> VersionState:
+        return self._state
+
+    @contextlib.contextmanager
+    def pin_version(self) -> Iterator[VersionState]:
+        state = self._state
+        self._pin_counts[state.epoch] += 1
+        try:
+            yield state
+        finally:
+            self._pin_counts[state.epoch] -= 1
+            if not self._pin_counts[state.epoch]:
+                del self._pin_counts[state.epoch]
+                if state is not self._state:
+                    self._unpinned.notify()
+
+    def start(self) -> None:
+        """Follow the version state. This alone does not register."""
+        self._tasks.spawn(self._send_heartbeats())
+
+    async def close(self) -> None:
+        await self._tasks.cancel()
+
+    async def register(self, *, sole: bool) -> None:
+        registration = msgspec.structs.replace(self.registration, sole=sole)
+        self._apply_state(await retry_until_answered(lambda: self._registry.register(registration)))
+        self._registered = True
+
+    async def retire_peer(self, incarnation: str) -> None:
+        retirement = Retirement(self.registration.node.name, incarnation)
+        await retry_until_answered(lambda: self._registry.retire(retirement))
+
+    def _apply_state(self, state: VersionState) -> None:
+        if state.epoch > self._state.epoch:  # Another conductor may know an older state.
+            self._state = state
+            self.state_known.set()
+
+    def _get_acknowledged_epoch(self) -> int:
+        return min(self._pin_counts, default=self._state.epoch)
+
+    async def _send_heartbeats(self) -> None:
+        while not self.fenced.is_set():
+            was_registered = self._registered
+            reply = await retry_until_answered(
+                lambda: self._registry.send_heartbeat(self._build_heartbeat())
+            )
+            self._apply_state(reply.state)
+            if reply.standing == "fenced":
+                self._fence("an operator removed this member")
+            elif reply.standing == "unregistered" and was_registered:
+                await self._register_again()
+            if self._get_acknowledged_epoch() < self._state.epoch:
+                await self._unpinned.wait(HEARTBEAT_INTERVAL_S)
+
+    def _build_heartbeat(self) -> Heartbeat:
+        incarnation = self.registration.incarnation
+        return Heartbeat(incarnation, self._state.epoch, self._get_acknowledged_epoch())
+
+    async def _register_again(self) -> None:
+        """Repair an entry that the delayed registration of a dead predecessor replaced."""
+        try:
+            await self.register(sole=False)
+        except RegistrationRefusedError as error:
+            self._fence(str(error))
+
+    def _fence(self, reason: str) -> None:
+        _log.error("fenced: %s", reason)
+        self.fenced.set()

@@ -1,0 +1,195 @@
+"""The member registry in the database.
+
+Registration takes `REGISTRY_LOCK` shared and a cap change takes it exclusively; each then reads in
+a separate statement, under READ COMMITTED. So either the cap change sees the new member, or the
+member sees the new floor. The lock is advisory because shared row locks overtake a waiting writer.
+"""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from hitless.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    HeartbeatReply,
+    NodeDescription,
+    Registration,
+    RegistrationRefusedError,
+    Retirement,
+    VersionState,
+)
+from hitless.database.client import Connection, Database
+from hitless.rpc.tasks import Signal, TaskSet, wait_for_event
+
+REGISTRY_LOCK = 0x6869_746C
+VERSION_CHANNEL = "version_state"
+STATE_SQL = "SELECT epoch, cap, floor, contracted FROM version_state"
+_FLUSH_INTERVAL_S = 0.5
+_MIN_FLUSH_INTERVAL_S = 0.02
+_MAX_STATE_AGE_S = 3.0
+
+_NODE_COLUMNS = NodeDescription.__struct_fields__
+_UPSERT_NODE_SQL = f"""
+INSERT INTO nodes ({", ".join(_NODE_COLUMNS)})
+SELECT new.* FROM json_to_record($1::text::json) AS new(
+    name text, role text, agent_address text, rack text, pool text, memory_mib bigint,
+    tunnel_address text, health_address text, migration_address text,
+    migration_mib_per_s float8, rack_uplink_mib_per_s float8)
+WHERE NOT EXISTS (
+    SELECT FROM nodes WHERE nodes.name = new.name AND NOT removed
+    AND ({", ".join(f"nodes.{column}" for column in _NODE_COLUMNS)}) = ROW(new.*))
+ON CONFLICT (name) DO UPDATE
+SET removed = false, {", ".join(f"{column} = excluded.{column}" for column in _NODE_COLUMNS)}
+"""
+_INSERT_MEMBER_SQL = """
+WITH replaced AS (
+    DELETE FROM members WHERE $6 AND node = $2 AND component = $3 AND incarnation <> $1
+    RETURNING incarnation
+), forgotten AS (
+    DELETE FROM heartbeats WHERE incarnation IN (TABLE replaced)
+), first_heartbeat AS (
+    INSERT INTO heartbeats VALUES ($1, now()) ON CONFLICT DO NOTHING
+)
+INSERT INTO members (incarnation, node, component, release, acknowledged_epoch)
+VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING
+"""
+_RETIRE_SQL = """
+WITH retired AS (DELETE FROM members WHERE incarnation = $2 AND node = $1),
+     forgotten AS (DELETE FROM heartbeats WHERE incarnation = $2)
+INSERT INTO fenced_incarnations VALUES ($2) ON CONFLICT DO NOTHING
+"""
+# SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
+_FLUSH_SQL = """
+WITH heard AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS heard(incarnation, epoch)),
+acknowledged AS (
+    UPDATE members SET acknowledged_epoch = heard.epoch FROM heard
+    WHERE members.incarnation = heard.incarnation AND members.incarnation IN (
+        SELECT incarnation FROM members JOIN heard USING (incarnation)
+        WHERE acknowledged_epoch < epoch FOR NO KEY UPDATE OF members SKIP LOCKED)
+), refreshed AS (
+    UPDATE heartbeats SET received_at = now() WHERE incarnation IN (
+        SELECT incarnation FROM heartbeats WHERE incarnation = ANY($1) FOR UPDATE SKIP LOCKED)
+), restored AS (
+    INSERT INTO heartbeats SELECT incarnation, now() FROM members
+    WHERE incarnation = ANY($1)
+    AND NOT EXISTS (SELECT FROM heartbeats WHERE heartbeats.incarnation = members.incarnation)
+    ORDER BY incarnation ON CONFLICT DO NOTHING
+)
+SELECT epoch, cap, floor, contracted,
+    ARRAY(SELECT incarnation FROM heard WHERE NOT EXISTS (
+        SELECT FROM members WHERE members.incarnation = heard.incarnation)),
+    ARRAY(SELECT incarnation FROM fenced_incarnations WHERE incarnation = ANY($1))
+FROM version_state
+"""
+
+
+class RegistryIsolatedError(ConnectionError):
+    """This process has not reached the database lately, so its version state may be stale."""
+
+
+async def register_member(connection: Connection, registration: Registration) -> VersionState:
+    """Insert the member inside the caller's transaction. Raises RegistrationRefusedError."""
+    await connection.execute(f"SELECT pg_advisory_xact_lock_shared({REGISTRY_LOCK})")
+    [(*fields, fenced)] = await connection.fetch(
+        "SELECT epoch, cap, floor, contracted,"
+        " EXISTS (SELECT FROM fenced_incarnations WHERE incarnation = $1) FROM version_state",
+        registration.incarnation,
+    )
+    state = VersionState(*fields)
+    if fenced:
+        raise RegistrationRefusedError(f"incarnation {registration.incarnation} is fenced")
+    if not state.floor <= registration.release <= state.contracted + 1:
+        raise RegistrationRefusedError(
+            f"release {registration.release} is outside the admitted range"
+            f" {state.floor} to {state.contracted + 1}"
+        )
+    await connection.execute(_UPSERT_NODE_SQL, msgspec.json.encode(registration.node).decode())
+    await connection.execute(
+        _INSERT_MEMBER_SQL,
+        registration.incarnation,
+        registration.node.name,
+        registration.component,
+        registration.release,
+        state.epoch,
+        registration.sole,
+    )
+    return state
+
+
+class Registry:
+    """Serves members, and writes their heartbeats to the database in batches."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._state: VersionState | None = None
+        self._refreshed_at = time.monotonic()
+        self._state_changed = Signal()
+        self._heard: dict[str, int] = {}
+        self._unregistered: set[str] = set()
+        self._fenced: set[str] = set()
+        self._flush_requested = asyncio.Event()
+        self._acknowledged_epochs: dict[str, int] = {}
+        self._tasks = TaskSet()
+        self._tasks.spawn(self._flush_heartbeats())
+        database.listen(VERSION_CHANNEL, lambda _: self._flush_requested.set())
+
+    async def close(self) -> None:
+        await self._tasks.cancel()
+
+    async def register(self, registration: Registration) -> VersionState:
+        async with self._database.transaction() as connection:
+            state = await register_member(connection, registration)
+        self._unregistered.discard(registration.incarnation)
+        return state
+
+    async def retire(self, retirement: Retirement) -> None:
+        await self._database.execute(_RETIRE_SQL, retirement.node, retirement.incarnation)
+
+    async def is_registered(self, node: str, incarnation: str) -> bool:
+        sql = "SELECT FROM members WHERE node = $1 AND incarnation = $2"
+        return bool(await self._database.fetch(sql, node, incarnation))
+
+    def is_fenced(self, incarnation: str) -> bool:
+        return incarnation in self._fenced
+
+    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
+        self._heard[incarnation] = epoch
+        if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
+            self._acknowledged_epochs[incarnation] = epoch
+            self._flush_requested.set()
+        if self._state is None or self._state.epoch <= heartbeat.known_epoch:
+            await self._state_changed.wait(HEARTBEAT_INTERVAL_S)
+        if self._state is None or time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S / 2)
+            raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
+        if incarnation in self._fenced:
+            return HeartbeatReply(self._state, "fenced")
+        if incarnation in self._unregistered:
+            self._unregistered.discard(incarnation)
+            return HeartbeatReply(self._state, "unregistered")
+        return HeartbeatReply(self._state, "registered")
+
+    async def _flush_heartbeats(self) -> None:
+        while True:
+            self._flush_requested.clear()
+            heard, self._heard = self._heard, {}
+            with contextlib.suppress(ConnectionError):
+                await self._flush(heard)
+            await asyncio.sleep(_MIN_FLUSH_INTERVAL_S)
+            await wait_for_event(self._flush_requested, _FLUSH_INTERVAL_S)
+
+    async def _flush(self, heard: dict[str, int]) -> None:
+        [(*fields, unregistered, fenced)] = await self._database.execute(
+            _FLUSH_SQL, list(heard), list(heard.values())
+        )
+        self._refreshed_at = time.monotonic()
+        self._unregistered.difference_update(heard)
+        self._unregistered.update(unregistered)
+        self._fenced.update(fenced)
+        if (state := VersionState(*fields)) != self._state:
+            self._state = state
+            self._state_changed.notify()
