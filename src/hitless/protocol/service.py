@@ -16,7 +16,7 @@ kills it and calls `start` on the other, which recovers from the descriptor stor
 import dataclasses
 import socket
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple, Protocol, runtime_checkable
+from typing import NamedTuple, Protocol
 
 
 class StoredEntry(NamedTuple):
@@ -27,7 +27,8 @@ class StoredEntry(NamedTuple):
 class DescriptorStore(Protocol):
     """Copies of descriptors that the node agent keeps for this component until a reboot.
 
-    Keep the descriptors open until `drop`: they are sent again when the node agent restarts.
+    Keep the descriptors open until `drop`: they are sent again when the node agent restarts. For
+    the same reason a successor stores its entries again after a handoff.
     """
 
     def store(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
@@ -41,7 +42,7 @@ class ServiceContext:
     node: str
     component: str
     release: str
-    incarnation: str  # Unique to this process.
+    incarnation: str  # Unique to this process: "NODE:RANDOM".
     config_path: str
     state_directory: str  # Of this component; shared by its releases; survives a reboot.
     runtime_directory: str  # Of this node; emptied by a reboot.
@@ -70,7 +71,6 @@ class Service(Protocol):
     async def answer_query(self, name: str, argument: bytes) -> bytes: ...
 
 
-@runtime_checkable
 class HandoffService(Service, Protocol):
     async def quiesce(self) -> None:
         """Before the pause: finish or refuse work that cannot be handed off. `resume` undoes it."""

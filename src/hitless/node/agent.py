@@ -1,0 +1,221 @@
+"""The node agent: serves the node API, and runs nothing but what a signed manifest declares."""
+
+import asyncio
+import concurrent.futures
+import fcntl
+import logging
+import os
+import secrets
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn, get_args
+
+import msgspec
+
+from hitless.linux.notify import notify_ready
+from hitless.node.commands import run_command
+from hitless.node.process import ServiceError
+from hitless.node.releases import ReleaseStore, StagedRelease
+from hitless.node.services import Services
+from hitless.node.state import NodeState, Selection, StepRecord
+from hitless.node.steps import RUNNING, Steps
+from hitless.protocol import node_messages
+from hitless.protocol.bundle import BundleError
+from hitless.protocol.configuration import ConfigurationError, NodeConfig
+from hitless.protocol.manifest import Reboot
+from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
+from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.protocol.supervised import configure_process
+from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
+from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
+
+_log = logging.getLogger(__name__)
+
+
+def serve_node(config: NodeConfig) -> NoReturn:
+    """Run until killed. Services and guests keep running, and the next node agent adopts them."""
+    configure_process("node")
+    _lock_directories(config)
+    asyncio.run(NodeAgent(config).run())
+    raise SystemExit(1)
+
+
+def _lock_directories(config: NodeConfig) -> None:
+    for directory in (config.state_directory, config.runtime_directory):
+        os.makedirs(directory, mode=0o700, exist_ok=True)
+    descriptor = os.open(config.runtime_directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise ConfigurationError(f"another node agent uses {config.runtime_directory}") from None
+
+
+class NodeAgent:
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._boot_id = Path(config.boot_id_file).read_text().strip()
+        self._session = secrets.token_hex(16)
+        self._epoch = 0
+        self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
+        self._releases = ReleaseStore(config)
+        self._services = Services(config, self._releases)
+        self._steps = Steps(self._state, self._services.get_selection)
+        self._tasks = TaskSet()
+
+    async def run(self) -> None:
+        executor = concurrent.futures.ThreadPoolExecutor(max_workers=1)
+        asyncio.get_running_loop().set_default_executor(executor)
+        context = create_context(self._config.tls, server_side=True)
+        listener = socket.create_server(split_address(self._config.listen))
+        self._settle_steps()
+        await self._services.start(self._choose_selection())
+        try:
+            self._state.append(Selection(self._services.get_selection()))
+        except OSError as error:
+            _log.error("cannot write the node state, so steps will be refused: %s", error)
+        await serve(listener, self._handle_frame, context)
+        await notify_ready()
+
+    def _settle_steps(self) -> None:
+        """Give an outcome to each step that the previous node agent left running."""
+        for record in list(self._state.steps.values()):
+            if record.outcome.state != "running":
+                continue
+            rebooted = record.boot_id not in ("", self._boot_id)
+            if rebooted and record.boot_release in self._releases.staged:
+                self._state.apply(_select_all(self._releases.staged[record.boot_release]))
+            # A reboot may still be under way; it counts when the boot ID changes.
+            if rebooted or not record.boot_id:
+                outcome = StepOutcome("succeeded" if rebooted else "interrupted")
+                self._state.apply(msgspec.structs.replace(record, outcome=outcome))
+
+    def _choose_selection(self) -> dict[str, str]:
+        selection = self._state.selected
+        if selection and set(selection.values()) <= self._releases.staged.keys():
+            return selection
+        return _select_all(self._releases.stage_initial_bundle()).releases
+
+    async def _handle_frame(self, peer: Peer, frame: Frame) -> bytes:
+        try:
+            if peer.identity is None or peer.identity.role != ORCHESTRATOR_ROLE:
+                raise NodeRefusedError(f"{peer.identity} lacks the role {ORCHESTRATOR_ROLE}")
+            if frame.version != NODE_API_VERSION:
+                raise NodeRefusedError(
+                    f"node API version {frame.version} is not {NODE_API_VERSION}"
+                )
+            request = msgspec.msgpack.decode(frame.body, type=NodeRequest)
+            if frame.method == "query":
+                return await self._query(request)
+            return msgspec.msgpack.encode(await self._dispatch(frame.method, request))
+        except (NodeRefusedError, ServiceError, BundleError, msgspec.DecodeError) as error:
+            raise RemoteError(node_messages.REFUSED, str(error)) from None
+
+    async def _dispatch(self, method: str, request: NodeRequest) -> object:
+        if method == "ping":
+            return None
+        if method == "get_status":
+            return await self._get_status()
+        self._check_authority(request)
+        intent = StepRecord(request.step_id, RUNNING)
+        match method:
+            case "observe":
+                return self._steps.observe(request.step_id)
+            case "cancel":
+                return await self._steps.cancel(request.step_id)
+            case "stage" | "prepare" | "discard_successors":
+                async with self._steps.lock:
+                    await self._prepare_ahead(method, request)
+                return None
+            case "switch":
+                release = self._releases.get_release(request.release)
+                return await self._steps.run(intent, lambda: self._switch(release))
+            case "run_reboot_action" | "run_schema_command":
+                command, timeout_s = self._find_command(method, request)
+                return await self._steps.run(intent, lambda: _run_optional(command, timeout_s))
+            case "reboot":
+                return await self._reboot(request)
+        raise NodeRefusedError(f"unknown method {method!r}")
+
+    def _check_authority(self, request: NodeRequest) -> None:
+        if request.session != self._session:
+            raise RemoteError(node_messages.STALE_SESSION, "the node agent has restarted")
+        if request.epoch < self._epoch:
+            message = f"epoch {request.epoch} is older than {self._epoch} on {self._config.name}"
+            raise RemoteError(node_messages.STALE_EPOCH, message)
+        self._epoch = request.epoch
+
+    async def _get_status(self) -> NodeStatus:
+        return NodeStatus(
+            name=self._config.name,
+            role=self._config.role,
+            boot_id=self._boot_id,
+            session=self._session,
+            staged={name: release.digest for name, release in self._releases.staged.items()},
+            selected=self._services.get_selection(),
+            processes=await self._services.get_statuses(),
+        )
+
+    async def _query(self, request: NodeRequest) -> bytes:
+        if (supervisor := self._services.supervisors.get(request.component)) is None:
+            raise NodeRefusedError(f"this node has no component {request.component!r}")
+        return await supervisor.query(request.name, request.content)
+
+    async def _prepare_ahead(self, method: str, request: NodeRequest) -> None:
+        if method == "prepare":
+            await self._services.prepare(self._releases.get_release(request.release))
+            return
+        await self._services.discard_successors()
+        if method == "stage":
+            releases_in_use = set(self._services.get_selection().values())
+            # In a thread, so that a slow disk does not delay the recovery of a crashed service.
+            await asyncio.to_thread(self._releases.stage, request.content, releases_in_use)
+
+    async def _switch(self, release: StagedRelease) -> StepOutcome:
+        unresponsive = await self._services.find_unresponsive(release)
+        return unresponsive or await self._services.switch(release)
+
+    def _find_command(self, method: str, request: NodeRequest) -> tuple[list[str], float]:
+        release = self._releases.get_release(request.release)
+        if method == "run_reboot_action" and request.name in get_args(RebootAction):
+            reboot = _get_reboot(release)
+            return release.build_command(getattr(reboot, request.name)), reboot.timeout_s
+        for step in release.manifest.schema_steps if method == "run_schema_command" else ():
+            if step.name == request.name and step.command and step.role == self._config.role:
+                return release.build_command(step.command), step.timeout_s
+        raise NodeRefusedError(f"release {release.name} declares no command {request.name!r} here")
+
+    async def _reboot(self, request: NodeRequest) -> StepOutcome:
+        release = self._releases.get_release(request.release)
+        reboot = _get_reboot(release)
+        self._releases.get_release(request.boot_release)
+        if request.boot_id != self._boot_id and request.step_id not in self._state.steps:
+            return StepOutcome("succeeded", detail=f"the boot ID is already {self._boot_id}")
+        intent = StepRecord(request.step_id, RUNNING, request.boot_id, request.boot_release)
+
+        async def run_reboot_command() -> None:
+            outcome = await run_command(release.build_command(reboot.reboot), reboot.timeout_s)
+            # A negative code is a signal, which the shutdown itself sends.
+            if outcome.state == "failed" and (outcome.exit_code or 0) >= 0:
+                self._steps.record_outcome(intent, outcome)
+
+        async def start_reboot() -> StepOutcome:
+            self._tasks.spawn(run_reboot_command())
+            return RUNNING
+
+        return await self._steps.run(intent, start_reboot)
+
+
+def _select_all(release: StagedRelease) -> Selection:
+    return Selection(dict.fromkeys(release.components, release.name))
+
+
+def _get_reboot(release: StagedRelease) -> Reboot:
+    if release.manifest.reboot is None:
+        raise NodeRefusedError(f"release {release.name} declares no reboot")
+    return release.manifest.reboot
+
+
+async def _run_optional(command: Sequence[str], timeout_s: float) -> StepOutcome:
+    return await run_command(command, timeout_s) if command else StepOutcome("succeeded")

@@ -1,0 +1,151 @@
+"""The orchestrator's client of node agents."""
+
+import asyncio
+import collections
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from hitless.protocol import node_messages
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.node_api import (
+    NodeRefusedError,
+    NodeStatus,
+    NodeUnreachableError,
+    RebootAction,
+    StaleEpochError,
+    StepOutcome,
+)
+from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.rpc.peer import Peer, RemoteError, connect_tls
+
+REPLY_TIMEOUT_S = 4.0
+# A longer call lasts for as long as the node keeps answering pings; the manifest bounds its work.
+_PING_INTERVAL_S = 1.0
+_MAX_CALL_S = 86400.0
+
+
+class NodeClient:
+    def __init__(
+        self,
+        resolve_address: Callable[[str], Awaitable[str]],
+        tls_context: ssl.SSLContext,
+        confirm_epoch: Callable[[], Awaitable[int]],
+    ) -> None:
+        """`confirm_epoch` proves leadership by a quorum commit, or raises StaleEpochError."""
+        self._resolve_address = resolve_address
+        self._tls_context = tls_context
+        self._confirm_epoch = confirm_epoch
+        self._peers: dict[str, Peer] = {}
+        self._authorities: dict[str, tuple[str, int]] = {}
+        self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+
+    def close(self) -> None:
+        for peer in self._peers.values():
+            peer.close()
+
+    async def get_status(self, node: str) -> NodeStatus:
+        reply = await self._call(node, "get_status", NodeRequest())
+        return msgspec.msgpack.decode(reply, type=NodeStatus)
+
+    async def stage(self, node: str, bundle: Bundle) -> None:
+        if (await self.get_status(node)).staged.get(bundle.manifest.release) != bundle.digest:
+            await self._command(node, "stage", content=bundle.content)
+
+    async def prepare(self, node: str, release: str) -> None:
+        await self._command(node, "prepare", release=release)
+
+    async def discard_successors(self, node: str) -> None:
+        await self._command(node, "discard_successors")
+
+    async def switch(self, node: str, step_id: str, release: str) -> StepOutcome:
+        return await self._step(node, "switch", step_id=step_id, release=release)
+
+    async def run_reboot_action(
+        self, node: str, step_id: str, release: str, action: RebootAction
+    ) -> StepOutcome:
+        method = "run_reboot_action"
+        return await self._step(node, method, step_id=step_id, release=release, name=action)
+
+    async def reboot(
+        self, node: str, step_id: str, release: str, boot_id: str, boot_release: str
+    ) -> StepOutcome:
+        fields = {"release": release, "boot_id": boot_id, "boot_release": boot_release}
+        return await self._step(node, "reboot", step_id=step_id, **fields)
+
+    async def run_schema_command(
+        self, node: str, step_id: str, release: str, schema_step: str
+    ) -> StepOutcome:
+        method = "run_schema_command"
+        return await self._step(node, method, step_id=step_id, release=release, name=schema_step)
+
+    async def observe(self, node: str, step_id: str) -> StepOutcome:
+        return await self._step(node, "observe", step_id=step_id)
+
+    async def cancel(self, node: str, step_id: str) -> StepOutcome:
+        return await self._step(node, "cancel", step_id=step_id)
+
+    async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
+        request = NodeRequest(component=component, name=name, content=argument)
+        return await self._call(node, "query", request)
+
+    async def _step(self, node: str, method: str, **fields: Any) -> StepOutcome:
+        return msgspec.msgpack.decode(await self._command(node, method, **fields), type=StepOutcome)
+
+    async def _command(self, node: str, method: str, **fields: Any) -> bytes:
+        for _ in range(3):
+            if node not in self._authorities:
+                session = (await self.get_status(node)).session
+                self._authorities[node] = (session, await self._confirm_epoch())
+            try:
+                return await self._call(
+                    node, method, NodeRequest(*self._authorities[node], **fields)
+                )
+            except _StaleSessionError:
+                self._authorities.pop(node, None)
+        raise NodeUnreachableError(f"the node agent of {node} keeps restarting")
+
+    async def _call(self, node: str, method: str, request: NodeRequest) -> bytes:
+        try:
+            return await self._call_while_alive(await self._get_peer(node), method, request)
+        except RemoteError as error:
+            if error.code == node_messages.STALE_SESSION:
+                raise _StaleSessionError from None
+            if error.code == node_messages.STALE_EPOCH:
+                self._authorities.clear()
+                raise StaleEpochError(str(error)) from None
+            raise NodeRefusedError(f"{node} refused {method}: {error}") from None
+        except OSError as error:
+            raise NodeUnreachableError(f"the node agent of {node}: {error}") from None
+
+    async def _call_while_alive(self, peer: Peer, method: str, request: NodeRequest) -> bytes:
+        watcher = asyncio.create_task(self._close_when_silent(peer))
+        try:
+            body = msgspec.msgpack.encode(request)
+            return await peer.call(method, body, version=NODE_API_VERSION, timeout_s=_MAX_CALL_S)
+        finally:
+            watcher.cancel()
+
+    async def _close_when_silent(self, peer: Peer) -> None:
+        body = msgspec.msgpack.encode(NodeRequest())
+        try:
+            while True:
+                await asyncio.sleep(_PING_INTERVAL_S)
+                await peer.call("ping", body, version=NODE_API_VERSION, timeout_s=REPLY_TIMEOUT_S)
+        except (OSError, RemoteError):
+            peer.close()
+
+    async def _get_peer(self, node: str) -> Peer:
+        async with self._connect_locks[node]:
+            if node not in self._peers or self._peers[node].closed.is_set():
+                address = await self._resolve_address(node)
+                self._peers[node] = await connect_tls(
+                    address, node, self._tls_context, REPLY_TIMEOUT_S
+                )
+            return self._peers[node]
+
+
+class _StaleSessionError(Exception):
+    pass

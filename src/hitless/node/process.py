@@ -1,0 +1,205 @@
+"""One service process, which outlives the node agent that started it."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import secrets
+import signal
+import subprocess
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hitless.linux.files import write_file
+from hitless.node.releases import StagedRelease
+from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.manifest import Component
+from hitless.protocol.node_api import ProcessStatus
+from hitless.protocol.supervision import LAUNCH_VARIABLE, Action, Command, Launch, Reply, Store
+from hitless.rpc.channel import Channel
+from hitless.rpc.tasks import wait_for_event
+
+Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
+
+
+class ServiceError(Exception):
+    """A service failed, exited or did not answer in time."""
+
+
+class ProcessRecord(msgspec.Struct, frozen=True):
+    """A file in the runtime directory, by which a restarted node agent adopts the process."""
+
+    format_version: Literal[1]
+    component: Component
+    release: str
+    incarnation: str
+    pid: int
+    start_time: int  # In clock ticks since the boot; distinguishes a reused PID.
+
+
+def _read_start_time(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19])
+
+
+def get_record_directory(config: NodeConfig) -> Path:
+    return Path(config.runtime_directory, "processes")
+
+
+class ServiceProcess:
+    def __init__(
+        self, record: ProcessRecord, path: Path, child: subprocess.Popen[bytes] | None = None
+    ) -> None:
+        """Raises OSError if the process no longer exists."""
+        self.record = record
+        self.phase: Phase = "starting"
+        self.connected = asyncio.Event()
+        self.exited = asyncio.Event()
+        self.on_exit: Callable[[], None] = lambda: None
+        self.channel: Channel | None = None
+        self._path = path
+        self._child = child
+        self._command_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[Reply]] = {}
+        self._pidfd = os.pidfd_open(record.pid)
+        if _read_start_time(record.pid) != record.start_time:
+            os.close(self._pidfd)
+            raise ProcessLookupError(f"PID {record.pid} belongs to another process")
+        asyncio.get_running_loop().add_reader(self._pidfd, self._handle_exit)
+
+    @classmethod
+    def launch(cls, config: NodeConfig, release: StagedRelease, name: str) -> "ServiceProcess":
+        component = release.components[name]
+        incarnation = f"{config.name}:{secrets.token_hex(8)}"
+        state_directory = Path(config.state_directory, "services", name)
+        state_directory.mkdir(parents=True, exist_ok=True)
+        launch = Launch(
+            config.name,
+            name,
+            release.name,
+            incarnation,
+            config.service_config,
+            str(state_directory),
+            config.runtime_directory,
+        )
+        environment = os.environ | release.build_environment(component)
+        environment.pop("NOTIFY_SOCKET", None)
+        environment[LAUNCH_VARIABLE] = msgspec.json.encode(launch).decode()
+        environment["HITLESS_SERVICE_CONFIG"] = config.service_config
+        child = subprocess.Popen(
+            release.build_command(component.command),
+            stdin=subprocess.DEVNULL,
+            env=environment,
+            cwd="/",
+            start_new_session=True,
+        )
+        record = ProcessRecord(
+            1, component, release.name, incarnation, child.pid, _read_start_time(child.pid)
+        )
+        path = get_record_directory(config) / f"{child.pid}.json"
+        try:
+            write_file(path, msgspec.json.encode(record), sync=False)
+        except OSError:
+            child.kill()
+            child.wait()
+            raise
+        return cls(record, path, child)
+
+    @property
+    def is_supervised(self) -> bool:
+        return not self.record.component.readiness_command
+
+    def describe(self) -> str:
+        record = self.record
+        return f"{record.component.name} of release {record.release} (PID {record.pid})"
+
+    def get_status(self) -> ProcessStatus:
+        record = self.record
+        name = record.component.name
+        return ProcessStatus(name, record.release, record.incarnation, record.pid, self.phase)
+
+    def send_entry(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
+        if self.channel is not None:
+            self.channel.send(msgspec.msgpack.encode(Store(key, metadata)), descriptors)
+
+    def send_command(
+        self, action: Action, name: str = "", argument: bytes = b"", descriptors: Sequence[int] = ()
+    ) -> asyncio.Future[Reply]:
+        """The future always gets a result: an exit becomes a reply with an error."""
+        command_id = next(self._command_ids)
+        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        if self.channel is None or self.exited.is_set():
+            future.set_result(Reply(command_id, False, error="the process is not connected"))
+            return future
+        self._replies[command_id] = future
+        future.add_done_callback(lambda _: self._replies.pop(command_id))
+        command = Command(command_id, action, name, argument)
+        self.channel.send(msgspec.msgpack.encode(command), descriptors)
+        return future
+
+    async def call(
+        self, action: Action, timeout_s: float, name: str = "", argument: bytes = b""
+    ) -> bytes:
+        future = self.send_command(action, name, argument)
+        await asyncio.wait([future], timeout=timeout_s)
+        if future.cancel():
+            raise ServiceError(f"{self.describe()} did not answer {action} in {timeout_s:g} s")
+        if error := future.result().error:
+            raise ServiceError(f"{self.describe()} failed to {action}: {error}")
+        return future.result().payload
+
+    def receive_reply(self, reply: Reply) -> None:
+        future = self._replies.get(reply.command_id)
+        if future is not None and not future.done():
+            future.set_result(reply)
+
+    async def wait_until_connected(self, timeout_s: float) -> None:
+        await wait_for_event(self.connected, timeout_s)
+        if self.exited.is_set():
+            raise ServiceError(f"{self.describe()} {self.describe_exit()}")
+        if not self.connected.is_set():
+            raise ServiceError(f"{self.describe()} did not connect in {timeout_s:g} s")
+
+    async def stop(self) -> None:
+        """Ask the process to exit, and kill it after its `stop_timeout_s`."""
+        self.phase = "stopping"
+        if self.is_supervised:
+            self.send_command("stop")
+        else:
+            self._send_signal(signal.SIGTERM)
+        if not await wait_for_event(self.exited, self.record.component.stop_timeout_s):
+            await self.kill()
+
+    async def kill(self) -> None:
+        self.phase = "stopping"
+        self._send_signal(signal.SIGKILL)
+        await self.exited.wait()
+
+    def describe_exit(self) -> str:
+        return "exited" if self._child is None else f"exited with {self._child.returncode}"
+
+    def _send_signal(self, number: signal.Signals) -> None:
+        if not self.exited.is_set():
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._pidfd, number)
+
+    def _handle_exit(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._pidfd)
+        os.close(self._pidfd)
+        if not self.is_supervised:
+            # The workers of a pre-forking service must not outlive it and keep its port.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.record.pid, signal.SIGKILL)
+        if self._child is not None:
+            self._child.poll()
+        if self.channel is not None:
+            self.channel.receive_pending()  # Its last entries are needed for the recovery.
+            self.channel.close()
+        self._path.unlink(missing_ok=True)
+        self.exited.set()
+        self.connected.set()  # Ends wait_until_connected.
+        for command_id in list(self._replies):
+            self.receive_reply(Reply(command_id, False, error=f"it {self.describe_exit()}"))
+        self.on_exit()

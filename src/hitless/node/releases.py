@@ -1,0 +1,116 @@
+"""The releases that a node has staged.
+
+The state directory holds each signed bundle as one file, so staging costs one synced write. The
+runtime directory holds a second copy and the extracted files, which are verified and extracted
+again after each reboot. Either copy restores the other.
+"""
+
+import dataclasses
+import logging
+import re
+import shutil
+import sys
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+from hitless.linux.files import write_file
+from hitless.protocol.bundle import Bundle, BundleError, load_bundle, open_bundle
+from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.manifest import Component, Manifest
+from hitless.protocol.node_api import NodeRefusedError
+
+_PLACEHOLDER = re.compile(r"\{(\w+)\}")
+_log = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass(frozen=True)
+class StagedRelease:
+    manifest: Manifest
+    digest: str
+    variables: dict[str, str]
+    components: dict[str, Component]  # Those of this node's role.
+
+    @property
+    def name(self) -> str:
+        return self.manifest.release
+
+    def substitute(self, text: str) -> str:
+        return _PLACEHOLDER.sub(lambda match: self.variables.get(match[1], match[0]), text)
+
+    def build_command(self, template: Iterable[str]) -> list[str]:
+        return [self.substitute(argument) for argument in template]
+
+    def build_environment(self, component: Component) -> dict[str, str]:
+        return {name: self.substitute(value) for name, value in component.environment.items()}
+
+
+class ReleaseStore:
+    def __init__(self, config: NodeConfig) -> None:
+        self.staged: dict[str, StagedRelease] = {}
+        self._config = config
+        self._durable_directory = Path(config.state_directory, "releases")
+        self._runtime_directory = Path(config.runtime_directory, "releases")
+        for directory in (self._durable_directory, self._runtime_directory):
+            directory.mkdir(parents=True, exist_ok=True)
+        for directory in (self._runtime_directory, self._durable_directory):
+            for path in sorted(directory.glob("*.bundle")):
+                if path.stem not in self.staged:
+                    self._restore(path)
+
+    def get_release(self, name: str) -> StagedRelease:
+        if name not in self.staged:
+            raise NodeRefusedError(f"release {name!r} is not among the staged {list(self.staged)}")
+        return self.staged[name]
+
+    def stage_initial_bundle(self) -> StagedRelease:
+        return self._install(load_bundle(self._config.initial_bundle, self._config.release_key))
+
+    def stage(self, content: bytes, releases_in_use: Collection[str]) -> None:
+        bundle = open_bundle(content, Path(self._config.release_key).read_bytes())
+        name = bundle.manifest.release
+        staged = self.staged.get(name)
+        if staged is not None and staged.digest != bundle.digest and name in releases_in_use:
+            raise NodeRefusedError(
+                f"release {name} is in use with digest {staged.digest}, not {bundle.digest}"
+            )
+        self._install(bundle)
+
+    def _restore(self, path: Path) -> None:
+        try:
+            bundle = load_bundle(path, self._config.release_key)
+            self._extract(bundle)
+            self._save(bundle)
+        except (BundleError, OSError) as error:
+            _log.error("cannot restore %s: %s", path, error)
+
+    def _install(self, bundle: Bundle) -> StagedRelease:
+        self._save(bundle)
+        return self._extract(bundle)
+
+    def _save(self, bundle: Bundle) -> None:
+        for directory in (self._durable_directory, self._runtime_directory):
+            path = directory / f"{bundle.manifest.release}.bundle"
+            if not path.exists() or path.read_bytes() != bundle.content:
+                write_file(path, bundle.content, sync=directory is self._durable_directory)
+
+    def _extract(self, bundle: Bundle) -> StagedRelease:
+        directory = self._runtime_directory / f"{bundle.manifest.release}-{bundle.digest[:16]}"
+        if not directory.exists():
+            partial_directory = directory.with_name(f".{directory.name}")
+            shutil.rmtree(partial_directory, ignore_errors=True)
+            for name, content in bundle.files.items():
+                (partial_directory / name).parent.mkdir(parents=True, exist_ok=True)
+                (partial_directory / name).write_bytes(content)
+            partial_directory.rename(directory)
+        variables = self._config.variables | {
+            "bundle": str(directory),
+            "python": sys.executable,
+            "node": self._config.name,
+            "state_directory": self._config.state_directory,
+        }
+        components = bundle.manifest.get_components(self._config.role)
+        release = StagedRelease(
+            bundle.manifest, bundle.digest, variables, {item.name: item for item in components}
+        )
+        self.staged[release.name] = release
+        return release

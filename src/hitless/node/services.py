@@ -1,0 +1,203 @@
+"""All the services of a node: adoption at start, their connections, and ordered switches."""
+
+import asyncio
+import functools
+import logging
+import socket
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from hitless.node.process import ProcessRecord, ServiceError, ServiceProcess, get_record_directory
+from hitless.node.releases import ReleaseStore, StagedRelease
+from hitless.node.supervisor import ProcessSupervisor, Supervisor
+from hitless.node.systemd import SystemdSupervisor
+from hitless.protocol import supervision
+from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.node_api import ProcessStatus, StepOutcome
+from hitless.protocol.service import StoredEntry
+from hitless.rpc.channel import Channel, close_descriptors
+from hitless.rpc.tasks import wait_for_event
+
+_ADOPTION_TIMEOUT_S = 1.0
+_decoder = msgspec.msgpack.Decoder(supervision.ServiceMessage)
+_log = logging.getLogger(__name__)
+
+
+class Services:
+    def __init__(self, config: NodeConfig, releases: ReleaseStore) -> None:
+        self.supervisors: dict[str, Supervisor] = {}
+        self._config = config
+        self._releases = releases
+
+    def get_selection(self) -> dict[str, str]:
+        return {name: supervisor.release.name for name, supervisor in self.supervisors.items()}
+
+    async def get_statuses(self) -> tuple[ProcessStatus, ...]:
+        supervisors = list(self.supervisors.values())
+        return tuple([status for item in supervisors for status in await item.get_statuses()])
+
+    async def start(self, selection: Mapping[str, str]) -> None:
+        """Adopt the processes that run, and start the others on the releases in `selection`.
+
+        A running process outranks `selection`, which may come from an old disk.
+        """
+        processes = self._adopt_processes()
+        self._listen()
+        await asyncio.gather(
+            *(
+                wait_for_event(p.connected, _ADOPTION_TIMEOUT_S)
+                for p in processes
+                if p.is_supervised
+            )
+        )
+        for name, supervisor in self.supervisors.items():
+            if isinstance(supervisor, ProcessSupervisor):
+                self._settle(supervisor, selection.get(name))
+        for name, release in selection.items():
+            if name not in self.supervisors and release in self._releases.staged:
+                self._add_supervisor(name, self._releases.staged[release])
+        for supervisor in self.supervisors.values():
+            supervisor.start()
+
+    async def prepare(self, release: StagedRelease) -> None:
+        names = [name for name in self._list_pending(release) if name in self.supervisors]
+        preparations = (self.supervisors[name].prepare(release) for name in names)
+        for result in await asyncio.gather(*preparations, return_exceptions=True):
+            if result is not None:
+                raise result
+
+    async def discard_successors(self) -> None:
+        await asyncio.gather(*(item.discard_successor() for item in self.supervisors.values()))
+
+    async def find_unresponsive(self, release: StagedRelease) -> StepOutcome | None:
+        names = [name for name in self._list_pending(release) if name in self.supervisors]
+        pings = (self.supervisors[name].check_responsive() for name in names)
+        for name, error in zip(
+            names, await asyncio.gather(*pings, return_exceptions=True), strict=True
+        ):
+            if error is not None:
+                return StepOutcome("unresponsive", name, str(error))
+        return None
+
+    async def switch(self, release: StagedRelease) -> StepOutcome:
+        """Switch each component as soon as those before it are done."""
+        tasks: dict[str, asyncio.Task[StepOutcome]] = {}
+
+        async def switch_in_order(name: str) -> StepOutcome:
+            for dependency in release.components[name].after:
+                if dependency in tasks and (await tasks[dependency]).state != "succeeded":
+                    return tasks[dependency].result()
+            return await self._switch_component(name, release)
+
+        for name in self._list_pending(release):
+            tasks[name] = asyncio.create_task(switch_in_order(name))
+        outcomes = await asyncio.gather(*tasks.values())
+        if failure := next((item for item in outcomes if item.state != "succeeded"), None):
+            return failure
+        for name in self.supervisors.keys() - release.components.keys():
+            await self.supervisors.pop(name).remove()
+        pauses = [item.handoff_pause_ms for item in outcomes if item.handoff_pause_ms is not None]
+        return StepOutcome("succeeded", handoff_pause_ms=max(pauses, default=None))
+
+    async def _switch_component(self, name: str, release: StagedRelease) -> StepOutcome:
+        previous = self.supervisors.get(name)
+        supervisor = previous
+        try:
+            uses_systemd = release.components[name].switch == "systemd"
+            if supervisor is None or isinstance(supervisor, SystemdSupervisor) != uses_systemd:
+                if previous is not None:
+                    await previous.remove()
+                supervisor = self._add_supervisor(name, release)
+            return StepOutcome("succeeded", handoff_pause_ms=await supervisor.switch(release))
+        except ServiceError as error:
+            _log.error("switch to release %s failed: %s", release.name, error)
+            return StepOutcome("failed", name, str(error))
+        finally:
+            if supervisor is not None and supervisor is not previous:
+                supervisor.start()
+
+    def _list_pending(self, release: StagedRelease) -> list[str]:
+        return [
+            name
+            for name in release.components
+            if name not in self.supervisors or not self.supervisors[name].is_serving(release)
+        ]
+
+    def _add_supervisor(self, name: str, release: StagedRelease) -> Supervisor:
+        uses_systemd = release.components[name].switch == "systemd"
+        supervisor_type = SystemdSupervisor if uses_systemd else ProcessSupervisor
+        self.supervisors[name] = supervisor_type(self._config, name, release)
+        return self.supervisors[name]
+
+    def _adopt_processes(self) -> list[ServiceProcess]:
+        directory = get_record_directory(self._config)
+        directory.mkdir(exist_ok=True)
+        processes = []
+        for path in directory.glob("*.json"):
+            try:
+                record = msgspec.json.decode(path.read_bytes(), type=ProcessRecord)
+                processes.append(ServiceProcess(record, path))
+            except (ProcessLookupError, FileNotFoundError):
+                path.unlink()
+        for process in sorted(processes, key=lambda item: item.record.start_time):
+            name = process.record.component.name
+            if name not in self.supervisors:
+                self._add_supervisor(name, self._releases.get_release(process.record.release))
+            if isinstance(supervisor := self.supervisors[name], ProcessSupervisor):
+                supervisor.track(process)
+        return processes
+
+    def _settle(self, supervisor: ProcessSupervisor, selected_release: str | None) -> None:
+        """Decide which adopted process serves. One that is silent may only be stopped."""
+        silent = [item for item in supervisor.processes if not item.connected.is_set()]
+        if supervisor.get_serving() is None and silent:
+            silent[0].phase = "serving"
+        serving = supervisor.get_serving()
+        name = serving.record.release if serving is not None else selected_release
+        supervisor.release = self._releases.staged.get(name or "", supervisor.release)
+
+    def _listen(self) -> None:
+        path = Path(self._config.runtime_directory, supervision.SOCKET_NAME)
+        path.unlink(missing_ok=True)
+        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        listener.bind(str(path))
+        path.chmod(0o600)
+        listener.listen()
+
+        def accept() -> None:
+            channel = Channel(
+                listener.accept()[0], lambda payload, _: self._greet(channel, payload)
+            )
+
+        asyncio.get_running_loop().add_reader(listener.fileno(), accept)
+
+    def _greet(self, channel: Channel, payload: bytes) -> None:
+        hello = _decoder.decode(payload)
+        for supervisor in self.supervisors.values():
+            if isinstance(hello, supervision.Hello) and isinstance(supervisor, ProcessSupervisor):
+                for process in supervisor.processes:
+                    if process.record.incarnation == hello.incarnation:
+                        process.channel = channel
+                        if hello.serving and process.phase == "starting":
+                            process.phase = "serving"
+                        channel.on_message = functools.partial(_receive, supervisor, process)
+                        return
+        channel.close()  # An unknown process was never activated, and exits on this.
+
+
+def _receive(
+    supervisor: ProcessSupervisor, process: ServiceProcess, payload: bytes, descriptors: list[int]
+) -> None:
+    match _decoder.decode(payload):
+        case supervision.Reply() as reply:
+            process.receive_reply(reply)
+        case supervision.Store(key, metadata):
+            supervisor.descriptors.store(key, StoredEntry(metadata, descriptors))
+            return
+        case supervision.Drop(key):
+            supervisor.descriptors.drop(key)
+        case supervision.Synchronized():
+            process.connected.set()
+    close_descriptors(descriptors)

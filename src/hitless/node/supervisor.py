@@ -1,0 +1,313 @@
+"""Keeps one process of a component serving, and replaces it with one of another release."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from typing import Protocol
+
+from hitless.node.commands import run_command
+from hitless.node.descriptors import DescriptorStore
+from hitless.node.handoff import hand_off
+from hitless.node.process import ServiceError, ServiceProcess
+from hitless.node.releases import StagedRelease
+from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.manifest import Component
+from hitless.protocol.node_api import ProcessStatus
+from hitless.rpc.tasks import TaskSet, wait_for_event
+
+PING_TIMEOUT_S = 2.0
+QUERY_TIMEOUT_S = 15.0
+# The watchdog counts missed pings, so that a pause of the node agent itself kills nothing.
+_WATCHDOG_PING_COUNT = 4
+_MAX_RESTART_DELAY_S = 5.0
+_READINESS_INTERVAL_S = 0.1
+_log = logging.getLogger(__name__)
+
+
+class Supervisor(Protocol):
+    """Methods raise ServiceError."""
+
+    release: StagedRelease  # What a restart would run.
+
+    def start(self) -> None: ...
+    async def get_statuses(self) -> list[ProcessStatus]: ...
+    def is_serving(self, release: StagedRelease) -> bool: ...
+    async def check_responsive(self) -> None: ...
+    async def prepare(self, release: StagedRelease) -> None: ...
+    async def discard_successor(self) -> None: ...
+
+    async def switch(self, release: StagedRelease) -> float | None:
+        """Return the duration of a handoff, in milliseconds."""
+
+    async def remove(self) -> None: ...
+    async def query(self, name: str, argument: bytes) -> bytes: ...
+
+
+async def wait_until_ready(
+    release: StagedRelease, component: Component, exited: asyncio.Event
+) -> None:
+    """Repeat the readiness command until it succeeds, the service exits or its time is up."""
+    command = release.build_command(component.readiness_command)
+    environment = release.build_environment(component)
+    deadline = time.monotonic() + component.start_timeout_s
+    while True:
+        outcome = await run_command(command, component.start_timeout_s, environment)
+        if outcome.state == "succeeded" and not exited.is_set():
+            return
+        if await wait_for_event(exited, _READINESS_INTERVAL_S):
+            raise ServiceError(f"{component.name} of release {release.name} exited while starting")
+        if time.monotonic() > deadline:
+            raise ServiceError(
+                f"{component.name} of release {release.name} was not ready"
+                f" in {component.start_timeout_s:g} s: {outcome.detail}"
+            )
+
+
+class ProcessSupervisor:
+    """Supervises child processes: the methods restart, socket_pass and handoff."""
+
+    def __init__(self, config: NodeConfig, name: str, release: StagedRelease) -> None:
+        self.release = release
+        self.processes: list[ServiceProcess] = []
+        self.descriptors = DescriptorStore()
+        self._config = config
+        self._name = name
+        self._successor: ServiceProcess | None = None
+        self._unretired: set[str] = set()  # Exited incarnations that may still be registered.
+        self._lock = asyncio.Lock()
+        self._changed = asyncio.Event()
+        self._tasks = TaskSet()
+
+    def start(self) -> None:
+        self._tasks.spawn(self._keep_serving())
+
+    def track(self, process: ServiceProcess) -> None:
+        def forget() -> None:
+            if process.phase != "stopping":
+                _log.warning("%s %s", process.describe(), process.describe_exit())
+            self.processes.remove(process)
+            if process.is_supervised:
+                self._unretired.add(process.record.incarnation)
+            self._changed.set()
+
+        self.processes.append(process)
+        process.on_exit = forget
+
+    def get_serving(self) -> ServiceProcess | None:
+        return next((item for item in reversed(self.processes) if item.phase == "serving"), None)
+
+    async def get_statuses(self) -> list[ProcessStatus]:
+        return [process.get_status() for process in self.processes]
+
+    def is_serving(self, release: StagedRelease) -> bool:
+        serving = self.get_serving()
+        return serving is not None and serving.record.release == release.name
+
+    async def check_responsive(self) -> None:
+        if (serving := self.get_serving()) is not None and serving.is_supervised:
+            try:
+                await serving.call("ping", PING_TIMEOUT_S)
+            except ServiceError:
+                if not serving.exited.is_set():
+                    raise
+
+    async def query(self, name: str, argument: bytes) -> bytes:
+        if (serving := self.get_serving()) is None:
+            raise ServiceError(f"no process of {self._name} is serving")
+        return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
+
+    async def prepare(self, release: StagedRelease) -> None:
+        """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
+        if release.components[self._name].readiness_command:
+            return  # Such a service has no idle state.
+        if self._successor is not None and self._successor.record.release == release.name:
+            with contextlib.suppress(ServiceError):
+                await self._successor.call("ping", PING_TIMEOUT_S)
+                return
+        await self.discard_successor()
+        self._successor = await self._launch(release)
+
+    async def discard_successor(self) -> None:
+        successor, self._successor = self._successor, None
+        if successor is not None:
+            await successor.kill()
+            self._unretired.discard(successor.record.incarnation)  # It never registered.
+
+    async def switch(self, release: StagedRelease) -> float | None:
+        await self.prepare(release)
+        if self.get_serving() is None:
+            # A release that cannot start must not keep the lock from its own replacement.
+            await asyncio.gather(*(p.kill() for p in self.processes if p is not self._successor))
+        async with self._lock:
+            successor, self._successor = self._successor, None
+            try:
+                return await self._replace(self.get_serving(), successor, release)
+            except ServiceError:
+                if successor is not None:
+                    await successor.kill()
+                # The failure to report is the switch's; _keep_serving repeats a failed restore.
+                with contextlib.suppress(ServiceError):
+                    await self._restore()
+                raise
+
+    async def remove(self) -> None:
+        await self._tasks.cancel()
+        await asyncio.gather(*(process.stop() for process in self.processes))
+
+    async def _replace(
+        self,
+        predecessor: ServiceProcess | None,
+        successor: ServiceProcess | None,
+        release: StagedRelease,
+    ) -> float | None:
+        component = release.components[self._name]
+        duration_ms = None
+        method = component.switch
+        if (
+            predecessor is None
+            or successor is None
+            or predecessor.record.component.switch != method
+        ):
+            method = "restart"
+        if predecessor is None or successor is None or method == "restart":
+            if predecessor is not None:
+                await predecessor.stop()
+                self._unretired.discard(predecessor.record.incarnation)  # register_sole does it.
+            successor = successor or await self._launch(release)
+            await self._activate(successor, release, sole=True)
+        elif method == "socket_pass":
+            await self._activate(successor, release, sole=False)
+            await predecessor.stop()
+        else:
+            duration_ms = await self._hand_off(predecessor, successor)
+        self.release = release
+        await self._retire_exited()
+        return duration_ms
+
+    async def _hand_off(self, predecessor: ServiceProcess, successor: ServiceProcess) -> float:
+        timeout_s = successor.record.component.start_timeout_s
+        successor.phase = "activating"
+        await successor.call("register", timeout_s)
+        try:
+            await predecessor.call("quiesce", timeout_s)
+        except ServiceError:
+            if not predecessor.exited.is_set():
+                predecessor.send_command("resume")
+                raise
+        result = await hand_off(predecessor, successor)
+        if not result.serving:
+            _log.warning(
+                "handoff failed (%s); %s recovers", result.detail, result.survivor.describe()
+            )
+            await self._start(result.survivor, self.release)
+        result.survivor.phase = "serving"
+        if result.survivor is predecessor:
+            raise ServiceError(
+                f"handoff aborted after {result.duration_ms:.0f} ms; {result.detail}"
+            )
+        return result.duration_ms
+
+    async def _launch(self, release: StagedRelease) -> ServiceProcess:
+        try:
+            process = ServiceProcess.launch(self._config, release, self._name)
+        except OSError as error:
+            raise ServiceError(f"cannot start {self._name} of {release.name}: {error}") from None
+        self.track(process)
+        if process.is_supervised:
+            timeout_s = process.record.component.start_timeout_s
+            try:
+                await process.wait_until_connected(timeout_s)
+                await process.call("prepare", timeout_s)
+            except ServiceError:
+                await process.kill()
+                self._unretired.discard(process.record.incarnation)
+                raise
+            process.phase = "idle"
+        return process
+
+    async def _activate(
+        self, process: ServiceProcess, release: StagedRelease, *, sole: bool
+    ) -> None:
+        process.phase = "activating"
+        if process.is_supervised:
+            try:
+                timeout_s = process.record.component.start_timeout_s
+                await process.call("register_sole" if sole else "register", timeout_s)
+            except ServiceError:
+                await process.kill()
+                raise
+        await self._start(process, release)
+
+    async def _start(self, process: ServiceProcess, release: StagedRelease) -> None:
+        component = process.record.component
+        try:
+            if process.is_supervised:
+                self.descriptors.send_to(process)
+                await process.call("start", component.start_timeout_s)
+            else:
+                await wait_until_ready(release, component, process.exited)
+        except ServiceError:
+            await process.kill()
+            raise
+        process.phase = "serving"
+        _log.info("%s is serving", process.describe())
+
+    async def _restore(self) -> None:
+        if self.get_serving() is None:
+            await self._activate(await self._launch(self.release), self.release, sole=True)
+
+    async def _retire_exited(self) -> None:
+        for incarnation in list(self._unretired):
+            if (serving := self.get_serving()) is None or not serving.is_supervised:
+                return
+            with contextlib.suppress(ServiceError):  # _keep_serving tries again.
+                await serving.call("retire_peer", PING_TIMEOUT_S, incarnation)
+                self._unretired.discard(incarnation)
+
+    async def _keep_serving(self) -> None:
+        await self._stop_leftovers()
+        self._tasks.spawn(self._run_watchdog())
+        restart_delay_s = 0.0
+        while True:
+            self._changed.clear()
+            if self.get_serving() is None:
+                try:
+                    async with self._lock:
+                        await self._restore()
+                except ServiceError as error:
+                    _log.error("%s", error)
+                # No delay after a single crash; a growing one while crashes follow each other.
+                await asyncio.sleep(restart_delay_s)
+                restart_delay_s = min(restart_delay_s * 2 + 0.05, _MAX_RESTART_DELAY_S)
+                continue
+            async with self._lock:
+                pass  # A running switch retires its own predecessor.
+            self._tasks.spawn(self._retire_exited())
+            if not await wait_for_event(self._changed, _MAX_RESTART_DELAY_S):
+                restart_delay_s = 0.0
+
+    async def _stop_leftovers(self) -> None:
+        """End what an interrupted switch left beside the serving process."""
+        async with self._lock:
+            serving = self.get_serving()
+            for process in list(self.processes):
+                if process is not serving and process is not self._successor:
+                    await (process.stop() if process.phase == "serving" else process.kill())
+
+    async def _run_watchdog(self) -> None:
+        missed_count, suspect = 0, None
+        while True:
+            interval_s = self.release.components[self._name].watchdog_s / _WATCHDOG_PING_COUNT
+            serving = self.get_serving()
+            if serving is not suspect:
+                missed_count, suspect = 0, serving
+            if serving is None or not serving.is_supervised:
+                await asyncio.sleep(interval_s)
+                continue
+            ping = serving.send_command("ping")
+            await asyncio.sleep(interval_s)
+            missed_count = missed_count + 1 if ping.cancel() or ping.result().error else 0
+            if missed_count >= _WATCHDOG_PING_COUNT and serving.phase == "serving":
+                _log.error("%s missed %d pings; killing it", serving.describe(), missed_count)
+                await serving.kill()

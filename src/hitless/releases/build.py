@@ -1,0 +1,109 @@
+"""Packs a release of the built-in cloud into a signed bundle."""
+
+import functools
+import importlib.util
+import marshal
+import tomllib
+import zipfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from hitless.protocol.bundle import MANIFEST_PATH, pack_archive, pack_bundle
+from hitless.protocol.manifest import Reboot
+
+CODE_ARCHIVE = "python.zip"
+_RELEASES_DIRECTORY = Path(__file__).parent
+_PACKAGE_DIRECTORY = _RELEASES_DIRECTORY.parent
+_SHARED_PACKAGES = ("cloud", "compat", "placement", "protocol", "database", "rpc", "linux")
+_UNCHECKED_HASH_FLAGS = (0b01).to_bytes(4, "little")  # PEP 552.
+
+
+def list_release_numbers() -> list[int]:
+    return sorted(
+        int(path.parent.name[1:]) for path in _RELEASES_DIRECTORY.glob("v*/manifest.toml")
+    )
+
+
+def build_release(number: int, private_key_pem: bytes, reboot: Reboot | None = None) -> bytes:
+    return pack_bundle(collect_bundle_files(number, reboot), private_key_pem)
+
+
+def collect_bundle_files(number: int, reboot: Reboot | None = None) -> dict[str, bytes]:
+    """Return the unsigned content of the bundle, which holds nothing of a later release."""
+    if number not in list_release_numbers():
+        raise ValueError(f"release {number} is not among {list_release_numbers()}")
+    schema_paths = sorted((_RELEASES_DIRECTORY / f"v{number}/schema").glob("*.sql"))
+    files = {f"schema/{path.name}": path.read_bytes() for path in schema_paths}
+    manifest = _build_manifest(number, [path.stem for path in schema_paths])
+    if reboot is not None:
+        manifest["reboot"] = reboot
+    files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
+    files[CODE_ARCHIVE] = pack_archive(_collect_code(number), zipfile.ZIP_STORED)
+    return files
+
+
+def get_initial_schema(number: int) -> str:
+    """Return the SQL that creates a new cloud's database on release `number`."""
+    paths = [
+        _PACKAGE_DIRECTORY / "compat/schema.sql",
+        _RELEASES_DIRECTORY / "v1/schema/initial.sql",
+    ]
+    for release in range(2, number + 1):
+        directory = _RELEASES_DIRECTORY / f"v{release}/schema"
+        for phase in ("expand", "contract"):
+            paths += sorted(
+                set(directory.glob(f"{phase}*.sql")) - set(directory.glob("*_undo.sql"))
+            )
+    state = (
+        f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})"
+    )
+    registry, *cloud = (path.read_text() for path in paths)
+    return "\n;\n".join([registry, state, *cloud])
+
+
+def _build_manifest(number: int, schema_names: list[str]) -> dict[str, Any]:
+    manifest = tomllib.loads((_RELEASES_DIRECTORY / "components.toml").read_text())
+    manifest |= tomllib.loads((_RELEASES_DIRECTORY / f"v{number}/manifest.toml").read_text())
+    for component in manifest["components"]:
+        module = f"hitless.releases.v{number}.{component['name']}"
+        component["command"] = ["{python}", "-P", "-m", module]
+        component["environment"] = {"PYTHONPATH": f"{{bundle}}/{CODE_ARCHIVE}"}
+    manifest["schema_steps"] = [
+        {
+            "name": name,
+            "phase": phase,
+            "file": f"schema/{name}.sql",
+            "undo_file": f"schema/{name}_undo.sql" if f"{name}_undo" in schema_names else "",
+        }
+        for phase in ("expand", "migrate", "contract")
+        for name in schema_names
+        if name.startswith(phase) and not name.endswith("_undo")
+    ]
+    return manifest
+
+
+def _collect_code(number: int) -> dict[str, bytes]:
+    directories = [*_SHARED_PACKAGES, *(f"releases/v{index}" for index in range(1, number + 1))]
+    paths = [_PACKAGE_DIRECTORY / "__init__.py", *_RELEASES_DIRECTORY.glob("*.py")]
+    paths.remove(Path(__file__))
+    for directory in directories:
+        paths += (_PACKAGE_DIRECTORY / directory).rglob("*")
+    files = {}
+    for path in paths:
+        if path.is_file() and "__pycache__" not in path.parts:
+            name = path.relative_to(_PACKAGE_DIRECTORY.parent).as_posix()
+            files[name] = path.read_bytes()
+            if path.suffix == ".py":
+                files[f"{name}c"] = _compile_module(name, files[name])
+    return files
+
+
+@functools.cache
+def _compile_module(name: str, source: bytes) -> bytes:
+    """zipimport caches nothing, so without this each process start would compile every module."""
+    header = (
+        importlib.util.MAGIC_NUMBER + _UNCHECKED_HASH_FLAGS + importlib.util.source_hash(source)
+    )
+    return header + marshal.dumps(compile(source, name, "exec", dont_inherit=True))
