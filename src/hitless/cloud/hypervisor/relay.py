@@ -1,0 +1,62 @@
+"""Relays IPv4 packets between the host's TUN and the guest's."""
+
+import errno
+import logging
+import os
+from collections.abc import Callable
+
+from hitless.cloud.hypervisor.poller import Poller
+
+MTU = 1450  # Leaves room for VXLAN on a 1,500-byte underlay.
+# While nobody relays, each direction holds 200 ms of 10,000 packets a second. 16 KiB when empty.
+QUEUE_LENGTH = 2048
+_MAX_PACKET_BYTES = 2048
+_log = logging.getLogger(__name__)
+
+PacketHandler = Callable[[bytes], object]
+
+
+class PacketPath:
+    """One direction of a relay. It starts held."""
+
+    def __init__(self, poller: Poller, source: int, destination: int) -> None:
+        self._poller = poller
+        self._source = source
+        self._destination = destination
+        self._handler: PacketHandler = self.inject
+
+    def hold(self) -> None:
+        """Stop reading, so that up to QUEUE_LENGTH packets wait in the kernel."""
+        self._poller.unregister(self._source)
+
+    def release(self) -> None:
+        """Relay normally, after `hold` or `divert`."""
+        self.divert(self.inject)
+
+    def divert(self, handler: PacketHandler) -> None:
+        """Pass each packet to `handler` instead of the other end; this also ends `hold`."""
+        self._handler = handler
+        self._poller.register(self._source, self._relay_packet)
+
+    def drain(self) -> None:
+        """Pass the packets that wait in the kernel to the current handler now, even if held."""
+        for _ in range(QUEUE_LENGTH):
+            if not self._relay_packet():
+                return
+
+    def inject(self, packet: bytes) -> None:
+        """Write `packet` to the receiving end, whose kernel processes it before this returns."""
+        try:
+            os.write(self._destination, packet)
+        except OSError as error:  # A malformed packet, or an interface that is down.
+            _log.debug("dropped a packet of %d bytes: %s", len(packet), error)
+
+    def _relay_packet(self) -> bool:
+        try:
+            packet = os.read(self._source, _MAX_PACKET_BYTES)
+        except OSError as error:
+            if error.errno == errno.EBADFD:  # The interface was deleted.
+                self.hold()
+            return False
+        self._handler(packet)
+        return True

@@ -1,0 +1,79 @@
+"""System calls that the `os` module of Python 3.11 lacks. Each releases the GIL."""
+
+import ctypes
+import os
+
+library = ctypes.CDLL(None, use_errno=True)
+
+CLONE_NEWNS = 0x00020000
+CLONE_NEWUTS = 0x04000000
+CLONE_NEWIPC = 0x08000000
+CLONE_NEWPID = 0x20000000
+CLONE_NEWNET = 0x40000000
+
+MS_RDONLY = 0x1
+MS_NOSUID = 0x2
+MS_NODEV = 0x4
+MS_NOEXEC = 0x8
+MS_REMOUNT = 0x20
+MS_BIND = 0x1000
+MS_REC = 0x4000
+MS_PRIVATE = 0x40000
+MNT_DETACH = 2
+
+PR_SET_PDEATHSIG = 1
+PR_SET_CHILD_SUBREAPER = 36
+PR_SET_NO_NEW_PRIVS = 38
+
+_SYS_PIDFD_GETFD = 438  # The same on every architecture.
+_FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x3
+
+
+def check_result(result: int, operation: str) -> int:
+    """Return `result` of a call through `library`, or raise OSError if it is negative."""
+    if result < 0:
+        code = ctypes.get_errno()
+        raise OSError(code, f"{operation}: {os.strerror(code)}")
+    return result
+
+
+def unshare(flags: int) -> None:
+    check_result(library.unshare(flags), f"unshare(flags={flags:#x})")
+
+
+def setns(descriptor: int, flags: int) -> None:
+    """Move the calling thread into a namespace; `descriptor` is a namespace file or a pidfd."""
+    check_result(library.setns(descriptor, flags), f"setns(flags={flags:#x})")
+
+
+def mount(source: str, target: str, filesystem: str = "", flags: int = 0, data: str = "") -> None:
+    arguments = map(os.fsencode, (source, target, filesystem))
+    result = library.mount(*arguments, ctypes.c_ulong(flags), data.encode())
+    check_result(result, f"mount(source={source}, target={target})")
+
+
+def umount(target: str, flags: int = 0) -> None:
+    check_result(library.umount2(os.fsencode(target), flags), f"umount(target={target})")
+
+
+def pivot_root(new_root: str, put_old: str) -> None:
+    result = library.pivot_root(os.fsencode(new_root), os.fsencode(put_old))
+    check_result(result, f"pivot_root(new_root={new_root})")
+
+
+def prctl(option: int, value: int) -> None:
+    arguments = map(ctypes.c_ulong, (value, 0, 0, 0))
+    check_result(library.prctl(option, *arguments), f"prctl(option={option})")
+
+
+def pidfd_getfd(pidfd: int, target_descriptor: int) -> int:
+    """Return a close-on-exec duplicate of `target_descriptor` of the process `pidfd`."""
+    arguments = map(ctypes.c_long, (_SYS_PIDFD_GETFD, pidfd, target_descriptor, 0))
+    return check_result(library.syscall(*arguments), f"pidfd_getfd({target_descriptor})")
+
+
+def punch_hole(descriptor: int, offset: int, length: int) -> None:
+    """Free the pages of a range of a file and keep its size."""
+    arguments = map(ctypes.c_int64, (offset, length))
+    result = library.fallocate64(descriptor, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE, *arguments)
+    check_result(result, f"fallocate(offset={offset}, length={length})")

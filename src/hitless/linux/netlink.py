@@ -1,0 +1,146 @@
+"""A blocking rtnetlink client. A socket stays in the network namespace that it was opened in."""
+
+import os
+import socket
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+NLM_F_REQUEST = 0x1
+NLM_F_ACK = 0x4
+NLM_F_REPLACE = 0x100
+NLM_F_EXCL = 0x200
+NLM_F_DUMP = 0x300
+NLM_F_CREATE = 0x400
+NLA_F_NESTED = 0x8000
+
+RTM_NEWLINK = 16
+RTM_DELLINK = 17
+RTM_GETLINK = 18
+RTM_NEWADDR = 20
+RTM_DELADDR = 21
+RTM_GETADDR = 22
+RTM_NEWROUTE = 24
+RTM_DELROUTE = 25
+RTM_GETROUTE = 26
+RTM_NEWQDISC = 36
+
+IFLA_IFNAME = 3
+IFLA_MTU = 4
+IFLA_TXQLEN = 13
+IFLA_AF_SPEC = 26
+IFF_UP = 0x1
+
+LINK_HEADER = struct.Struct("=BxHiII")  # ifinfomsg: family, type, index, flags, change.
+ADDRESS_HEADER = struct.Struct("=BBBBI")  # ifaddrmsg: family, prefix length, flags, scope, index.
+# rtmsg: family, destination length, source length, TOS, table, protocol, scope, type, flags.
+ROUTE_HEADER = struct.Struct("=BBBBBBBBI")
+U32 = struct.Struct("=I")
+
+_MESSAGE_HEADER = struct.Struct("=IHHII")  # Length, type, flags, sequence number, port.
+_ATTRIBUTE_HEADER = struct.Struct("=HH")
+_ERROR_CODE = struct.Struct("=i")
+_NLMSG_ERROR = 2
+_NLMSG_DONE = 3
+_NLM_F_DUMP_INTR = 0x10
+_SOL_NETLINK = 270
+_NETLINK_CAP_ACK = 10
+_RECEIVE_BYTES = 1 << 16
+_BATCH_SIZE = 128  # Each acknowledgement takes about 1 KiB of the 208 KiB receive buffer.
+_MAX_DUMP_ATTEMPTS = 20
+
+
+class Message(NamedTuple):
+    kind: int
+    flags: int
+    payload: bytes
+
+
+def pack_attribute(kind: int, value: bytes) -> bytes:
+    return _ATTRIBUTE_HEADER.pack(len(value) + 4, kind) + value + bytes(-len(value) % 4)
+
+
+def parse_attributes(content: bytes, offset: int = 0) -> dict[int, bytes]:
+    """Return the attributes that start at `offset`, by type without the nested flag."""
+    attributes = {}
+    while offset + 4 <= len(content):
+        length, kind = _ATTRIBUTE_HEADER.unpack_from(content, offset)
+        attributes[kind & 0x3FFF] = content[offset + 4 : offset + length]
+        offset += max(4, (length + 3) & ~3)
+    return attributes
+
+
+class Netlink:
+    def __init__(self) -> None:
+        self.socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)
+        self.socket.setsockopt(_SOL_NETLINK, _NETLINK_CAP_ACK, 1)
+
+    def __enter__(self) -> "Netlink":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.socket.close()
+
+    def execute(self, *messages: Message) -> None:
+        """Send every message, then raise OSError for the first one that failed."""
+        for message, code in zip(messages, self.execute_batch(messages), strict=True):
+            if code:
+                raise OSError(code, f"netlink message type {message.kind}: {os.strerror(code)}")
+
+    def execute_batch(self, messages: Sequence[Message]) -> list[int]:
+        """Send requests that have no reply, and return the errno of each, 0 for success."""
+        codes: list[int] = []
+        for start in range(0, len(messages), _BATCH_SIZE):
+            batch = messages[start : start + _BATCH_SIZE]
+            self.socket.send(b"".join(_pack_message(message, NLM_F_ACK) for message in batch))
+            while len(codes) < start + len(batch):
+                replies = (reply for reply in self._receive() if reply.kind == _NLMSG_ERROR)
+                codes.extend(-_ERROR_CODE.unpack_from(reply.payload)[0] for reply in replies)
+        return codes
+
+    def dump(self, kind: int, payload: bytes) -> list[bytes]:
+        """Return the payloads of a dump, repeating it if a concurrent change interrupted it."""
+        for _ in range(_MAX_DUMP_ATTEMPTS):
+            self.socket.send(_pack_message(Message(kind, 0, payload), NLM_F_DUMP))
+            replies: list[Message] = []
+            while not replies or replies[-1].kind not in (_NLMSG_DONE, _NLMSG_ERROR):
+                replies.extend(self._receive())
+            if code := -_ERROR_CODE.unpack_from(replies[-1].payload)[0]:
+                raise OSError(code, f"netlink dump type {kind}: {os.strerror(code)}")
+            if not any(reply.flags & _NLM_F_DUMP_INTR for reply in replies):
+                return [reply.payload for reply in replies[:-1]]
+        raise InterruptedError(f"netlink dump type {kind}: interrupted {_MAX_DUMP_ATTEMPTS} times")
+
+    def _receive(self) -> Iterator[Message]:
+        content = self.socket.recv(_RECEIVE_BYTES)
+        offset = 0
+        while offset < len(content):
+            length, kind, flags, _, _ = _MESSAGE_HEADER.unpack_from(content, offset)
+            yield Message(kind, flags, content[offset + _MESSAGE_HEADER.size : offset + length])
+            offset += (length + 3) & ~3
+
+
+def _pack_message(message: Message, flags: int) -> bytes:
+    length = _MESSAGE_HEADER.size + len(message.payload)
+    flags |= message.flags | NLM_F_REQUEST
+    return _MESSAGE_HEADER.pack(length, message.kind, flags, 0, 0) + message.payload
+
+
+def build_link_change(index: int, attributes: bytes = b"", *, up: bool = False) -> Message:
+    flags = IFF_UP if up else 0
+    return Message(RTM_NEWLINK, 0, LINK_HEADER.pack(0, 0, index, flags, flags) + attributes)
+
+
+def build_link_deletion(name: str) -> Message:
+    name_attribute = pack_attribute(IFLA_IFNAME, name.encode() + b"\0")
+    return Message(RTM_DELLINK, 0, LINK_HEADER.pack(0, 0, 0, 0, 0) + name_attribute)
+
+
+def build_address_change(kind: int, index: int, address: str, prefix_length: int = 32) -> Message:
+    """Return the request `kind`, RTM_NEWADDR or RTM_DELADDR, for an IPv4 address."""
+    flags = NLM_F_CREATE | NLM_F_REPLACE if kind == RTM_NEWADDR else 0
+    header = ADDRESS_HEADER.pack(socket.AF_INET, prefix_length, 0, 0, index)
+    return Message(kind, flags, header + pack_attribute(2, socket.inet_aton(address)))  # IFA_LOCAL

@@ -1,0 +1,74 @@
+"""TUN interfaces that carry bare IPv4 packets."""
+
+import errno
+import fcntl
+import os
+import socket
+import struct
+
+from hitless.linux import netlink
+from hitless.linux.netlink import U32, Message, Netlink, pack_attribute
+
+_TUNSETIFF = 0x400454CA
+_TUNGETIFF = 0x800454D2
+_IFF_TUN_NO_PI = 0x1001
+_INTERFACE_REQUEST = struct.Struct("=16sH22x")
+_QDISC_HEADER = struct.Struct("=BxxxiIII")  # tcmsg: family, index, handle, parent, info.
+_TC_H_ROOT = 0xFFFFFFFF
+_TCA_KIND = 1
+_IFLA_INET6_ADDR_GEN_MODE = 8
+_RTA_OIF = 4
+
+
+def create_tun(name: str, mtu: int, queue_length: int, device_directory: int) -> int:
+    """Create the interface `name`, set it up, and return its non-blocking descriptor.
+
+    `device_directory` is a descriptor of /dev. The interface lives until its last descriptor is
+    closed, which blocks for tens of milliseconds.
+    """
+    descriptor = os.open("net/tun", os.O_RDWR | os.O_NONBLOCK, dir_fd=device_directory)
+    fcntl.ioctl(descriptor, _TUNSETIFF, _INTERFACE_REQUEST.pack(name.encode(), _IFF_TUN_NO_PI))
+    index = socket.if_nametoindex(name)
+    sizes = pack_attribute(netlink.IFLA_MTU, U32.pack(mtu))
+    sizes += pack_attribute(netlink.IFLA_TXQLEN, U32.pack(queue_length))
+    # Writing the equivalent sysctl for each interface makes mass creation superlinear.
+    ipv6_options = pack_attribute(socket.AF_INET6, pack_attribute(_IFLA_INET6_ADDR_GEN_MODE, b"\1"))
+    # The TUN has a queue of its own, so a qdisc would only cost memory.
+    qdisc = _QDISC_HEADER.pack(0, index, 0, _TC_H_ROOT, 0) + pack_attribute(_TCA_KIND, b"noqueue\0")
+    with Netlink() as connection:
+        connection.execute(
+            netlink.build_link_change(index, sizes),
+            netlink.build_link_change(index, pack_attribute(netlink.IFLA_AF_SPEC, ipv6_options)),
+            Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, qdisc),
+            netlink.build_link_change(index, up=True),
+        )
+    return descriptor
+
+
+def configure_default_interface(name: str, address: str) -> None:
+    """Give `name` the IPv4 `address` and the default route, and set the loopback interface up."""
+    index = socket.if_nametoindex(name)
+    # The main table, protocol "static", scope "link", type "unicast".
+    route = netlink.ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 254, 4, 253, 1, 0)
+    route += pack_attribute(_RTA_OIF, U32.pack(index))
+    with Netlink() as connection:
+        connection.execute(
+            netlink.build_link_change(1, up=True),
+            netlink.build_address_change(netlink.RTM_NEWADDR, index, address),
+            Message(netlink.RTM_NEWROUTE, netlink.NLM_F_CREATE, route),
+        )
+
+
+def delete_tun(descriptor: int) -> None:
+    """Delete the interface of `descriptor`, if it still exists, from the caller's namespace.
+
+    Other copies of the descriptor then close without delay.
+    """
+    try:
+        request = fcntl.ioctl(descriptor, _TUNGETIFF, bytes(_INTERFACE_REQUEST.size))
+    except OSError as error:
+        if error.errno == errno.EBADFD:
+            return
+        raise
+    with Netlink() as connection:
+        connection.execute(netlink.build_link_deletion(request[:16].rstrip(b"\0").decode()))
