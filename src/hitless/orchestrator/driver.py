@@ -149,6 +149,9 @@ class Driver(Protocol):
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         """Return the hosts that differ from `known_revisions`; None for a removed host."""
 
+    async def get_host(self, name: str) -> Host | None:
+        """Return one host at a cost that is independent of the fleet's size; None if removed."""
+
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
         """Claim every destination, and cordon the host `cordon` for `owner`, or change nothing.
 

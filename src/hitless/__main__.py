@@ -1,0 +1,3 @@
+from hitless.cli.main import main
+
+main(prog_name="hitless")

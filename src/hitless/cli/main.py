@@ -1,0 +1,34 @@
+"""The `hitless` program. A command's module is imported only when that command runs."""
+
+import importlib
+
+import click
+
+# Command name to "MODULE:ATTRIBUTE" under hitless.cli.
+_COMMANDS = {
+    "lab": "lab:lab",
+    "node": "node:node",
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _COMMANDS:
+            return None
+        module, attribute = _COMMANDS[cmd_name].split(":")
+        command: click.Command = getattr(
+            importlib.import_module(f"hitless.cli.{module}"), attribute
+        )
+        return command
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="hitless")
+def main() -> None:
+    """Upgrade every layer of a running private cloud while its guests keep running.
+
+    Exit codes: 0 success, 1 error, 2 usage, 3 blocked or paused, 4 timeout.
+    """

@@ -1,0 +1,82 @@
+"""What an upgrade or a rollback will do. `planner` builds it; the journal stores it."""
+
+from typing import Literal
+
+import msgspec
+
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.policy import Policy
+from hitless.protocol.manifest import Feature
+
+Direction = Literal["upgrade", "rollback"]
+# "switch": in place, by each component's switch method; guests are handed off.
+# "partial_drain": migrate the guests that cannot be handed off, then switch in place.
+# "reboot": move every guest, primary or traffic away, then install, reboot and verify.
+Strategy = Literal["switch", "partial_drain", "reboot"]
+StepKind = Literal[
+    "preflight",
+    "stage",
+    "expand",
+    "role",
+    "migrate",
+    "activate",
+    "hold",
+    "commit_contract",
+    "contract",
+    "deactivate",
+    "undo_schema",
+]
+
+
+class PlanStep(msgspec.Struct, frozen=True):
+    kind: StepKind
+    subject: str = ""  # The name of a role or of a schema step.
+    after: tuple[str, ...] = ()  # The names of the steps that must finish first.
+
+    @property
+    def name(self) -> str:
+        return f"{self.kind}:{self.subject}" if self.subject else self.kind
+
+
+class NodePlan(msgspec.Struct, frozen=True):
+    name: str
+    role: str
+    strategy: Strategy
+    runs_guests: bool
+    rack: str = ""
+    guest_count: int = 0
+
+
+class ComponentPlan(msgspec.Struct, frozen=True):
+    name: str
+    roles: tuple[str, ...]
+    switch: str
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    duration_s: float  # Soak included; blocked hosts excluded.
+    soak_s: float
+    fits_window: bool
+    smallest_host_limit: int | None  # That fits the window; None if no limit does.
+    effective_host_limit: int  # The policy's limit, lowered to what spare capacity supports.
+    migrated_mib: float = 0
+    blockers: tuple[Blocker, ...] = ()  # Guests and pools that are expected to pause the drain.
+
+
+class Plan(msgspec.Struct, frozen=True):
+    direction: Direction
+    source_release: str
+    target_release: str  # In a rollback, the older release.
+    bundle_digest: str  # Of the newer release.
+    fingerprint: str  # Of the bundle, the policy and the set of nodes; detects a stale plan.
+    policy: Policy
+    steps: tuple[PlanStep, ...]  # In a topological order.
+    nodes: tuple[NodePlan, ...]  # The nodes to change.
+    wave_sizes: tuple[int, ...]  # Cumulative host counts; a soak follows each but the last.
+    components: tuple[ComponentPlan, ...] = ()
+    features: tuple[Feature, ...] = ()
+    reboot_duration_s: float = 0
+    rollback_ends_at: str = "contract"
+    blockers: tuple[Blocker, ...] = ()  # From the preflight.
+    forecast: Forecast | None = None
+    format_version: Literal[1] = 1

@@ -1,0 +1,26 @@
+"""The operator's limits for one upgrade or rollback."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from hitless.protocol.configuration import Strict
+
+MAX_DURATION_S = 30 * 86400
+HostCount = Annotated[int, Meta(ge=1, le=100_000)]
+Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
+Ratio = Annotated[float, Meta(ge=0, le=1)]
+
+
+class Policy(Strict, frozen=True):
+    max_hosts_in_maintenance: HostCount = 1
+    max_hosts_in_maintenance_per_rack: HostCount | None = None
+    soak_s: Duration = 300
+    window_s: Duration = 8 * 3600  # Counted from `apply` or `resume`.
+    canary_hosts: tuple[str, ...] = ()  # The first wave. By default, one host.
+    wave_ratios: tuple[Ratio, ...] = (0.05, 0.25, 0.5)  # Cumulative; the rest is the last wave.
+    finalize: bool = False  # Contract without waiting for `hitless finalize`.
+    # The share of each pool's memory that drains leave free for tenant creates.
+    create_reserve_ratio: Ratio = 0.02
+    # Pools whose busy guests may be slowed during a migration, and by how much.
+    max_throttle_ratios: dict[str, Annotated[float, Meta(ge=0, le=0.4)]] = {}

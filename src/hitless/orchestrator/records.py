@@ -1,0 +1,216 @@
+"""The journal's record types, and the notices that share the event feed with them.
+
+In JSON each has a `type`: its class name in snake case. A record that ends in `Started` is an
+intent, and is committed before its effect.
+"""
+
+import re
+from typing import Literal
+
+import msgspec
+
+from hitless.orchestrator.driver import Blocker, Move
+from hitless.orchestrator.plan import Plan, Strategy
+from hitless.orchestrator.policy import Policy
+from hitless.protocol.node_api import StepState
+
+JOURNAL_FORMAT_VERSION = 1
+
+# "restore" is a switch back, after a failed step or gate.
+NodeAction = Literal["switch", "restore", "install", "undo", "reboot", "verify", "verify_undo"]
+# "restored": the node failed and runs its previous release. "abandoned": it is not done yet.
+MaintenanceResult = Literal["completed", "restored", "abandoned"]
+
+
+def _get_tag(class_name: str) -> str:
+    return re.sub(r"(?<!^)(?=[A-Z])", "_", class_name).lower()
+
+
+class _Tagged(msgspec.Struct, frozen=True, tag=_get_tag, tag_field="type"):
+    pass
+
+
+class OperationStarted(_Tagged, frozen=True):
+    """An upgrade, or the rollback that replaces it. The entry's sequence is the operation's ID."""
+
+    plan: Plan
+    window_end: float
+
+
+class PolicyChanged(_Tagged, frozen=True):
+    policy: Policy
+    window_end: float
+
+
+class StepStarted(_Tagged, frozen=True):
+    step: str  # PlanStep.name, such as "expand:servers", "role:host" or "activate".
+
+
+class StepFinished(_Tagged, frozen=True):
+    step: str
+
+
+class MaintenanceStarted(_Tagged, frozen=True):
+    """Committed before the cordon. The node counts against the limit until MaintenanceEnded."""
+
+    node: str
+    role: str
+    strategy: Strategy
+    baseline: bytes = b""
+
+
+class MaintenanceEnded(_Tagged, frozen=True):
+    """Committed after the uncordon."""
+
+    node: str
+    result: MaintenanceResult
+
+
+class BaselineRecorded(_Tagged, frozen=True):
+    """Replaces the node's baseline after its guests have left."""
+
+    node: str
+    baseline: bytes
+
+
+class ActionStarted(_Tagged, frozen=True):
+    node: str
+    action: NodeAction
+    step_id: str  # The ID under which the node agent applies it once.
+    release: str
+    boot_id: str = ""  # Of a reboot.
+
+
+class ActionFinished(_Tagged, frozen=True):
+    node: str
+    action: NodeAction
+    step_id: str
+    state: StepState
+    detail: str = ""
+    handoff_pause_ms: float | None = None
+
+
+class NodeFailed(_Tagged, frozen=True):
+    """A step or a gate failed. The node is restored next."""
+
+    node: str
+    blockers: tuple[Blocker, ...]
+
+
+class MigrationStarted(_Tagged, frozen=True):
+    move: Move
+    memory_mib: int
+
+
+class MigrationFinished(_Tagged, frozen=True):
+    move: Move
+    state: Literal["completed", "aborted"]
+    copied_mib: float = 0
+    detail: str = ""
+
+
+class SoakStarted(_Tagged, frozen=True):
+    wave_index: int
+
+
+class SoakFinished(_Tagged, frozen=True):
+    wave_index: int
+
+
+class Paused(_Tagged, frozen=True):
+    """Starts a pause, or replaces the blockers of the current one."""
+
+    blockers: tuple[Blocker, ...]
+    needs_resume: bool  # Otherwise it ends by itself after a fresh check.
+
+
+class Resumed(_Tagged, frozen=True):
+    window_end: float
+
+
+class ReadyToFinalize(_Tagged, frozen=True):
+    """The upgrade holds here until `finalize` or `rollback`."""
+
+
+class FinalizeRequested(_Tagged, frozen=True):
+    window_end: float
+
+
+class OperationFinished(_Tagged, frozen=True):
+    state: Literal["finalized", "rolled_back"]
+
+
+class HostDeferred(_Tagged, frozen=True):
+    node: str
+    deferred: bool
+
+
+class ManualCommand(_Tagged, frozen=True):
+    """An operator's command outside the plan, such as "host cordon" or "member remove"."""
+
+    command: str
+    subject: str
+    detail: str = ""
+
+
+Record = (
+    OperationStarted
+    | PolicyChanged
+    | StepStarted
+    | StepFinished
+    | MaintenanceStarted
+    | MaintenanceEnded
+    | BaselineRecorded
+    | ActionStarted
+    | ActionFinished
+    | NodeFailed
+    | MigrationStarted
+    | MigrationFinished
+    | SoakStarted
+    | SoakFinished
+    | Paused
+    | Resumed
+    | ReadyToFinalize
+    | FinalizeRequested
+    | OperationFinished
+    | HostDeferred
+    | ManualCommand
+)
+
+
+class Entry(_Tagged, frozen=True):
+    sequence: int  # From 1, without gaps.
+    time: float
+    epoch: int
+    record: Record
+    actor: str = ""  # The user who gave the command; empty for the orchestrator itself.
+
+
+class UpcomingNodes(_Tagged, frozen=True):
+    """Notice: the nodes of `role` that are expected to enter maintenance next, in order."""
+
+    role: str
+    nodes: tuple[str, ...]
+
+
+class StepProgress(_Tagged, frozen=True):
+    """Notice: the rows of a schema step, or the nodes of a stage or role step."""
+
+    step: str
+    completed_count: int
+    total_count: int
+
+
+class ActionObserved(_Tagged, frozen=True):
+    """Notice: the node agent has answered, and ActionFinished is not committed yet."""
+
+    node: str
+    action: NodeAction
+
+
+class Heartbeat(_Tagged, frozen=True):
+    """Notice: sent on an idle feed, so that a client can detect a stopped server."""
+
+
+Notice = UpcomingNodes | StepProgress | ActionObserved | Heartbeat  # Never stored.
+Event = Entry | Notice

@@ -1,0 +1,241 @@
+"""The client of the operator API. It finds the leader, and follows it through a failover.
+
+Every command is idempotent, so a request whose outcome is unknown is sent again.
+"""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+import msgspec
+
+from hitless.orchestrator.driver import Member
+from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.records import Entry, Event, Heartbeat
+from hitless.orchestrator.status import HostStatus, ReleaseStatus, Status
+from hitless.protocol.node_api import NodeStatus
+from hitless.server.config import ClientConfig
+from hitless.server.messages import (
+    ApplyRequest,
+    CheckReply,
+    ErrorReply,
+    HostAction,
+    LeaderReply,
+    PauseRequest,
+    PolicyChange,
+    ReleaseRequest,
+    RemoveHostReply,
+    RemoveHostRequest,
+    RollbackRequest,
+)
+
+T = TypeVar("T")
+_RETRY_INTERVAL_S = 0.2
+_RESPONSE_TIMEOUT_S = 3.0  # Of requests that a server answers from memory, and of an idle feed.
+
+
+class ApiError(Exception):
+    """The server answered and refused."""
+
+    def __init__(self, reply: ErrorReply) -> None:
+        super().__init__(reply.message)
+        self.code = reply.code
+        self.blockers = reply.blockers
+
+
+class OperatorClient:
+    """Methods raise ApiError, or ConnectionError after `retry_timeout_s` without a leader."""
+
+    def __init__(self, config: ClientConfig, *, retry_timeout_s: float = 45) -> None:
+        self._urls = [url.rstrip("/") for url in config.urls]
+        self._retry_timeout_s = retry_timeout_s
+        self._leader_url: str | None = None
+        token = Path(config.token_file).read_text().strip()
+        self._http = httpx.AsyncClient(
+            verify=ssl.create_default_context(cafile=config.authority),
+            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+            timeout=_RESPONSE_TIMEOUT_S,
+            trust_env=False,
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._http.aclose()
+
+    async def get_leader(self) -> LeaderReply:
+        return await self.request("GET", "/v1/leader", LeaderReply)
+
+    async def get_status(self) -> Status:
+        return await self.request("GET", "/v1/status", Status)
+
+    async def get_history(self, after_sequence: int = 0) -> list[Entry]:
+        entries: list[Entry] = []
+        while page := await self.request("GET", f"/v1/history?after={after_sequence}", list[Entry]):
+            entries += page
+            after_sequence = page[-1].sequence
+        return entries
+
+    async def check(self, release: str) -> CheckReply:
+        return await self.request("POST", "/v1/check", CheckReply, ReleaseRequest(release))
+
+    async def stage(self, release: str) -> None:
+        await self.request("POST", "/v1/stage", dict, ReleaseRequest(release))
+
+    async def plan(self, request: ApplyRequest) -> Plan:
+        return await self.request("POST", "/v1/plan", Plan, request)
+
+    async def plan_rollback(self, request: RollbackRequest) -> Plan:
+        return await self.request("POST", "/v1/rollback/plan", Plan, request)
+
+    async def apply(self, request: ApplyRequest) -> Status:
+        """Return once the upgrade is journaled."""
+        return await self.request("POST", "/v1/apply", Status, request)
+
+    async def roll_back(self, request: RollbackRequest) -> Status:
+        return await self.request("POST", "/v1/rollback", Status, request)
+
+    async def pause(self, comment: str = "") -> Status:
+        return await self.request("POST", "/v1/pause", Status, PauseRequest(comment))
+
+    async def resume(self, change: PolicyChange | None = None) -> Status:
+        return await self.request("POST", "/v1/resume", Status, change or PolicyChange())
+
+    async def change_policy(self, change: PolicyChange) -> Status:
+        return await self.request("PATCH", "/v1/policy", Status, change)
+
+    async def finalize(self) -> Status:
+        return await self.request("POST", "/v1/finalize", Status)
+
+    async def list_hosts(self) -> list[HostStatus]:
+        return await self.request("GET", "/v1/hosts", list[HostStatus])
+
+    async def run_host_action(self, host: str, action: HostAction) -> None:
+        """Return once the action is complete: for "drain", once the host is empty."""
+        await self.request("POST", _format_path("hosts", host, action), dict)
+
+    async def remove_host(self, host: str, *, powered_off: bool = False) -> RemoveHostReply:
+        path = _format_path("hosts", host, "remove")
+        return await self.request("POST", path, RemoveHostReply, RemoveHostRequest(powered_off))
+
+    async def list_members(self) -> list[Member]:
+        return await self.request("GET", "/v1/members", list[Member])
+
+    async def remove_member(self, node: str, component: str) -> None:
+        await self.request("DELETE", _format_path("members", node, component), dict)
+
+    async def list_releases(self) -> list[ReleaseStatus]:
+        return await self.request("GET", "/v1/releases", list[ReleaseStatus])
+
+    async def get_node_status(self, node: str) -> NodeStatus:
+        return await self.request("GET", _format_path("nodes", node), NodeStatus)
+
+    async def stage_node(self, node: str, release: str) -> NodeStatus:
+        path = _format_path("nodes", node, "stage")
+        return await self.request("POST", path, NodeStatus, ReleaseRequest(release))
+
+    async def switch_node(self, node: str, release: str) -> NodeStatus:
+        path = _format_path("nodes", node, "switch")
+        return await self.request("POST", path, NodeStatus, ReleaseRequest(release))
+
+    async def follow_events(self, after_sequence: int = 0) -> AsyncIterator[Event]:
+        """Yield each entry after `after_sequence` once and in order, and the live notices."""
+        decoder = msgspec.json.Decoder(Event)
+        while True:
+            await self.get_leader()
+            url = f"{self._leader_url}/v1/events?after={after_sequence}"
+            try:
+                async with self._http.stream("GET", url) as response:
+                    if response.is_error:
+                        await response.aread()
+                        _check_response(response)
+                    async for line in response.aiter_lines():
+                        event = decoder.decode(line)
+                        if isinstance(event, Entry):
+                            after_sequence = event.sequence
+                        if not isinstance(event, Heartbeat):
+                            yield event
+            except (httpx.TransportError, ConnectionError):
+                await asyncio.sleep(_RETRY_INTERVAL_S)
+            self._leader_url = None
+
+    async def request(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
+        content = None if body is None else msgspec.json.encode(body)
+        loop = asyncio.get_running_loop()
+        deadline = None
+        while True:
+            try:
+                url = self._leader_url = self._leader_url or await self._find_leader()
+                response = await self._send_to_leader(url, method, path, content)
+                _check_response(response)
+                return msgspec.json.decode(response.content, type=reply_type)
+            except (httpx.TransportError, ConnectionError) as error:
+                self._leader_url = None
+                deadline = deadline or loop.time() + self._retry_timeout_s
+                if loop.time() >= deadline:
+                    raise ConnectionError(
+                        f"{method} {path} failed for {self._retry_timeout_s:g} s: {error}"
+                    ) from None
+                await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def _send_to_leader(
+        self, url: str, method: str, path: str, content: bytes | None
+    ) -> httpx.Response:
+        """A command may run for hours, so it waits for as long as `url` remains the leader."""
+        timeout = httpx.Timeout(_RESPONSE_TIMEOUT_S, read=None)
+        sending = asyncio.create_task(
+            self._http.request(method, url + path, content=content, timeout=timeout)
+        )
+        try:
+            while not (await asyncio.wait([sending], timeout=1))[0]:
+                if await self._find_leader() != url and not sending.done():
+                    raise ConnectionError(f"{url} is no longer the leader")
+            return sending.result()
+        finally:
+            sending.cancel()
+
+    async def _find_leader(self) -> str:
+        async def query_server(url: str) -> str:
+            try:
+                _check_response(await self._http.get(f"{url}/v1/leader"))
+            except (httpx.TransportError, ConnectionError) as error:
+                raise ConnectionError(f"{url}: {str(error) or type(error).__name__}") from None
+            return url
+
+        tasks = [asyncio.create_task(query_server(url)) for url in self._urls]
+        failures = []
+        try:
+            for completed in asyncio.as_completed(tasks):
+                try:
+                    return await completed
+                except ConnectionError as error:
+                    failures.append(str(error))
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        raise ConnectionError(f"no leader ({'; '.join(sorted(failures))})")
+
+
+def _format_path(*segments: str) -> str:
+    return "/v1/" + "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+
+
+def _check_response(response: httpx.Response) -> None:
+    if not response.is_error:
+        return
+    try:
+        reply = msgspec.json.decode(response.content, type=ErrorReply)
+    except msgspec.DecodeError:
+        reply = ErrorReply("refused", f"HTTP {response.status_code}: {response.text[:200]}")
+    if reply.code in ("not_leader", "unavailable"):
+        raise ConnectionError(reply.message)
+    raise ApiError(reply)

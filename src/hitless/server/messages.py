@@ -1,0 +1,74 @@
+"""The bodies of the operator API. Requests and replies are JSON; errors are `ErrorReply`."""
+
+from typing import Literal
+
+import msgspec
+
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.policy import Duration, HostCount, Policy
+from hitless.protocol.configuration import Strict
+from hitless.protocol.manifest import Name
+
+ErrorCode = Literal[
+    "invalid_request",
+    "unauthenticated",
+    "forbidden",
+    "not_found",
+    "refused",
+    "blocked",
+    "not_leader",
+    "unavailable",
+]
+HostAction = Literal["cordon", "uncordon", "drain", "defer", "undefer"]
+
+
+class ErrorReply(msgspec.Struct, frozen=True):
+    code: ErrorCode
+    message: str
+    blockers: tuple[Blocker, ...] = ()
+
+
+class LeaderReply(msgspec.Struct, frozen=True):
+    name: str
+    url: str
+    epoch: int
+
+
+class ReleaseRequest(Strict, frozen=True):
+    release: Name
+
+
+class ApplyRequest(Strict, frozen=True):
+    release: Name
+    policy: Policy = msgspec.field(default_factory=Policy)
+    fingerprint: str = ""  # Of a reviewed plan; the request is refused if that plan is stale.
+
+
+class RollbackRequest(Strict, frozen=True):
+    policy: Policy = msgspec.field(default_factory=lambda: Policy(soak_s=0))
+    fingerprint: str = ""
+
+
+class PauseRequest(Strict, frozen=True):
+    comment: str = ""
+
+
+class PolicyChange(Strict, frozen=True):
+    """A field that is None keeps its value. `window_s` counts from now."""
+
+    max_hosts_in_maintenance: HostCount | None = None
+    max_hosts_in_maintenance_per_rack: HostCount | None = None
+    soak_s: Duration | None = None
+    window_s: Duration | None = None
+
+
+class RemoveHostRequest(Strict, frozen=True):
+    powered_off: bool = False
+
+
+class RemoveHostReply(msgspec.Struct, frozen=True):
+    guest_ids: tuple[str, ...]
+
+
+class CheckReply(msgspec.Struct, frozen=True):
+    blockers: tuple[Blocker, ...]
