@@ -1,0 +1,144 @@
+"""The report of `lab run` and `lab simulate`. A figure that a run did not measure is None."""
+
+import math
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+Result = Literal["pass", "fail", "invalid"]
+
+
+class Violation(msgspec.Struct, frozen=True):
+    promise: str  # "G1" to "S2", or "expected" for the scenario's [expected] table.
+    detail: str
+
+
+class Pause(msgspec.Struct, frozen=True):
+    reason: str
+    subject: str
+    duration_s: float
+
+
+class FaultOutcome(msgspec.Struct, frozen=True):
+    id: str
+    fired: bool
+
+
+class Distribution(msgspec.Struct, frozen=True):
+    count: int = 0
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+
+class Pings(msgspec.Struct, frozen=True):
+    sent: int
+    lost: int
+    excused: int = 0  # Of `lost`: sent while a fault hit that guest's data path.
+
+
+class ApiFigures(msgspec.Struct, frozen=True):
+    request_count: int
+    first_attempt_success_ratio: float | None
+    p99_ms: float | None
+    baseline_p99_ms: float | None
+    p50_ms: float | None = None
+    refused_count: int = 0
+    unknown_outcome_count: int = 0
+    longest_write_outage_s: float | None = None
+
+
+class Operation(msgspec.Struct, frozen=True):
+    """One upgrade or rollback, from its command to the last state that it reached."""
+
+    kind: Literal["upgrade", "rollback"]
+    release: int  # The release that it moves the cloud to.
+    duration_s: float
+
+
+class Report(msgspec.Struct, kw_only=True):
+    result: Result
+    final_state: str
+    host_count: int
+    guest_count: int
+    makespan_s: float | None = None
+    soak_s: float | None = None
+    paused_s: float | None = None
+    lower_bound_s: float | None = None
+    violations: list[Violation] = []
+    invalid_reasons: list[str] = []
+    pauses: list[Pause] = []
+    faults: list[FaultOutcome] = []
+    operations: list[Operation] = []
+    handoff_pause_ms: Distribution | None = None  # One sample for each guest in each handoff.
+    migration_pause_ms: Distribution | None = None
+    host_maintenance_ms: Distribution | None = None
+    pings: Pings | None = None
+    api: ApiFigures | None = None
+    migrated_to_drained_memory_ratio: float | None = None
+    probe_counts: dict[str, int] = {}  # How much evidence of each kind the result rests on.
+    extra: dict[str, float] = {}  # Figures that only one kind of run has.
+    scenario: str = ""
+    seed: int | None = None
+    simulated: bool = False
+    format_version: Literal[1] = 1
+
+
+def get_percentile(sorted_values: Sequence[float], ratio: float) -> float:
+    """Return the nearest-rank percentile of the non-empty `sorted_values`."""
+    return sorted_values[max(math.ceil(ratio * len(sorted_values)) - 1, 0)]
+
+
+def summarize_values(values: Iterable[float]) -> Distribution:
+    ordered = sorted(values)
+    if not ordered:
+        return Distribution()
+    p50, p99, maximum = (round(get_percentile(ordered, ratio), 3) for ratio in (0.5, 0.99, 1))
+    return Distribution(len(ordered), p50, p99, maximum)
+
+
+def decide_result(violations: Sequence[Violation], invalid_reasons: Sequence[str]) -> Result:
+    """A violation is evidence even when other data is missing, so it takes precedence."""
+    return "fail" if violations else "invalid" if invalid_reasons else "pass"
+
+
+def write_report(report: Report, path: str | Path) -> None:
+    Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+
+
+def format_report(report: Report) -> str:
+    """Return a summary for a terminal."""
+    label = " (simulated)" if report.simulated else ""
+    rows = [
+        ("Result", f"{report.result}{label}"),
+        ("Final state", report.final_state),
+        ("Fleet", f"{report.host_count} hosts, {report.guest_count} guests"),
+    ]
+    if report.makespan_s is not None:
+        rows.append(("Makespan", f"{report.makespan_s:.1f} s"))
+    rows += [
+        (item.kind.capitalize(), f"to release {item.release} in {item.duration_s:.1f} s")
+        for item in report.operations
+    ]
+    for name, item in (
+        ("Handoff pause", report.handoff_pause_ms),
+        ("Migration pause", report.migration_pause_ms),
+        ("Host maintenance", report.host_maintenance_ms),
+    ):
+        if item and item.count:
+            figures = f"p50 {item.p50:.1f} ms, p99 {item.p99:.1f} ms, max {item.max:.1f} ms"
+            rows.append((name, f"{figures} ({item.count:,} samples)"))
+    if report.pings:
+        excused = f" ({report.pings.excused:,} under a fault)" if report.pings.excused else ""
+        rows.append(("Pings", f"{report.pings.sent:,} sent, {report.pings.lost:,} lost{excused}"))
+    if api := report.api:
+        latency = f"p99 {api.p99_ms} ms (baseline {api.baseline_p99_ms} ms)"
+        rows.append(
+            ("API", f"{api.request_count:,} requests, {api.refused_count} refused, {latency}")
+        )
+    rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in report.pauses]
+    rows += [(f"Violation {item.promise}", item.detail) for item in report.violations]
+    rows += [("Invalid", reason) for reason in report.invalid_reasons]
+    return "\n".join(f"{name:<19}{text}" for name, text in rows)
