@@ -1,0 +1,95 @@
+import asyncio
+
+import asyncpg
+import msgspec
+import pytest
+
+from hitless.database.client import Database
+from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from tests.support.postgres import PostgresServer, find_free_port
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def server():
+    server = PostgresServer()
+    server.initialize()
+    server.start()
+    yield server
+    server.remove()
+
+
+@pytest.fixture
+async def database(server):
+    config = server.create_database()
+    addresses = (f"127.0.0.1:{find_free_port()}", *config.addresses)
+    database = Database(msgspec.structs.replace(config, addresses=addresses))
+    await database.execute("CREATE TABLE items (key integer PRIMARY KEY)")
+    yield database
+    await database.close()
+
+
+async def remove_quorum(server):
+    """Require a standby that does not exist, as for a deposed primary."""
+    server.run_sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+    server.run_sql("SELECT pg_reload_conf(), pg_sleep(0.3)")
+
+
+async def test_read_without_a_quorum_is_refused(server, database):
+    await remove_quorum(server)
+    with pytest.raises(DatabaseUnavailableError):
+        await database.fetch("TABLE items")
+
+
+async def test_write_that_changes_no_row_still_needs_a_quorum(server, database):
+    await database.execute("INSERT INTO items VALUES (1)")
+    await remove_quorum(server)
+    with pytest.raises(OutcomeUnknownError):
+        await database.execute("INSERT INTO items VALUES (1) ON CONFLICT DO NOTHING")
+
+
+async def test_error_derived_from_an_unconfirmed_read_is_withheld(server, database):
+    await remove_quorum(server)
+    with pytest.raises(DatabaseUnavailableError):
+        async with database.transaction() as connection:
+            raise LookupError(await connection.fetch("TABLE items"))
+
+
+async def test_cancelled_commit_wait_is_not_a_success(server, database):
+    await remove_quorum(server)
+
+    async def insert():
+        async with database.transaction(timeout_s=60) as connection:
+            await connection.execute("INSERT INTO items VALUES (1)")
+
+    commit = asyncio.create_task(insert())
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    await wait_until(lambda: server.run_sql(cancel) or commit.done())
+    with pytest.raises(OutcomeUnknownError):
+        await commit
+
+
+async def test_late_transaction_has_no_effect(database):
+    with pytest.raises(DatabaseUnavailableError):
+        async with database.transaction(timeout_s=0.2) as connection:
+            await connection.execute("INSERT INTO items VALUES (1); SELECT pg_sleep(5)")
+    assert await database.fetch("TABLE items") == []
+
+
+async def test_statement_error_reaches_the_caller(database):
+    await database.execute("INSERT INTO items VALUES (1)")
+    with pytest.raises(asyncpg.UniqueViolationError):
+        await database.execute("INSERT INTO items VALUES (1)")
+    assert len(await database.fetch("TABLE items")) == 1
+
+
+async def test_listener_is_told_of_a_reconnect(server, database):
+    payloads = []
+    database.listen("changes", payloads.append)
+    await wait_until(lambda: payloads == [""])
+    server.stop()
+    server.start()
+    await wait_until(lambda: payloads == ["", ""])
+
+    await database.execute("NOTIFY changes, 'payload'")
+    await wait_until(lambda: payloads == ["", "", "payload"])
