@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from hitless.database.config import DatabaseConfig
+from hitless.lab.guest.protocol import Workload
 from hitless.lab.layout import PlannedGuest, PlannedHost
 from hitless.lab.scenario import Network, Scenario
 
@@ -46,6 +47,11 @@ class LabNode(msgspec.Struct, frozen=True):
     @property
     def network_namespace(self) -> Path:
         return self.init_directory / "ns/net"
+
+    @property
+    def command_prefix(self) -> list[str]:
+        """Runs the command that follows it in the node's network namespace."""
+        return ["nsenter", f"--net={self.network_namespace}", "--"]
 
     @property
     def config_directory(self) -> Path:
@@ -95,8 +101,9 @@ class LabGuest(msgspec.Struct, frozen=True):
 
     plan: PlannedGuest
     guest_id: str
+    address: str
     floating_address: str
-    user_data: str
+    workload: Workload
     volume_id: str
 
 

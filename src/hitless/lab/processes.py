@@ -1,6 +1,7 @@
 """A lab's processes, from the kernel's process table. PIDs are as the caller sees them."""
 
 import contextlib
+import fcntl
 import os
 import re
 from pathlib import Path
@@ -9,74 +10,86 @@ import msgspec
 
 from hitless.lab.description import LabDescription
 
-_SERVICE_MODULE = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
+_NS_GET_PARENT = 0xB702
+_SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
+_OTHER_COMMANDS = {
+    "node_agent": re.compile(rb"\0-m\0hitless\0node\0serve\0"),
+    "server": re.compile(rb"\0-m\0hitless\0server\0"),
+    "patroni": re.compile(rb"\0-m\0patroni\0"),
+    **{
+        name: re.compile(rb"\A([^\0]*/)?%s\0" % name.encode())
+        for name in ("postgres", "etcd", "haproxy", "nbdkit")
+    },
+}
 
 
 class LabProcess(msgspec.Struct, frozen=True):
     node: str
     pid: int
     start_ticks: int  # With `pid`, identifies the process.
-    # A release's component, "guest", the name of the unit whose main process it is (node_agent,
-    # server, patroni, etcd, haproxy, nbdkit), "postgres" for a postmaster, or "" for any other.
+    # A release's component, "guest", a key of _OTHER_COMMANDS, or "" for any other process.
     component: str
     release: int | None = None
     guest_id: str = ""
     guest_address: str = ""  # Private.
 
 
-class ProcessScanner:
-    """Remembers what each process is, so a repeated scan reads one small file for each."""
-
+class ProcessTable:
     def __init__(self, description: LabDescription) -> None:
-        self.description = description
-        self._known: dict[tuple[int, int, bytes], LabProcess | None] = {}
+        self._nodes_by_namespace: dict[int, str] = {}
+        self.refresh_nodes(description)
 
-    def scan_processes(self) -> list[LabProcess]:
-        pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
-        nodes = self._map_namespaces()
-        known = {}
-        for pid in pids:
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-                    fields = file.read(1024).rpartition(b") ")[2].split()
-                if fields[0] == b"Z":
-                    continue
-                # The address of the arguments changes when the process calls exec.
-                key = (pid, int(fields[19]), fields[45])
-                if key in self._known:
-                    known[key] = self._known[key]
-                elif node := nodes.get(os.readlink(f"/proc/{pid}/ns/pid")):
-                    known[key] = _identify_process(node, pid, key[1], int(fields[1]))
-        self._known = known
-        return [process for process in known.values() if process]
-
-    def _map_namespaces(self) -> dict[str, str]:
-        nodes = {}
-        for node in self.description.get_local_nodes():
+    def refresh_nodes(self, description: LabDescription) -> None:
+        """Learn the nodes' PID namespaces, which change at each boot. One stat for each node."""
+        self._nodes_by_namespace.clear()
+        for node in description.get_local_nodes():
             with contextlib.suppress(OSError):
-                nodes[os.readlink(node.init_directory / "ns/pid")] = node.name
-        return nodes
+                self._nodes_by_namespace[(node.init_directory / "ns/pid").stat().st_ino] = node.name
+
+    def list_processes(self, node: str | None = None) -> list[LabProcess]:
+        pids = sorted(int(name) for name in os.listdir("/proc") if name.isdigit())
+        return [process for pid in pids if (process := self.describe_process(pid, node))]
+
+    def describe_process(self, pid: int, only_node: str | None = None) -> LabProcess | None:
+        """Return None for a process that is outside the lab or has exited.
+
+        Between its fork and its exec, a process has the component "".
+        """
+        try:
+            node = self._find_node(pid)
+            return _identify_process(node, pid) if node and only_node in (None, node) else None
+        except (FileNotFoundError, ProcessLookupError, PermissionError):
+            return None
+
+    def _find_node(self, pid: int) -> str | None:
+        with open(f"/proc/{pid}/ns/pid", "rb", buffering=0) as namespace:
+            if node := self._nodes_by_namespace.get(os.fstat(namespace.fileno()).st_ino):
+                return node
+            # A guest has a PID namespace of its own, inside its node's.
+            with open(fcntl.ioctl(namespace, _NS_GET_PARENT), "rb", buffering=0) as parent:
+                return self._nodes_by_namespace.get(os.fstat(parent.fileno()).st_ino)
 
 
-def list_processes(description: LabDescription) -> list[LabProcess]:
-    return ProcessScanner(description).scan_processes()
+def list_processes(description: LabDescription, node: str | None = None) -> list[LabProcess]:
+    return ProcessTable(description).list_processes(node)
 
 
-def _identify_process(node: str, pid: int, start_ticks: int, parent_pid: int) -> LabProcess:
+def _identify_process(node: str, pid: int) -> LabProcess | None:
+    fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+    if fields[0] == b"Z":
+        return None
+    start_ticks, has_called_exec = int(fields[19]), not int(fields[6]) & 0x40  # PF_FORKNOEXEC
+    if not has_called_exec:
+        return LabProcess(node, pid, start_ticks, "")
     command = Path(f"/proc/{pid}/cmdline").read_bytes()
+    if match := _SERVICE_COMMAND.search(command):
+        return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
+    for component, pattern in _OTHER_COMMANDS.items():
+        if pattern.search(command):
+            return LabProcess(node, pid, start_ticks, component)
     entries = Path(f"/proc/{pid}/environ").read_bytes().decode(errors="replace").split("\0")
     environment = dict(entry.partition("=")[::2] for entry in entries)
     if guest_id := environment.get("HITLESS_GUEST_ID"):
         address = environment.get("HITLESS_GUEST_ADDRESS", "")
         return LabProcess(node, pid, start_ticks, "guest", None, guest_id, address)
-    # A child that has not called exec yet has its parent's command line.
-    if command == Path(f"/proc/{parent_pid}/cmdline").read_bytes():
-        return LabProcess(node, pid, start_ticks, "")
-    if match := _SERVICE_MODULE.search(command):
-        return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
-    if command.partition(b"\0")[0].endswith(b"/postgres"):
-        return LabProcess(node, pid, start_ticks, "postgres")
-    # Children inherit the variables, but only the unit's main process has the PID.
-    own_pid = Path(f"/proc/{pid}/status").read_text().partition("NSpid:")[2].split("\n")[0].split()
-    is_main = environment.get("LAB_UNIT_PID") == own_pid[-1]
-    return LabProcess(node, pid, start_ticks, environment["LAB_UNIT"] if is_main else "")
+    return LabProcess(node, pid, start_ticks, "")

@@ -86,6 +86,24 @@ class ScenarioError(ConfigurationError):
     pass
 
 
+def _check_shares(key: str, shares: Iterable[float]) -> None:
+    if not math.isclose(total := sum(shares), 1, abs_tol=0.001):
+        raise ValueError(f"the shares of {key} add up to {total:g}, expected 1")
+
+
+def _check_range(key: str, bounds: tuple[float, float]) -> None:
+    if bounds[0] > bounds[1]:
+        raise ValueError(f"{key}={list(bounds)} must be ascending")
+
+
+def _check_unique(key: str, values: Sequence[str]) -> None:
+    seen: set[str] = set()
+    for value in values:
+        if value in seen:
+            raise ValueError(f"{key} {value!r} is used twice")
+        seen.add(value)
+
+
 class Upgrade(Strict, frozen=True):
     releases: Annotated[tuple[Release, ...], Meta(min_length=2)] = (1, 2)
     soak_s: NonNegative = 0
@@ -203,7 +221,6 @@ class Guests(Strict, frozen=True):
     named_guests: tuple[NamedGuest, ...] = ()
     anti_affinity_groups: tuple[AntiAffinityGroups, ...] = ()
     connection_count: Count = 2
-    echo_interval_s: Positive = 1  # On each connection.
     disk_writes_per_s: NonNegative = 1
     volume_sizes: Annotated[tuple[VolumeSize, ...], Meta(min_length=1)] = (VolumeSize(1, 1),)
     flow_rules_per_guest: tuple[FlowRuleCount, ...] = (FlowRuleCount(share=1, count=5),)
@@ -260,6 +277,8 @@ class Churn(Strict, frozen=True):
 
 class Probes(Strict, frozen=True):
     fast_interval_ms: Positive = 10  # For the guests of a host in maintenance.
+    ping_interval_s: Positive = 1
+    echo_interval_s: Positive = 1  # On each connection.
 
 
 class Trigger(Strict, frozen=True):
@@ -350,7 +369,7 @@ class Expected(Strict, frozen=True):
     required_pauses: tuple[ExpectedPause, ...] = ()
     allowed_pauses: tuple[ExpectedPause, ...] = ()
     min_first_attempt_success_ratio: Ratio = 0.99
-    max_migrated_to_drained_memory_ratio: Positive | None = None
+    max_migrated_memory_ratio: Positive | None = None
 
 
 class Scenario(Strict, frozen=True):
@@ -441,21 +460,3 @@ def _check_references(scenario: Scenario, fault: Fault) -> None:
         raise ValueError(f"fault {fault.id}: when.fault={fault.when.fault!r} is not a fault id")
     if target.guest not in (None, *(guest.name for guest in scenario.guests.named_guests)):
         raise ValueError(f"fault {fault.id}: target.guest={target.guest!r} is not in named_guests")
-
-
-def _check_shares(key: str, shares: Iterable[float]) -> None:
-    if not math.isclose(total := sum(shares), 1, abs_tol=0.001):
-        raise ValueError(f"the shares of {key} add up to {total:g}, expected 1")
-
-
-def _check_range(key: str, bounds: tuple[float, float]) -> None:
-    if bounds[0] > bounds[1]:
-        raise ValueError(f"{key}={list(bounds)} must be ascending")
-
-
-def _check_unique(key: str, values: Sequence[str]) -> None:
-    seen: set[str] = set()
-    for value in values:
-        if value in seen:
-            raise ValueError(f"{key} {value!r} is used twice")
-        seen.add(value)
