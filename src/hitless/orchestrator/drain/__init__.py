@@ -1,0 +1,1 @@
+"""Empties hosts by live migration, within memory, bandwidth and placement constraints."""

@@ -1,0 +1,124 @@
+"""What it takes to migrate one guest: time, bandwidth, or a remedy for its dirty rate."""
+
+import functools
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from hitless.orchestrator.drain.links import get_drain_rate
+from hitless.orchestrator.drain_protocol import DrainScope
+from hitless.orchestrator.driver import Blocker
+from hitless.placement.convergence import TARGET_FINAL_COPY_S, Precopy, predict_precopy
+from hitless.placement.model import Guest, Host
+
+# From the start of a migration to its first byte, plus from its switchover to its completion.
+MIGRATION_OVERHEAD_S = 0.25
+# A guest that copies faster than this shares the link with others, which hides that overhead.
+_WHOLE_LINK_COPY_S = 2.0
+_LINK_SHARES = (0.25, 0.5)
+_MAX_SHARED_RETRANSMIT_RATIO = 0.1
+# How long a drain waits for a busy guest to slow down. A pause must be reported within 30 s.
+QUIET_WAIT_S = 20.0
+_MAX_RETRY_DELAY_S = 60.0
+
+
+class Demand(NamedTuple):
+    converges: bool
+    link_share: float
+    copied_mib: float
+
+
+def list_guests(host: Host, scope: DrainScope) -> list[Guest]:
+    return [guest for guest in host.guests if scope == "all_guests" or not guest.handoff]
+
+
+def compute_demand(guest: Guest, link_mib_per_s: float, throttle_ratio: float = 0) -> Demand:
+    """A guest whose dirty rate is not measured yet is taken as idle; the source measures it."""
+    dirty_mib_per_s = (guest.dirty_mib_per_s or 0) * (1 - throttle_ratio)
+    working_set_mib = guest.memory_mib if guest.working_set_mib is None else guest.working_set_mib
+    return _compute_demand(guest.memory_mib, dirty_mib_per_s, working_set_mib, link_mib_per_s)
+
+
+@functools.lru_cache(maxsize=4096)
+def _compute_demand(
+    memory_mib: int, dirty_mib_per_s: float, working_set_mib: float, link_mib_per_s: float
+) -> Demand:
+    def predict(share: float) -> Precopy:
+        return predict_precopy(memory_mib, dirty_mib_per_s, working_set_mib, share * link_mib_per_s)
+
+    for share in _LINK_SHARES:
+        if memory_mib <= share * link_mib_per_s * _WHOLE_LINK_COPY_S:
+            precopy = predict(share)
+            if precopy.final_copy_s <= TARGET_FINAL_COPY_S and precopy.copied_mib <= memory_mib * (
+                1 + _MAX_SHARED_RETRANSMIT_RATIO
+            ):
+                return Demand(True, share, precopy.copied_mib)
+    precopy = predict(1)
+    return Demand(precopy.converges, 1, precopy.copied_mib)
+
+
+def estimate_drain_s(host: Host, scope: DrainScope) -> float:
+    rate = get_drain_rate(host)
+    demands = [compute_demand(guest, rate) for guest in list_guests(host, scope)]
+    return sum(item.copied_mib / rate + item.link_share * MIGRATION_OVERHEAD_S for item in demands)
+
+
+def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> Blocker | None:
+    """Return why `guest` cannot leave `host` now, even with the whole link."""
+    if not guest.migratable:
+        detail = f"guest {guest.guest_id} on {host.name} cannot be migrated"
+        return Blocker("guest_not_migratable", guest.guest_id, detail)
+    if not guest.running:
+        detail = f"guest {guest.guest_id} on {host.name} is still being created or deleted"
+        return Blocker("guest_not_migratable", guest.guest_id, detail)
+    if not compute_demand(guest, get_drain_rate(host), throttle_ratio).converges:
+        return describe_busy_guest(guest, host)
+    return None
+
+
+def describe_busy_guest(guest: Guest, host: Host) -> Blocker:
+    detail = (
+        f"guest {guest.guest_id} on {host.name} dirties {guest.dirty_mib_per_s or 0:.0f} MiB/s,"
+        f" and its link copies {get_drain_rate(host):.0f} MiB/s"
+    )
+    return Blocker("migration_not_converging", guest.guest_id, detail)
+
+
+class _Refusal(NamedTuple):
+    blocker: Blocker
+    delay_s: float
+    retry_time: float
+
+
+class BusyGuests:
+    """Orders the remedies for a guest that the whole link cannot keep up with.
+
+    It first gets `QUIET_WAIT_S` to slow down, and is throttled after that if its pool allows it.
+    """
+
+    def __init__(self, max_throttle_ratios: Mapping[str, float]) -> None:
+        self._max_throttle_ratios = max_throttle_ratios
+        self._first_seen_times: dict[str, float] = {}
+        self._refusals: dict[str, _Refusal] = {}
+
+    def __contains__(self, guest_id: str) -> bool:
+        """Return whether the guest was ever seen busy, so that a quiet period may be short."""
+        return guest_id in self._first_seen_times
+
+    def add_refusal(self, blocker: Blocker, now: float) -> None:
+        """Delay the next attempt after an abort, whatever the measured dirty rate predicts."""
+        previous = self._refusals.get(blocker.subject)
+        delay_s = min(2 * previous.delay_s, _MAX_RETRY_DELAY_S) if previous else 2.0
+        self._refusals[blocker.subject] = _Refusal(blocker, delay_s, now + delay_s)
+        self._first_seen_times.setdefault(blocker.subject, now)
+
+    def get_throttle_ratio(self, guest: Guest, now: float) -> float:
+        if now - self._first_seen_times.get(guest.guest_id, now) < QUIET_WAIT_S:
+            return 0
+        return self._max_throttle_ratios.get(guest.pool, 0)
+
+    def find_blocker(self, guest: Guest, host: Host, now: float) -> Blocker | None:
+        blocker = find_guest_blocker(guest, host, self.get_throttle_ratio(guest, now))
+        if blocker and blocker.reason == "migration_not_converging":
+            self._first_seen_times.setdefault(guest.guest_id, now)
+        refusal = self._refusals.get(guest.guest_id)
+        return blocker or (refusal.blocker if refusal and now < refusal.retry_time else None)

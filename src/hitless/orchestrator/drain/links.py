@@ -1,0 +1,51 @@
+"""The links that a migration crosses, and the bandwidth that it is admitted with."""
+
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from hitless.placement.model import Host
+
+DEFAULT_LINK_MIB_PER_S = 1192.0  # 10 GbE, for a driver that reports no rate.
+_TOLERANCE = 1e-6
+
+
+class Link(NamedTuple):
+    """One direction of a host's interface or of a rack's uplink."""
+
+    kind: Literal["host_out", "host_in", "rack_out", "rack_in"]
+    name: str
+    mib_per_s: float
+
+
+Path = tuple[Link, ...]
+
+
+def get_host_rate(host: Host) -> float:
+    return host.migration_mib_per_s or DEFAULT_LINK_MIB_PER_S
+
+
+def get_drain_rate(host: Host) -> float:
+    """Return the rate from `host` to a similar host in any rack."""
+    return min(get_host_rate(host), host.rack_uplink_mib_per_s or float("inf"))
+
+
+def find_path(source: Host, destination: Host) -> Path:
+    links = [
+        Link("host_out", source.name, get_host_rate(source)),
+        Link("host_in", destination.name, get_host_rate(destination)),
+    ]
+    if source.rack != destination.rack:
+        links.append(Link("rack_out", source.rack, source.rack_uplink_mib_per_s))
+        links.append(Link("rack_in", destination.rack, destination.rack_uplink_mib_per_s))
+    return tuple(link for link in links if link.mib_per_s)
+
+
+def get_path_rate(path: Path) -> float:
+    return min(link.mib_per_s for link in path)
+
+
+def admit_rate(path: Path, demand_mib_per_s: float, admitted: Mapping[Link, float]) -> bool:
+    """Return whether every link of `path` has `demand_mib_per_s` beyond what is `admitted`."""
+    return all(
+        admitted.get(link, 0) + demand_mib_per_s <= link.mib_per_s + _TOLERANCE for link in path
+    )

@@ -1,0 +1,277 @@
+"""The drain planner. It keeps no durable state: a new one finds everything in the ledger."""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+from hitless.orchestrator.drain.destinations import Assignment, describe_shortage, plan_drain
+from hitless.orchestrator.drain.fleet import Fleet
+from hitless.orchestrator.drain.guests import (
+    QUIET_WAIT_S,
+    BusyGuests,
+    describe_busy_guest,
+    estimate_drain_s,
+    list_guests,
+)
+from hitless.orchestrator.drain.migrations import Drain, Migrations
+from hitless.orchestrator.drain.selection import HostSelector
+from hitless.orchestrator.drain_protocol import DrainContext, DrainPlanner, DrainScope
+from hitless.orchestrator.driver import BlockedError, Blocker, Move
+from hitless.placement.model import Host
+from hitless.rpc.tasks import wait_for_event
+
+MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before the operation pauses.
+_MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan and its reservation.
+_POLL_INTERVAL_S = 1.0
+
+
+def create_planner(context: DrainContext) -> DrainPlanner:
+    return Planner(context)
+
+
+class Planner:
+    def __init__(self, context: DrainContext) -> None:
+        self._context = context
+        self._fleet = Fleet(context.policy.create_reserve_ratio)
+        self._busy_guests = BusyGuests(context.policy.max_throttle_ratios)
+        self._migrations = Migrations(context, self._fleet, self._busy_guests)
+        self._selector = HostSelector(context, self._fleet, self._busy_guests)
+        self._refresh_lock = asyncio.Lock()
+        self._stall_time: float | None = None  # Since when only busy guests are left to move.
+
+    async def run(self) -> None:
+        has_cleaned_up = False
+        while True:
+            try:
+                if not has_cleaned_up:
+                    await self._cancel_orphans()
+                    has_cleaned_up = True
+                await self._follow_migrations()
+            except ConnectionError:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def select_host(
+        self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
+    ) -> str | None:
+        is_idle = not self._context.hosts_in_maintenance
+        await self._synchronize()
+        self._selector.update(candidates)
+        backlog_mib = self._migrations.compute_backlog_mib()
+        if host := self._selector.find_host(candidates, full_racks, backlog_mib):
+            return host
+        if not is_idle or self._migrations.transfers:
+            return None
+        result = await self._selector.search_all_hosts(candidates)
+        if isinstance(result, str):
+            return result
+        now = asyncio.get_running_loop().time()
+        self._stall_time = now if self._stall_time is None else self._stall_time
+        is_waiting = result.may_clear and now - self._stall_time < QUIET_WAIT_S
+        if is_waiting or not result.list_blockers():
+            return None
+        raise BlockedError(*result.list_blockers())
+
+    async def reserve(self, host: str, scope: DrainScope) -> bool:
+        for _ in range(_MAX_RESERVE_ATTEMPT_COUNT):
+            await self._synchronize()
+            if (source := self._fleet.hosts.get(host)) is None:
+                return False
+            if self._context.owner in source.cordons:
+                break  # A previous call took effect, but its reply was lost.
+            guests = list_guests(source, scope)
+            backlog_mib = self._migrations.compute_backlog_mib()
+            plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
+            if not plan.is_feasible and (guests or scope == "all_guests"):
+                return False
+            if plan.evictions:
+                await self._evict(host, plan.evictions)
+            elif await self._reserve_moves(host, plan.moves, cordon=host):
+                break
+        else:
+            return False
+        self._selector.mark_started(host, scope)
+        return True
+
+    async def drain(self, host: str, scope: DrainScope) -> bool:
+        await self._synchronize()
+        transfers = list(self._migrations.transfers.values())
+        await self._migrations.cancel(
+            item for item in transfers if item.move.destination == host and item.state == "reserved"
+        )
+        with self._register_drain(host) as drain:
+            blockers = await self._empty_host(host, scope, drain)
+        if blockers and self._context.owner != "upgrade":
+            raise BlockedError(*blockers)  # A manual drain has no other host to go on with.
+        return not blockers
+
+    async def release(self, host: str) -> None:
+        self._selector.mark_ended(host)
+        await self._migrations.poll()
+        await self._migrations.cancel(self._migrations.list_transfers(host))
+        with self._register_drain(host) as drain:
+            while self._migrations.list_transfers(host):
+                await _wait_for_change(drain)
+        await self._migrations.poll()  # Returns once the outcomes are in the journal.
+
+    def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
+        return estimate_drain_s(self._fleet.hosts[host], scope)
+
+    async def _follow_migrations(self) -> None:
+        migrations = self._migrations
+        while True:
+            migrations.tracked.clear()
+            if not (migrations.transfers or self._context.unfinished_migrations):
+                await migrations.tracked.wait()
+            await self._context.driver.wait_for_change(_POLL_INTERVAL_S)
+            await migrations.poll()
+            now = asyncio.get_running_loop().time()
+            await migrations.cancel(
+                [item for item in migrations.transfers.values() if now > item.deadline]
+            )
+
+    async def _synchronize(self) -> None:
+        # In this order, so that a migration that has finished is never missing from both views.
+        await self._migrations.poll()
+        async with self._refresh_lock:
+            self._fleet.update(await self._context.driver.list_hosts(self._fleet.revisions))
+
+    async def _cancel_orphans(self) -> None:
+        """Release what a previous planner reserved for an eviction, or for a host it gave up."""
+        await self._migrations.poll()
+        for transfer in list(self._migrations.transfers.values()):
+            if transfer.state == "reserved" and transfer.drained_host == transfer.move.source:
+                await self._migrations.refresh_host(transfer.move.source)
+                source = self._fleet.hosts.get(transfer.move.source)
+                if source is None or not source.cordons:
+                    await self._migrations.cancel([transfer])
+
+    @contextlib.contextmanager
+    def _register_drain(self, host: str) -> Iterator[Drain]:
+        drain = self._migrations.drains[host] = Drain()
+        try:
+            yield drain
+        finally:
+            del self._migrations.drains[host]
+
+    async def _reserve_moves(
+        self, host: str, assignments: Sequence[Assignment], cordon: str | None = None
+    ) -> bool:
+        context = self._context
+        moves = [
+            Move(context.create_migration_id(), item.guest.guest_id, item.source, item.destination)
+            for item in assignments
+        ]
+        # Tracked even if the reply is lost, so that `release` finds them; a poll drops unknown IDs.
+        is_reserved = True
+        try:
+            is_reserved = await context.driver.reserve(moves, cordon=cordon, owner=context.owner)
+        finally:
+            for move in moves if is_reserved else ():
+                self._migrations.track(move, host)
+        return is_reserved
+
+    async def _evict(self, host: str, evictions: Sequence[Assignment]) -> None:
+        """Free space for the large guests of `host`. The caller plans again whatever happens."""
+        if not self._migrations.list_transfers(host):
+            await self._reserve_moves(host, evictions)
+        with self._register_drain(host) as drain:
+            self._migrations.admit()
+            while transfers := self._migrations.list_transfers(host):
+                if all(item.state == "reserved" for item in self._migrations.transfers.values()):
+                    await self._migrations.cancel(transfers)  # They have become busy.
+                await self._start_admitted(host)
+                await _wait_for_change(drain)
+
+    async def _empty_host(self, host: str, scope: DrainScope, drain: Drain) -> list[Blocker]:
+        """Return no blocker once `host` is empty."""
+        migrations, loop = self._migrations, asyncio.get_running_loop()
+        progress_time, completed_count = loop.time(), 0
+        while True:
+            is_moving = any(item.state != "reserved" for item in migrations.list_transfers(host))
+            if drain.has_aborted or not is_moving:
+                drain.has_aborted = False
+                await self._context.wait_until_running()
+                await migrations.refresh_host(host)
+                source = self._fleet.hosts.get(host)
+                if source is None or not (list_guests(source, scope) or source.incoming):
+                    self._stall_time = None
+                    return []
+                _check_failures(drain)
+                blockers = await self._reserve_remaining(source, scope, drain)
+                migrations.admit()
+                if drain.completed_count > completed_count or not blockers:
+                    progress_time, completed_count = loop.time(), drain.completed_count
+                elif loop.time() - progress_time >= QUIET_WAIT_S:
+                    self._stall_time = progress_time
+                    return blockers
+            await self._start_admitted(host)
+            await _wait_for_change(drain)
+
+    async def _reserve_remaining(
+        self, source: Host, scope: DrainScope, drain: Drain
+    ) -> list[Blocker]:
+        """Give each guest a reservation. Return what blocks the drain, if nothing can move."""
+        now = asyncio.get_running_loop().time()
+        transfers = self._migrations.list_transfers(source.name)
+        reserved_ids = {item.move.guest_id for item in self._migrations.transfers.values()}
+        guests = list_guests(source, scope)
+        blockers = {
+            guest.guest_id: blocker
+            for guest in guests
+            if (blocker := self._busy_guests.find_blocker(guest, source, now))
+        }
+        missing = [
+            guest
+            for guest in guests
+            if guest.guest_id not in reserved_ids and guest.running and guest.migratable
+        ]
+        if missing:
+            await self._synchronize()
+            # The reserve for creates is not checked: finishing the drain restores it soonest.
+            plan = plan_drain(
+                self._fleet,
+                self._fleet.hosts.get(source.name, source),
+                missing,
+                self._migrations.compute_backlog_mib(),
+                avoided_hosts={failure.move.destination for failure in drain.failures},
+            )
+            if plan.moves:
+                await self._reserve_moves(source.name, plan.moves)
+            for guest in plan.unplaced:
+                blockers[guest.guest_id] = describe_shortage(self._fleet, source, plan)
+        for transfer in transfers:
+            if transfer.state == "reserved" and not self._migrations.choose_rate(transfer):
+                blockers.setdefault(
+                    transfer.move.guest_id, describe_busy_guest(transfer.guest, source)
+                )
+        can_move = any(guest.guest_id not in blockers for guest in guests)
+        return [] if can_move else list(dict.fromkeys(blockers.values()))
+
+    async def _start_admitted(self, host: str) -> None:
+        admitted = [
+            item for item in self._migrations.list_transfers(host) if item.state == "admitted"
+        ]
+        results = await asyncio.gather(
+            *map(self._migrations.start, admitted), return_exceptions=True
+        )
+        for result in results:
+            if isinstance(result, BaseException):
+                raise result
+
+
+async def _wait_for_change(drain: Drain) -> None:
+    await wait_for_event(drain.changed, _POLL_INTERVAL_S)
+    drain.changed.clear()
+
+
+def _check_failures(drain: Drain) -> None:
+    counts = collections.Counter(failure.move.guest_id for failure in drain.failures)
+    for failure in reversed(drain.failures):
+        move = failure.move
+        if counts[move.guest_id] >= MAX_FAILURE_COUNT:
+            detail = (
+                f"migrating guest {move.guest_id} from {move.source} failed {MAX_FAILURE_COUNT}"
+                f" times, last to {move.destination}: {failure.detail or 'timeout'}"
+            )
+            raise BlockedError(Blocker("step_failed", move.source, detail))

@@ -1,0 +1,184 @@
+"""Chooses the next host to drain, or finds out why there is none."""
+
+import asyncio
+import collections
+import dataclasses
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Mapping
+
+from hitless.orchestrator.drain.destinations import DrainPlan, describe_shortage, plan_drain
+from hitless.orchestrator.drain.fleet import Fleet
+from hitless.orchestrator.drain.guests import BusyGuests, estimate_drain_s, list_guests
+from hitless.orchestrator.drain.links import Link, get_drain_rate
+from hitless.orchestrator.drain.ordering import (
+    HostQueue,
+    compute_memory_budget_s,
+    compute_time_budget_s,
+)
+from hitless.orchestrator.drain_protocol import DrainContext, DrainScope
+from hitless.orchestrator.driver import Blocker
+from hitless.placement.model import Host
+from hitless.placement.rules import get_free_mib
+
+# While other hosts are in maintenance, no more hosts of a pool than this are planned in one call.
+_MAX_PLAN_COUNT = 12
+
+
+@dataclasses.dataclass
+class Obstacles:
+    """Why the hosts of one exhaustive search were rejected."""
+
+    guests: list[Blocker] = dataclasses.field(default_factory=list)
+    may_clear: bool = False  # A guest may slow down, or finish being created or deleted.
+    shortages: dict[str, tuple[int, Blocker]] = dataclasses.field(default_factory=dict)  # By pool.
+
+    def list_blockers(self) -> list[Blocker]:
+        return [blocker for _, blocker in self.shortages.values()] + self.guests
+
+
+class HostSelector:
+    def __init__(self, context: DrainContext, fleet: Fleet, busy_guests: BusyGuests) -> None:
+        self._context = context
+        self._fleet = fleet
+        self._busy_guests = busy_guests
+        self._queue = HostQueue()
+        self._skipped_hosts: dict[str, None] = {}  # Those that a guest blocked; an ordered set.
+        self._expected_end_times: dict[str, float] = {}
+
+    def update(self, candidates: Mapping[str, DrainScope]) -> None:
+        """Estimate the changed hosts again; compare all candidates only if they seem to differ."""
+        for name in self._fleet.pop_changed_hosts():
+            self._queue.discard(name)
+            if name in candidates:
+                self._enqueue(name, candidates[name])
+        if len(self._queue) != len(candidates):
+            self.rebuild(candidates)
+
+    def rebuild(self, candidates: Mapping[str, DrainScope]) -> None:
+        for name in [name for name in self._queue if name not in candidates]:
+            self._queue.discard(name)
+        for name, scope in candidates.items():
+            if name not in self._queue:
+                self._enqueue(name, scope)
+
+    def mark_started(self, name: str, scope: DrainScope) -> None:
+        reboot_s = self._context.reboot_duration_s if scope == "all_guests" else 0
+        duration_s = estimate_drain_s(self._fleet.hosts[name], scope) + reboot_s
+        self._expected_end_times[name] = asyncio.get_running_loop().time() + duration_s
+        self._skipped_hosts.pop(name, None)
+
+    def mark_ended(self, name: str) -> None:
+        self._expected_end_times.pop(name, None)
+
+    def find_host(
+        self,
+        candidates: Mapping[str, DrainScope],
+        full_racks: Collection[str],
+        backlog_mib: Mapping[Link, float],
+    ) -> str | None:
+        """Search a bounded number of hosts for one whose guests all have destinations now."""
+        hosts = self._fleet.hosts
+        active_counts = collections.Counter(
+            hosts[name].pool for name in self._context.hosts_in_maintenance if name in hosts
+        )
+        orders: list[Iterable[str]] = [list(self._skipped_hosts)]
+        orders += map(self._order_pool, self._queue.list_pools(active_counts))
+        for order in orders:
+            eligible = self._filter_eligible(order, candidates, full_racks)
+            options = []
+            for index, host in enumerate(itertools.islice(eligible, _MAX_PLAN_COUNT)):
+                guests = list_guests(host, candidates[host.name])
+                if not guests and candidates[host.name] != "all_guests":
+                    return host.name
+                plan = plan_drain(self._fleet, host, guests, backlog_mib)
+                if plan.is_feasible:
+                    if not plan.waste_s:
+                        return host.name
+                    options.append((plan.waste_s, index, host.name))
+            if options:
+                return min(options)[2]
+        return None
+
+    async def search_all_hosts(self, candidates: Mapping[str, DrainScope]) -> str | Obstacles:
+        """With nothing in maintenance, try every host, and evictions too."""
+        self.rebuild(candidates)
+        obstacles = Obstacles()
+        for pool in self._queue.list_pools(collections.Counter()):
+            smallest: Host | None = None
+            for name in list(self._queue.iterate_hosts(pool, 0)):
+                if (host := self._fleet.hosts.get(name)) is None or name not in candidates:
+                    continue
+                if self._add_guest_blockers(host, candidates[name], obstacles):
+                    continue
+                if not self._has_pool_capacity(host, candidates[name]):
+                    smallest = min(host, smallest or host, key=lambda item: item.memory_mib)
+                elif self._plan_with_evictions(host, candidates[name], obstacles).is_feasible:
+                    return name
+                else:
+                    await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
+            if smallest and smallest.name in candidates:
+                self._plan_with_evictions(smallest, candidates[smallest.name], obstacles)
+        return obstacles
+
+    def _enqueue(self, name: str, scope: DrainScope) -> None:
+        if host := self._fleet.hosts.get(name):
+            self._queue.put(name, host.pool, estimate_drain_s(host, scope))
+
+    def _order_pool(self, pool: str) -> Iterator[str]:
+        context, now = self._context, asyncio.get_running_loop().time()
+        shortest_s, shortest_host = self._queue.get_shortest(pool)
+        # The limit that capacity supports may be lower than the policy's; the budget is then lax.
+        time_budget_s = compute_time_budget_s(
+            context.wave_remaining_count,
+            max(context.policy.max_hosts_in_maintenance, len(self._expected_end_times) + 1),
+            [max(end_time - now, 0) for end_time in self._expected_end_times.values()],
+            shortest_s + context.reboot_duration_s,
+        )
+        memory_budget_s = compute_memory_budget_s(
+            self._fleet.pools[pool].preferred_free_mib,
+            get_drain_rate(self._fleet.hosts[shortest_host]),
+        )
+        budget_s = min(time_budget_s - context.reboot_duration_s, memory_budget_s)
+        yield from self._queue.iterate_hosts(pool, budget_s)
+
+    def _filter_eligible(
+        self,
+        names: Iterable[str],
+        candidates: Mapping[str, DrainScope],
+        full_racks: Collection[str],
+    ) -> Iterator[Host]:
+        for name in names:
+            host = self._fleet.hosts.get(name)
+            if host is None or name not in candidates or host.rack in full_racks or host.incoming:
+                continue
+            if self._has_pool_capacity(host, candidates[name]) and not self._add_guest_blockers(
+                host, candidates[name], Obstacles()
+            ):
+                yield host
+
+    def _has_pool_capacity(self, host: Host, scope: DrainScope) -> bool:
+        """A necessary condition that costs no placement."""
+        if scope != "all_guests":
+            return True
+        free_mib = self._fleet.pools[host.pool].free_mib - get_free_mib(host) * (not host.cordons)
+        return free_mib - host.claimed_mib >= self._fleet.get_reserve_mib(host.pool)
+
+    def _add_guest_blockers(self, host: Host, scope: DrainScope, obstacles: Obstacles) -> bool:
+        now, guests = asyncio.get_running_loop().time(), list_guests(host, scope)
+        found = (self._busy_guests.find_blocker(guest, host, now) for guest in guests)
+        blockers = [blocker for blocker in found if blocker]
+        if blockers:
+            self._skipped_hosts[host.name] = None
+            obstacles.guests += blockers
+            obstacles.may_clear |= all(guest.migratable for guest in guests)
+        return bool(blockers)
+
+    def _plan_with_evictions(
+        self, host: Host, scope: DrainScope, obstacles: Obstacles
+    ) -> DrainPlan:
+        plan = plan_drain(self._fleet, host, list_guests(host, scope), {}, allow_evictions=True)
+        known = obstacles.shortages.get(host.pool)
+        if not plan.is_feasible and (known is None or plan.missing_mib < known[0]):
+            blocker = describe_shortage(self._fleet, host, plan)
+            obstacles.shortages[host.pool] = plan.missing_mib, blocker
+        return plan

@@ -1,0 +1,223 @@
+"""Predicts how long a plan takes, what blocks it, and the smallest host limit that fits."""
+
+import bisect
+import collections
+import dataclasses
+import heapq
+import itertools
+from collections.abc import Mapping, Sequence
+
+from hitless.orchestrator.drain.destinations import describe_shortage, plan_drain
+from hitless.orchestrator.drain.fleet import Fleet
+from hitless.orchestrator.drain.guests import estimate_drain_s, find_guest_blocker, list_guests
+from hitless.orchestrator.drain.links import get_drain_rate
+from hitless.orchestrator.drain.ordering import (
+    HostQueue,
+    compute_memory_budget_s,
+    compute_time_budget_s,
+)
+from hitless.orchestrator.drain_protocol import DrainScope
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.plan import Forecast, Plan
+from hitless.placement.model import Host
+
+# Orders of magnitude, measured on the built-in cloud. The backfill overlaps the hosts.
+HOST_SWITCH_S = 0.2
+NODE_SWITCH_S = 1.0
+FIXED_STEPS_S = 2.0
+
+
+@dataclasses.dataclass(frozen=True)
+class _Job:
+    host: Host
+    moved_mib: int
+    drain_s: float
+    fixed_s: float
+    needed_mib: int  # Of its pool's spare memory, for as long as it is in maintenance.
+
+
+@dataclasses.dataclass
+class _Schedule:
+    duration_s: float = 0
+    migrated_mib: float = 0
+    peak_host_count: int = 0
+
+
+def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
+    """Schedule `plan.nodes` as the planner would, without placing single guests or any churn."""
+    policy = plan.policy
+    fleet = Fleet(policy.create_reserve_ratio)
+    fleet.update(hosts)
+    jobs, blockers = _create_jobs(plan, fleet)
+    # After some hosts are done, `wave_sizes` still counts from the first host.
+    host_count = sum(node.runs_guests for node in plan.nodes)
+    done_count = max(plan.wave_sizes, default=0) - host_count
+    wave_ends = [size - done_count for size in plan.wave_sizes if size > done_count] or [host_count]
+    soak_s = policy.soak_s * (len(wave_ends) - 1)
+    rack_count = len({job.host.rack for job in jobs})
+    rack_limit = policy.max_hosts_in_maintenance_per_rack
+    max_limit = max(min(len(jobs), (rack_limit or len(jobs)) * rack_count), 1)
+
+    def compute_schedule(limit: int) -> _Schedule:
+        schedule = _Scheduler(jobs, fleet, min(limit, max_limit)).run(wave_ends)
+        schedule.duration_s = _add_other_nodes(plan, schedule.duration_s + soak_s)
+        return schedule
+
+    def fits_window(limit: int) -> bool:
+        return compute_schedule(limit).duration_s <= policy.window_s
+
+    schedule = compute_schedule(policy.max_hosts_in_maintenance)
+    work_s = sum(job.drain_s + job.fixed_s for job in jobs)
+    limits = range(min(max(int(work_s / max(policy.window_s, 1)), 1), max_limit), max_limit + 1)
+    index = 0 if fits_window(limits[0]) else bisect.bisect_left(limits, True, 1, key=fits_window)
+    return Forecast(
+        duration_s=schedule.duration_s,
+        soak_s=soak_s,
+        fits_window=schedule.duration_s <= policy.window_s,
+        smallest_host_limit=limits[index] if index < len(limits) else None,
+        effective_host_limit=max(schedule.peak_host_count, 1),
+        migrated_mib=schedule.migrated_mib,
+        blockers=tuple(blockers),
+    )
+
+
+def _add_other_nodes(plan: Plan, hosts_s: float) -> float:
+    """Return the length of the longest path through the plan's steps."""
+    role_durations: dict[str, float] = collections.defaultdict(float)
+    for node in plan.nodes:
+        if node.runs_guests:
+            role_durations[node.role] = hosts_s
+        else:
+            reboot_s = plan.reboot_duration_s if node.strategy == "reboot" else 0
+            role_durations[node.role] += NODE_SWITCH_S + reboot_s
+    end_times: dict[str, float] = {}
+    for step in plan.steps:
+        start_time = max((end_times.get(name, 0) for name in step.after), default=0)
+        end_times[step.name] = start_time + role_durations[step.subject] * (step.kind == "role")
+    return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
+
+
+def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
+    jobs, guest_blockers = [], []
+    shortages: dict[str, tuple[int, Host, DrainScope]] = {}
+    for node in plan.nodes:
+        if not node.runs_guests or (host := fleet.hosts.get(node.name)) is None:
+            continue
+        if node.strategy == "switch":
+            jobs.append(_Job(host, 0, 0, HOST_SWITCH_S, 0))
+            continue
+        is_reboot = node.strategy == "reboot"
+        scope: DrainScope = "all_guests" if is_reboot else "guests_without_handoff"
+        guests = list_guests(host, scope)
+        throttle_ratio = plan.policy.max_throttle_ratios.get(host.pool, 0)
+        found = (find_guest_blocker(item, host, throttle_ratio) for item in guests if item.running)
+        blockers = [blocker for blocker in found if blocker]
+        guest_blockers += blockers
+        moved_mib = sum(guest.memory_mib for guest in guests)
+        needed_mib = moved_mib + (host.memory_mib - host.claimed_mib) * (not host.cordons)
+        if missing_mib := _find_missing_mib(fleet, host, scope, needed_mib):
+            if missing_mib > shortages.get(host.pool, (0,))[0]:
+                shortages[host.pool] = missing_mib, host, scope
+        elif not blockers:
+            fixed_s = HOST_SWITCH_S + plan.reboot_duration_s * is_reboot
+            jobs.append(_Job(host, moved_mib, estimate_drain_s(host, scope), fixed_s, needed_mib))
+    pool_blockers = [
+        describe_shortage(fleet, host, plan_drain(fleet, host, list_guests(host, scope), {}))
+        for _, host, scope in shortages.values()
+    ]
+    return jobs, pool_blockers + guest_blockers
+
+
+def _get_spare_mib(fleet: Fleet, pool: str) -> int:
+    return fleet.pools[pool].free_mib - fleet.get_reserve_mib(pool)
+
+
+def _find_missing_mib(fleet: Fleet, host: Host, scope: DrainScope, needed_mib: int) -> int:
+    """Return a shortage that no order of hosts avoids. Fragmentation is not one."""
+    if (missing_mib := needed_mib - _get_spare_mib(fleet, host.pool)) > 0:
+        return missing_mib
+    return sum(
+        guest.memory_mib
+        for guest in list_guests(host, scope)
+        if guest.group_id and not fleet.has_free_domain(guest, host)
+    )
+
+
+class _Scheduler:
+    """List scheduling with a host limit, and with each pool's spare memory as a second limit."""
+
+    def __init__(self, jobs: Sequence[_Job], fleet: Fleet, limit: int) -> None:
+        self._limit = limit
+        self._jobs = {job.host.name: job for job in jobs}
+        self._switch_jobs = [job for job in jobs if not job.needed_mib]
+        self._queue = HostQueue()
+        # By pool: what the hosts in the queue hold, and what earlier drains have added to them.
+        self._queued_mib: dict[str, float] = collections.defaultdict(float)
+        self._added_mib: dict[str, float] = collections.defaultdict(float)
+        for job in jobs:
+            if job.needed_mib:
+                self._queue.put(job.host.name, job.host.pool, job.drain_s)
+                self._queued_mib[job.host.pool] += job.moved_mib
+        self._spare_mib = {name: _get_spare_mib(fleet, name) for name in fleet.pools}
+        self._preferred_mib = {
+            name: float(pool.preferred_free_mib) for name, pool in fleet.pools.items()
+        }
+        self._running: list[tuple[float, str]] = []  # A heap of (end time, host).
+        self._schedule = _Schedule()
+
+    def run(self, wave_ends: Sequence[int]) -> _Schedule:
+        for first, last in itertools.pairwise([0, *wave_ends]):
+            for remaining_count in range(min(last, len(self._jobs)) - first, 0, -1):
+                while len(self._running) >= self._limit or not self._start_job(remaining_count):
+                    self._finish_job()
+            while self._running:
+                self._finish_job()
+        return self._schedule
+
+    def _start_job(self, remaining_count: int) -> bool:
+        job = self._switch_jobs.pop() if self._switch_jobs else self._choose_job(remaining_count)
+        if job is None:
+            return False
+        pool, growth = job.host.pool, 1.0
+        if job.moved_mib:
+            added_mib = self._added_mib[pool] * job.moved_mib / self._queued_mib[pool]
+            self._queued_mib[pool] -= job.moved_mib
+            moved_mib, growth = job.moved_mib + added_mib, 1 + added_mib / job.moved_mib
+            moved_once_mib = min(moved_mib, self._preferred_mib[pool])
+            self._preferred_mib[pool] -= moved_once_mib
+            self._added_mib[pool] += moved_mib - moved_once_mib - added_mib
+            self._schedule.migrated_mib += moved_mib
+        self._queue.discard(job.host.name)
+        self._spare_mib[pool] -= job.needed_mib
+        end_time = self._schedule.duration_s + job.drain_s * growth + job.fixed_s
+        heapq.heappush(self._running, (end_time, job.host.name))
+        self._schedule.peak_host_count = max(self._schedule.peak_host_count, len(self._running))
+        return True
+
+    def _choose_job(self, remaining_count: int) -> _Job | None:
+        now = self._schedule.duration_s
+        active_counts = collections.Counter(self._jobs[name].host.pool for _, name in self._running)
+        for pool in self._queue.list_pools(active_counts):
+            shortest = self._jobs[self._queue.get_shortest(pool)[1]]
+            time_budget_s = compute_time_budget_s(
+                remaining_count,
+                self._limit,
+                [end_time - now for end_time, _ in self._running],
+                shortest.drain_s + shortest.fixed_s,
+            )
+            memory_budget_s = compute_memory_budget_s(
+                min(self._preferred_mib[pool], self._spare_mib[pool]), get_drain_rate(shortest.host)
+            )
+            budget_s = min(time_budget_s - shortest.fixed_s, memory_budget_s)
+            names = self._queue.iterate_hosts(pool, budget_s)
+            for name in itertools.islice(names, 64 if self._running else None):
+                if self._jobs[name].needed_mib <= self._spare_mib[pool]:
+                    return self._jobs[name]
+        return None
+
+    def _finish_job(self) -> None:
+        self._schedule.duration_s, name = heapq.heappop(self._running)
+        job = self._jobs[name]
+        self._spare_mib[job.host.pool] += job.needed_mib
+        free_mib = job.host.memory_mib - job.host.claimed_mib
+        self._preferred_mib[job.host.pool] += job.needed_mib or free_mib
