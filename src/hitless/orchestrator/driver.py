@@ -101,8 +101,8 @@ class Driver(Protocol):
 
     async def list_nodes(self) -> list[Node]: ...
 
-    async def list_members(self) -> list[Member]:
-        """Every registered member, reachable or not."""
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        """Every registered member, reachable or not. `unreachable_only` is polled every second."""
 
     async def get_version(self) -> CloudVersion: ...
 

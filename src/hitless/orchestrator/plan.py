@@ -21,9 +21,11 @@ StepKind = Literal[
     "migrate",
     "activate",
     "hold",
+    "last_node",
     "commit_contract",
     "contract",
     "deactivate",
+    "verify",
     "undo_schema",
 ]
 
@@ -32,6 +34,7 @@ class PlanStep(msgspec.Struct, frozen=True):
     kind: StepKind
     subject: str = ""  # The name of a role or of a schema step.
     after: tuple[str, ...] = ()  # The names of the steps that must finish first.
+    ends_rollback: bool = False
 
     @property
     def name(self) -> str:

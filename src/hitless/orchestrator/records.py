@@ -57,6 +57,9 @@ class MaintenanceStarted(_Tagged, frozen=True):
     role: str
     strategy: Strategy
     baseline: bytes = b""
+    runs_guests: bool = False
+    rack: str = ""
+    known_blockers: tuple[Blocker, ...] = ()  # In a rollback: checks that failed beforehand.
 
 
 class MaintenanceEnded(_Tagged, frozen=True):
@@ -67,7 +70,7 @@ class MaintenanceEnded(_Tagged, frozen=True):
 
 
 class BaselineRecorded(_Tagged, frozen=True):
-    """Replaces the node's baseline after its guests have left."""
+    """Replaces the evidence that the node's next gate or soak compares with."""
 
     node: str
     baseline: bytes

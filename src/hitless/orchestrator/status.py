@@ -11,6 +11,7 @@ from hitless.orchestrator.policy import Policy
 State = Literal[
     "idle", "running", "paused", "ready_to_finalize", "finalized", "rolling_back", "rolled_back"
 ]
+HostState = Literal["idle", "pending", "in_maintenance", "completed", "deferred"]
 
 
 class BlockerStatus(msgspec.Struct, frozen=True):
@@ -75,7 +76,7 @@ class HostStatus(msgspec.Struct, frozen=True):
     name: str
     rack: str
     pool: str
-    state: Literal["idle", "pending", "in_maintenance", "completed", "deferred"]
+    state: HostState
     releases: tuple[str, ...]  # Of its registered members.
     reachable: bool
     cordons: tuple[str, ...]

@@ -1,0 +1,135 @@
+"""Applies each action on a node once: intent, effect under a step ID, outcome."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from hitless.orchestrator import records
+from hitless.orchestrator.calls import call_with_retry
+from hitless.orchestrator.context import PassContext
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.protocol.node_api import StepOutcome
+
+T = TypeVar("T")
+_MAX_ATTEMPT_COUNT = 3  # Of an action that restarts of the node agent interrupt.
+_PREPARE_REBOOT_TIMEOUT_S = 25.0  # Covers a database standby that is catching up.
+
+
+class NodeActions:
+    def __init__(self, context: PassContext, node: str) -> None:
+        self._context = context
+        self._node = node
+        self._maintenance = context.state.maintenances[node]
+
+    async def call(self, function: Callable[[], Awaitable[T]]) -> T:
+        return await call_with_retry(function, self._node)
+
+    def submit_intent(
+        self, action: records.NodeAction, release: str, boot_id: str = ""
+    ) -> records.ActionStarted:
+        # The start time keeps IDs unique for a node even if the journal is ever created anew.
+        step_id = f"{int(self._context.operation.started_at)}-{self._context.state.sequence + 1}"
+        intent = records.ActionStarted(self._node, action, step_id, release, boot_id)
+        self._context.recorder.submit(intent)
+        return intent
+
+    async def apply(self, action: records.NodeAction, release: str) -> StepOutcome:
+        """Adopt the journaled attempt if there is one; otherwise start another."""
+        if (action, release) in self._maintenance.succeeded:
+            return StepOutcome("succeeded")
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            intent = self._maintenance.pending
+            if intent is None or (intent.action, intent.release) != (action, release):
+                await self.cancel_pending()
+                boot_id = ""
+                if action == "reboot":
+                    status = await self.call(lambda: self._context.nodes.get_status(self._node))
+                    boot_id = status.boot_id
+                intent = self.submit_intent(action, release, boot_id)
+            await self._context.recorder.commit()
+            outcome = self._submit_outcome(intent, await self._send(intent))
+            if outcome.state not in ("interrupted", "cancelled"):
+                break
+        return outcome
+
+    async def cancel_pending(self) -> None:
+        """Make sure that the journaled action has either ended or will never start."""
+        if (intent := self._maintenance.pending) is None:
+            return
+        await self._context.recorder.commit()
+        if intent.action == "reboot":
+            outcome = await self._wait_for_boot(intent, self._context.nodes.cancel)
+        else:
+            outcome = await self.call(
+                lambda: self._context.nodes.cancel(self._node, intent.step_id)
+            )
+        self._submit_outcome(intent, outcome)
+
+    def _submit_outcome(self, intent: records.ActionStarted, outcome: StepOutcome) -> StepOutcome:
+        recorder = self._context.recorder
+        recorder.publish(records.ActionObserved(self._node, intent.action))
+        recorder.submit(
+            records.ActionFinished(
+                self._node,
+                intent.action,
+                intent.step_id,
+                outcome.state,
+                outcome.detail,
+                outcome.handoff_pause_ms,
+            )
+        )
+        return outcome
+
+    async def _send(self, intent: records.ActionStarted) -> StepOutcome:
+        nodes, node, action = self._context.nodes, self._node, intent.action
+        new_release = self._context.transition.new.manifest.release
+        if action == "switch" or action == "restore":
+            return await self.call(lambda: nodes.switch(node, intent.step_id, intent.release))
+        if action != "reboot":
+            return await self.call(
+                lambda: nodes.run_reboot_action(node, intent.step_id, new_release, action)
+            )
+        while (outcome := await self._wait_for_boot(intent, nodes.observe)).state == "unknown":
+            await self.prepare_reboot()
+            try:
+                await nodes.reboot(
+                    node, intent.step_id, new_release, intent.boot_id, intent.release
+                )
+            except ConnectionError:
+                await asyncio.sleep(0.1)  # The reboot itself may have closed the connection.
+        return outcome
+
+    async def prepare_reboot(self) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _PREPARE_REBOOT_TIMEOUT_S
+        while True:
+            try:
+                return await self.call(lambda: self._context.driver.prepare_reboot(self._node))
+            except BlockedError:
+                if loop.time() >= deadline:
+                    raise
+            await asyncio.sleep(0.5)
+
+    async def _wait_for_boot(
+        self, intent: records.ActionStarted, observe: Callable[[str, str], Awaitable[StepOutcome]]
+    ) -> StepOutcome:
+        """Return once the boot ID has changed, or `observe` shows that no reboot is under way."""
+        context, node = self._context, self._node
+        reboot = context.transition.new.manifest.reboot
+        timeout_s = reboot.timeout_s if reboot else 0
+        started_at = context.clock.get_time()  # A new pass grants the full timeout again.
+        while True:
+            try:
+                if (await context.nodes.get_status(node)).boot_id != intent.boot_id:
+                    return StepOutcome("succeeded")
+                if (outcome := await observe(node, intent.step_id)).state != "running":
+                    return outcome
+                blocker = Blocker("step_failed", node, f"did not reboot within {timeout_s:g} s")
+            except ConnectionError as error:
+                detail = f"did not return within {timeout_s:g} s of its reboot: {error}"
+                blocker = Blocker("member_unreachable", node, detail)
+            elapsed_s = context.clock.get_time() - started_at
+            if elapsed_s > timeout_s:
+                # The action stays pending and the node cordoned, since it may still reboot.
+                raise BlockedError(blocker)
+            await asyncio.sleep(min(max(elapsed_s / 100, 0.05), 2))

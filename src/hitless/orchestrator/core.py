@@ -1,0 +1,304 @@
+"""One leader's orchestrator: the operator's commands, and the passes that carry them out."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable, Mapping
+
+import msgspec
+
+from hitless.orchestrator import records
+from hitless.orchestrator.calls import flatten_blockers
+from hitless.orchestrator.clock import Clock
+from hitless.orchestrator.context import PassContext, submit_pause
+from hitless.orchestrator.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
+from hitless.orchestrator.environment import Environment, Hooks, RefusedError, Transition
+from hitless.orchestrator.executor import Executor
+from hitless.orchestrator.health import describe_unreachable
+from hitless.orchestrator.journal import Journal
+from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.planner import build_plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.recorder import Recorder, Subscriber
+from hitless.orchestrator.reporting import LiveProgress, build_status, find_rollback_boundary
+from hitless.orchestrator.state import Operation
+from hitless.orchestrator.status import Status
+from hitless.orchestrator.survey import (
+    find_remaining_nodes,
+    find_survey_blockers,
+    list_hosts,
+    stage_bundle,
+    survey_nodes,
+)
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.node_api import NodeApi, StaleEpochError
+
+
+class Orchestrator:
+    """Commands are idempotent. They raise RefusedError, BlockedError or ConnectionError."""
+
+    def __init__(
+        self,
+        *,
+        clock: Clock,
+        journal: Journal,
+        driver: Driver,
+        nodes: NodeApi,
+        bundles: Mapping[str, Bundle],
+        create_drain_planner: DrainPlannerFactory,
+        hooks: Hooks | None = None,
+    ) -> None:
+        self._recorder = Recorder(journal, clock)
+        self.environment = Environment(
+            clock, self._recorder, driver, nodes, bundles, create_drain_planner, hooks
+        )
+        self.state = self._recorder.state
+        self._progress = LiveProgress()
+        self._recorder.subscribe(self._progress.apply_event)
+        self._is_ready = asyncio.Event()
+        self._command_lock = asyncio.Lock()
+        self._pass_lock = asyncio.Lock()  # Held by a pass, or by a command that excludes one.
+        self._context: PassContext | None = None
+        self._executor: Executor | None = None
+
+    async def run(self) -> None:
+        """Lead until cancelled. Raises StaleEpochError once a newer leader exists."""
+        try:
+            await self._recorder.load()
+            await self._fence()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._recorder.run())
+                self._is_ready.set()
+                await self._run_passes()
+        except BaseExceptionGroup as group:
+            if group.subgroup(StaleEpochError):
+                raise StaleEpochError(f"epoch {self._recorder.epoch} is superseded") from None
+            raise
+
+    async def wait_until_ready(self) -> None:
+        await self._is_ready.wait()
+
+    def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
+        return self._recorder.subscribe(subscriber)
+
+    def get_status(self, version: CloudVersion | None = None) -> Status:
+        return build_status(
+            self.state,
+            self._progress,
+            sequence=self._recorder.committed_sequence,
+            epoch=self._recorder.epoch,
+            now=self.environment.clock.get_time(),
+            version=version,
+            findings=self._executor.health.blockers if self._executor else (),
+        )
+
+    async def create_plan(self, release: str, policy: Policy) -> Plan:
+        """Run the preflight and change nothing. During that upgrade, plan what remains of it."""
+        return await self._build_plan(await self._get_upgrade(release), policy)
+
+    async def create_rollback_plan(self, policy: Policy) -> Plan:
+        operation = self._get_operation("roll back")
+        transition = self.environment.get_transition(operation.plan)
+        if not operation.is_rollback:
+            await self._check_reversible(operation)
+        return await self._build_plan(
+            Transition("rollback", transition.old, transition.new), policy
+        )
+
+    async def stage(self, release: str, *, actor: str) -> None:
+        bundle = (await self._get_upgrade(release)).new
+        await self._recorder.record(records.ManualCommand("stage", release), actor)
+        survey = await survey_nodes(self.environment, node_retry_s=0)
+        blockers = await stage_bundle(self.environment, bundle, survey.statuses.values())
+        if blockers := flatten_blockers(survey.unreachable) + blockers:
+            raise BlockedError(*blockers)
+
+    async def apply(
+        self, release: str, policy: Policy, *, actor: str, fingerprint: str = ""
+    ) -> None:
+        async with self._run_command():
+            if operation := self.state.get_unfinished_operation():
+                await self._get_upgrade(release)
+                if operation.state == "ready_to_finalize":
+                    raise RefusedError(
+                        f"the upgrade to release {release} is ready_to_finalize;"
+                        " run `hitless finalize` or `hitless rollback`"
+                    )
+                if policy != operation.plan.policy:
+                    raise RefusedError(
+                        f"the upgrade to release {release} is {operation.state} with another"
+                        " policy; run `hitless set` or `hitless resume` to change its limits"
+                    )
+                return
+            plan = await self.create_plan(release, policy)
+            if plan.blockers:
+                raise BlockedError(*plan.blockers)
+            self._start_operation(plan, fingerprint, actor)
+
+    async def roll_back(self, policy: Policy, *, actor: str, fingerprint: str = "") -> None:
+        async with self._run_command():
+            if self.state.operation and self.state.operation.is_rollback:
+                return
+            self._check_boundary(self._get_operation("roll back"))
+            self.restart_pass()
+            # No pass runs now, so the contract cannot commit between the check and the record.
+            async with self._pass_lock:
+                await self._fence()
+                self._start_operation(await self.create_rollback_plan(policy), fingerprint, actor)
+
+    async def pause(self, *, actor: str, comment: str = "") -> None:
+        async with self._run_command():
+            blocker = Blocker("operator_hold", actor, comment or "paused by the operator")
+            submit_pause(self._recorder, self._get_operation("pause"), [blocker], actor=actor)
+
+    async def resume(self, *, actor: str, changes: Mapping[str, object] | None = None) -> None:
+        """End the pause and open a new window. `changes` replaces fields of the policy."""
+        async with self._run_command():
+            operation = self._get_operation("resume")
+            if changes:
+                self._submit_policy(operation, changes, actor)
+            if operation.pause:
+                self._recorder.submit(
+                    records.Resumed(self._get_window_end(operation.policy)), actor
+                )
+                self.restart_pass()
+
+    async def change_policy(self, changes: Mapping[str, object], *, actor: str) -> None:
+        async with self._run_command():
+            self._submit_policy(self._get_operation("change"), changes, actor)
+
+    async def finalize(self, *, actor: str) -> None:
+        async with self._run_command():
+            if self.state.operation and self.state.operation.result == "finalized":
+                return
+            operation = self._get_operation("finalize")
+            if operation.is_finalize_requested:
+                return
+            if not operation.is_ready:
+                raise RefusedError(f"cannot finalize in the state {operation.state}")
+            window_end = self._get_window_end(operation.policy)
+            self._recorder.submit(records.FinalizeRequested(window_end), actor)
+            self.restart_pass()
+
+    def restart_pass(self) -> None:
+        """Make the executor observe the fleet again."""
+        if self._context:
+            self._context.end()
+
+    async def _run_passes(self) -> None:
+        while True:
+            while not self.state.get_unfinished_operation():
+                await self._recorder.wait_for_change(self._recorder.revision, 3600)
+            async with self._pass_lock:
+                if operation := self.state.get_unfinished_operation():
+                    await self._run_pass(operation)
+                    await self._fence()  # Waits for the transactions of the cancelled tasks.
+
+    async def _run_pass(self, operation: Operation) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                context = self._context = PassContext(self.environment, operation, tasks)
+                self._executor = Executor(context)
+                self._executor.start()
+                try:
+                    await context.is_ending.wait()
+                finally:
+                    context.end()
+        finally:
+            self._context = self._executor = None
+
+    async def _fence(self) -> None:
+        while True:
+            with contextlib.suppress(ConnectionError):
+                return await self.environment.driver.fence(self._recorder.epoch)
+            await asyncio.sleep(0.1)
+
+    @contextlib.asynccontextmanager
+    async def _run_command(self) -> AsyncIterator[None]:
+        """Also a command that changes nothing waits until the state that it saw is durable."""
+        async with self._command_lock:
+            yield
+            await self._recorder.commit()
+
+    def _get_operation(self, verb: str) -> Operation:
+        if operation := self.state.get_unfinished_operation():
+            return operation
+        if self.state.operation and self.state.operation.result == "finalized":
+            release = self.state.operation.plan.target_release
+            raise RefusedError(f"cannot {verb}: the upgrade to release {release} is finalized")
+        raise RefusedError(f"cannot {verb}: no upgrade is in progress")
+
+    def _get_window_end(self, policy: Policy) -> float:
+        return self.environment.clock.get_time() + policy.window_s
+
+    def _submit_policy(
+        self, operation: Operation, changes: Mapping[str, object], actor: str
+    ) -> None:
+        policy = msgspec.structs.replace(operation.policy, **changes)
+        window_end = self._get_window_end(policy) if "window_s" in changes else operation.window_end
+        self._recorder.submit(records.PolicyChanged(policy, window_end), actor)
+
+    def _start_operation(self, plan: Plan, fingerprint: str, actor: str) -> None:
+        if fingerprint not in ("", plan.fingerprint):
+            raise RefusedError(
+                "the plan is stale: the bundle, the policy or the set of nodes has changed;"
+                " run `hitless plan` again"
+            )
+        window_end = self._get_window_end(plan.policy)
+        self._recorder.submit(records.OperationStarted(plan, window_end), actor)
+
+    async def _get_upgrade(self, release: str) -> Transition:
+        new = self.environment.get_bundle(release)
+        if operation := self.state.get_unfinished_operation():
+            plan = operation.plan
+            if operation.is_rollback or plan.target_release != release:
+                raise RefusedError(
+                    f"the {plan.direction} from release {plan.source_release} to"
+                    f" {plan.target_release} is {operation.state}, and must finish first"
+                )
+            return self.environment.get_transition(plan)
+        current = (await self.environment.driver.get_version()).contracted
+        if current == release:
+            raise RefusedError(f"the cloud is already on release {release}")
+        if current not in new.manifest.upgrades_from:
+            raise RefusedError(
+                f"release {release} upgrades from {list(new.manifest.upgrades_from)},"
+                f" but the cloud is on release {current}"
+            )
+        return Transition("upgrade", self.environment.get_bundle(current), new)
+
+    def _check_boundary(self, operation: Operation) -> None:
+        if step := find_rollback_boundary(operation):
+            raise RefusedError(f"cannot roll back: the step {step} has ended that ability")
+
+    async def _check_reversible(self, operation: Operation) -> None:
+        """The cloud decides: a step can have committed without its record."""
+        self._check_boundary(operation)
+        driver, release = self.environment.driver, operation.plan.target_release
+        version = await driver.get_version()
+        if version.contracted == release:
+            raise RefusedError(f"cannot roll back: the contract of release {release} has committed")
+        if version.cap == release and not driver.guarantees.rollback_after_activation:
+            raise RefusedError(f"cannot roll back: release {release} is activated")
+
+    async def _build_plan(self, transition: Transition, policy: Policy) -> Plan:
+        environment, state = self.environment, self.state
+        survey = await survey_nodes(environment, node_retry_s=0)
+        if state.get_unfinished_operation():
+            platforms = state.platforms
+        else:
+            platforms = dict.fromkeys(survey.nodes, "old")
+        hosts = await list_hosts(environment)
+        nodes = find_remaining_nodes(transition, survey, platforms, hosts)
+        skipped = state.deferred_hosts | state.maintenances.keys()
+        blockers = [
+            *find_survey_blockers(transition, survey),
+            *describe_unreachable(
+                member
+                for node, members in survey.members.items()
+                if node not in skipped
+                for member in members
+            ),
+            *await environment.driver.check_cloud(),
+        ]
+        return build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)

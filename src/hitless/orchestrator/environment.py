@@ -1,0 +1,74 @@
+"""What the orchestrator is given, and the pair of releases that an operation moves between."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import Literal, Protocol
+
+from hitless.orchestrator.clock import Clock
+from hitless.orchestrator.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.driver import Blocker, Driver
+from hitless.orchestrator.plan import Direction, Plan
+from hitless.orchestrator.recorder import Recorder
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.node_api import NodeApi
+
+HookKind = Literal["before_host", "check_host", "after_host"]
+
+
+class RefusedError(Exception):
+    """The command does not fit the current state, and had no effect."""
+
+
+class NotFoundError(RefusedError):
+    pass
+
+
+class Hooks(Protocol):
+    async def run(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
+        """Run the operator's commands of `kind`. After a crash they run again."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Transition:
+    direction: Direction
+    old: Bundle
+    new: Bundle
+
+    @property
+    def source(self) -> Bundle:
+        return self.old if self.direction == "upgrade" else self.new
+
+    @property
+    def target(self) -> Bundle:
+        return self.new if self.direction == "upgrade" else self.old
+
+
+@dataclasses.dataclass(frozen=True)
+class Environment:
+    clock: Clock
+    recorder: Recorder
+    driver: Driver
+    nodes: NodeApi
+    bundles: Mapping[str, Bundle]
+    create_drain_planner: DrainPlannerFactory
+    hooks: Hooks | None
+
+    def get_bundle(self, release: str) -> Bundle:
+        if (bundle := self.bundles.get(release)) is None:
+            raise NotFoundError(
+                f"no bundle of release {release!r} on this server; it has {sorted(self.bundles)}"
+            )
+        return bundle
+
+    def get_transition(self, plan: Plan) -> Transition:
+        source, target = self.get_bundle(plan.source_release), self.get_bundle(plan.target_release)
+        old, new = (source, target) if plan.direction == "upgrade" else (target, source)
+        if new.digest != plan.bundle_digest:
+            raise RefusedError(
+                f"the bundle of release {new.manifest.release} has digest {new.digest},"
+                f" but the upgrade started with {plan.bundle_digest}"
+            )
+        return Transition(plan.direction, old, new)
+
+    async def run_hooks(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
+        return await self.hooks.run(kind, host, release) if self.hooks else []

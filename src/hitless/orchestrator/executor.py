@@ -1,0 +1,251 @@
+"""Runs the steps of the plan in dependency order, for one pass."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
+
+from hitless.orchestrator import records
+from hitless.orchestrator.calls import call_with_retry, flatten_blockers
+from hitless.orchestrator.context import PassContext
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.health import CHECK_INTERVAL_S, HealthMonitor
+from hitless.orchestrator.maintenance import NodeMaintenance
+from hitless.orchestrator.plan import NodePlan, PlanStep
+from hitless.orchestrator.roles import RoleRunner
+from hitless.orchestrator.survey import (
+    Survey,
+    find_remaining_nodes,
+    find_survey_blockers,
+    list_hosts,
+    stage_bundle,
+    survey_nodes,
+)
+from hitless.orchestrator.waves import Waves
+
+# Every pass repeats these steps: they compare the fleet with the target, and change what differs.
+_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
+_SCHEMA_KINDS = ("expand", "migrate", "contract", "undo_schema")
+
+
+class Executor:
+    def __init__(self, context: PassContext) -> None:
+        self.health = HealthMonitor(context, self._handle_reverted_node)
+        self._context = context
+        self._operation = context.operation
+        self._steps = context.operation.plan.steps
+        self._finished = {step.name: asyncio.Event() for step in self._steps}
+        self._waves = Waves(context)
+        self._runners: dict[str, RoleRunner] = {}
+        self._survey: Survey | None = None
+        self._remaining: list[NodePlan] | None = None  # As of the preflight.
+        self._deferred: dict[str, list[Blocker]] = {}  # By the step that they keep unfinished.
+
+    def start(self) -> None:
+        context = self._context
+        context.spawn("health monitor", self.health.run)
+        for node in list(context.state.maintenances):
+            context.spawn(node, functools.partial(self._adopt_maintenance, node))
+        for step in self._steps:
+            context.spawn(step.name, functools.partial(self._run_step, step))
+        context.spawn("operation", self._finish_operation)
+
+    def _handle_reverted_node(self, node: str) -> None:
+        if self._remaining is not None and all(item.name != node for item in self._remaining):
+            self._context.end()
+
+    async def _adopt_maintenance(self, node: str) -> None:
+        context = self._context
+        while True:
+            try:
+                await NodeMaintenance(context, node).run(is_adopted=True)
+                context.live_blockers.pop("deferred maintenance", None)
+                return
+            except BlockedError:
+                if node not in context.state.deferred_hosts:
+                    raise
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def _finish_operation(self) -> None:
+        context = self._context
+        for finished in self._finished.values():
+            await finished.wait()
+        await self._wait_for_dependencies(tuple(self._finished))
+        await call_with_retry(lambda: context.driver.set_preferred(()))
+        is_rollback = self._operation.is_rollback
+        context.recorder.submit(
+            records.OperationFinished("rolled_back" if is_rollback else "finalized")
+        )
+        context.end()
+
+    async def _wait_for_dependencies(self, names: tuple[str, ...]) -> None:
+        for name in names:
+            await self._finished[name].wait()
+        if blockers := tuple(item for name in names for item in self._deferred.get(name, ())):
+            self._context.report_live_blockers("deferred hosts", blockers)
+            raise BlockedError(*blockers)
+
+    async def _run_step(self, step: PlanStep) -> None:
+        context, operation = self._context, self._operation
+        await self._wait_for_dependencies(step.after)
+        is_recorded = step.name in operation.finished_steps
+        is_contracted = "commit_contract" in operation.finished_steps
+        if not is_recorded or (step.kind in _CONVERGING_KINDS and not is_contracted):
+            await context.wait_until(lambda: context.may_start)
+            if not is_recorded and step.kind != "hold":
+                context.check_window(step.name)
+            if step.ends_rollback or step.kind in ("activate", "commit_contract", "verify"):
+                await self._require_convergence(step)
+            if step.name not in operation.started_steps:
+                context.recorder.submit(records.StepStarted(step.name))
+            await context.recorder.commit()
+            await self._apply_step(step)
+            if not is_recorded and not self._deferred.get(step.name):
+                context.recorder.submit(records.StepFinished(step.name))
+        self._finished[step.name].set()
+
+    async def _apply_step(self, step: PlanStep) -> None:
+        driver, release = self._context.driver, self._operation.plan.target_release
+        if step.kind == "preflight":
+            await self._run_preflight()
+        elif step.kind == "stage":
+            await self._stage()
+        elif step.kind in ("role", "last_node"):
+            await self._change_role(step)
+        elif step.kind in _SCHEMA_KINDS:
+            await self._run_schema_step(step)
+        elif step.kind in ("activate", "deactivate"):
+            await call_with_retry(lambda: driver.set_cap(release))
+        elif step.kind == "commit_contract":
+            await call_with_retry(lambda: driver.commit_contract(release))
+        elif step.kind == "hold" and not self._operation.may_finalize:
+            await self._hold()
+
+    async def _observe(self, role: str | None = None) -> tuple[Survey, list[NodePlan]]:
+        context = self._context
+        survey = await survey_nodes(context.environment, role)
+        # In a rollback, an unreachable node blocks only if it has to change, and only in its turn.
+        if not self._operation.is_rollback and (
+            blockers := find_survey_blockers(context.transition, survey)
+        ):
+            raise BlockedError(*blockers)
+        platforms = context.state.platforms
+        remaining = find_remaining_nodes(context.transition, survey, platforms, {})
+        if any(node.runs_guests for node in remaining):
+            hosts = await list_hosts(context.environment)
+            remaining = find_remaining_nodes(context.transition, survey, platforms, hosts)
+        return survey, remaining
+
+    async def _run_preflight(self) -> None:
+        self._survey, self._remaining = await self._observe()
+
+    async def _stage_target(self, survey: Survey) -> None:
+        context = self._context
+        target = context.transition.target
+        if blockers := await stage_bundle(context.environment, target, survey.statuses.values()):
+            raise BlockedError(*blockers)
+
+    async def _stage(self) -> None:
+        context = self._context
+        assert self._survey is not None and self._remaining is not None
+        await self._stage_target(self._survey)
+        roles = context.transition.new.manifest.roles
+        for role in roles:
+            runner = self._runners[role.name] = RoleRunner(context, role, self._waves)
+            runner.set_nodes(self._select_ready(role.name, self._survey, self._remaining))
+            runner.prepare_ahead()
+        guest_roles = {role.name for role in roles if role.runs_guests}
+        hosts = {name for name, node in self._survey.nodes.items() if node.role in guest_roles}
+        changed = (
+            hosts - {node.name for node in self._remaining} - context.state.maintenances.keys()
+        )
+        # With every host changed, a preference would only outlive its purpose.
+        preferred = sorted(changed) if changed != hosts else []
+        await call_with_retry(lambda: context.driver.set_preferred(preferred))
+
+    def _select_ready(self, role: str, survey: Survey, remaining: list[NodePlan]) -> list[NodePlan]:
+        nodes = [node for node in remaining if node.role == role]
+        ready = [node for node in nodes if node.name in survey.statuses]
+        return ready[:-1] if len(ready) == len(nodes) and self._keeps_last_node(role) else ready
+
+    def _keeps_last_node(self, role: str) -> bool:
+        name = f"last_node:{role}"
+        return name in self._finished and name not in self._operation.started_steps
+
+    async def _change_role(self, step: PlanStep) -> None:
+        """Repeat until a survey finds nothing to do: hosts can be added or reverted meanwhile."""
+        state, role = self._context.state, step.subject
+        runner = self._runners[role]
+        while True:
+            await runner.run()
+            survey, remaining = await self._observe(role)
+            await self._stage_target(survey)
+            if ready := self._select_ready(role, survey, remaining):
+                runner.set_nodes(ready)
+                continue
+            names = {node.name for node in remaining} | (survey.nodes.keys() & state.maintenances)
+            if unreachable := {n: survey.unreachable[n] for n in names & survey.unreachable.keys()}:
+                raise BlockedError(*flatten_blockers(unreachable))
+            detail = f"is deferred, and not on release {self._operation.plan.target_release}"
+            self._deferred[step.name] = [
+                Blocker("member_version_mismatch", name, detail)
+                for name in sorted(names & state.deferred_hosts)
+            ]
+            return
+
+    async def _require_convergence(self, step: PlanStep) -> None:
+        """Check the whole fleet afresh; if a node has changed since its step, start a new pass."""
+        context = self._context
+        await self.health.wait_for_fresh_check()
+        if step.kind == "last_node":
+            return
+        _, remaining = await self._observe()
+        if remaining or context.state.maintenances:
+            context.end()
+        await context.wait_until(lambda: context.may_start)
+
+    async def _hold(self) -> None:
+        if not self._operation.is_ready:
+            self._context.recorder.submit(records.ReadyToFinalize())
+        await asyncio.Event().wait()  # `finalize` starts a new pass, which repeats the preflight.
+
+    async def _run_schema_step(self, step: PlanStep) -> None:
+        context, bundle = self._context, self._context.transition.new
+        schema_step = next(s for s in bundle.manifest.schema_steps if s.name == step.subject)
+
+        async def advance() -> bool:
+            if step.kind == "undo_schema":
+                await context.driver.undo_schema_step(bundle, schema_step)
+                return True
+            progress = await context.driver.advance_schema_step(bundle, schema_step)
+            context.recorder.publish(
+                records.StepProgress(
+                    step.name, progress.completed_row_count, progress.total_row_count
+                )
+            )
+            return progress.done
+
+        while not await self._retry_while_locked(step, advance):
+            await context.wait_until(lambda: context.may_start)
+            context.check_window(step.name)
+
+    async def _retry_while_locked(
+        self, step: PlanStep, advance: Callable[[], Awaitable[bool]]
+    ) -> bool:
+        """Only another attempt can show that a lock is free, so attempts go on during the pause."""
+        context = self._context
+        with contextlib.ExitStack() as stack:
+            stack.callback(context.live_blockers.pop, step.name, None)
+            while True:
+                try:
+                    return await call_with_retry(advance)
+                except BlockedError as error:
+                    if any(item.reason != "schema_lock_timeout" for item in error.blockers):
+                        raise
+                    context.report_live_blockers(step.name, error.blockers)
+                await asyncio.sleep(CHECK_INTERVAL_S)
+                await context.wait_until(self._is_paused_only_by_locks)
+
+    def _is_paused_only_by_locks(self) -> bool:
+        blockers = self._operation.pause.blockers if self._operation.pause else ()
+        return all(blocker.reason == "schema_lock_timeout" for blocker in blockers)

@@ -1,0 +1,82 @@
+"""The checks that a node must pass after a change. Missing evidence is a failure."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any
+
+from hitless.orchestrator.calls import call_with_retry, run_concurrently
+from hitless.orchestrator.context import PassContext
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.health import describe_unreachable
+from hitless.orchestrator.survey import is_on_release
+from hitless.protocol.manifest import Manifest
+
+SWITCH_GATE_TIMEOUT_S = 5.0
+BOOT_GATE_TIMEOUT_S = 60.0
+_RECONNECT_TIMEOUT_S = 10.0  # After an outage of the cloud's database.
+Check = Callable[[], Coroutine[Any, Any, list[Blocker]]]
+
+
+async def check_versions(context: PassContext, node: str, manifest: Manifest) -> list[Blocker]:
+    status = await context.nodes.get_status(node)
+    serving = {
+        process.component
+        for process in status.processes
+        if (process.phase, process.release) == ("serving", manifest.release)
+    }
+    blockers = [
+        Blocker("step_failed", f"{node}/{item.name}", f"release {manifest.release} is not serving")
+        for item in manifest.get_components(status.role)
+        if item.name not in serving
+    ]
+    if not blockers and not is_on_release(status, manifest):
+        detail = f"still runs a release other than {manifest.release}: {status.selected}"
+        blockers.append(Blocker("step_failed", node, detail))
+    return blockers
+
+
+async def check_members(context: PassContext, node: str) -> list[Blocker]:
+    members = await context.driver.list_members(unreachable_only=True)
+    return describe_unreachable(member for member in members if member.node == node)
+
+
+async def run_gate(
+    context: PassContext,
+    node: str,
+    checks: Sequence[Check],
+    timeout_s: float = SWITCH_GATE_TIMEOUT_S,
+    known_blockers: Sequence[Blocker] = (),
+) -> list[Blocker]:
+    """Repeat `checks` until all pass together; return the blockers left after `timeout_s`."""
+    loop = asyncio.get_running_loop()
+    known = {(blocker.reason, blocker.subject) for blocker in known_blockers}
+    deadline = loop.time() + timeout_s
+    interval_s = 0.02
+
+    async def run_check(check: Check) -> list[Blocker]:
+        try:
+            return await check()
+        except BlockedError as error:
+            return list(error.blockers)
+
+    async def run_checks() -> list[Blocker]:
+        nonlocal deadline
+        try:
+            results = await run_concurrently(*(run_check(check) for check in checks))
+            blockers = [
+                item
+                for result in results
+                for item in result
+                if (item.reason, item.subject) not in known
+            ]
+            if blockers:
+                await context.driver.get_version()  # A failure during an outage is not the node's.
+            return blockers
+        except ConnectionError:
+            deadline = max(deadline, loop.time() + _RECONNECT_TIMEOUT_S)
+            raise
+
+    while (blockers := await call_with_retry(run_checks, node)) and loop.time() < deadline:
+        await asyncio.sleep(interval_s)
+        interval_s = min(interval_s * 2, 0.5)
+    return blockers

@@ -1,0 +1,236 @@
+"""Takes one node from its cordon to its uncordon.
+
+    switch          cordon, switch, gate, uncordon
+    partial_drain   cordon, migrate the guests without handoff, switch, gate, uncordon
+    reboot          cordon, migrate all guests, install, reboot, verify, gate, uncordon
+
+`run` starts from the top each time and skips the actions that the journal shows as done, so it also
+adopts a node after a crash. A node whose upgrade fails, or is overtaken by a rollback, is restored.
+"""
+
+import asyncio
+from typing import Literal
+
+from hitless.orchestrator import gates, records
+from hitless.orchestrator.actions import NodeActions
+from hitless.orchestrator.context import PassContext
+from hitless.orchestrator.drain_protocol import DrainScope
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import HookKind
+from hitless.orchestrator.plan import Strategy
+from hitless.protocol.bundle import Bundle
+
+CORDON_OWNER = "upgrade"
+DRAIN_SCOPES: dict[Strategy, DrainScope] = {
+    "partial_drain": "guests_without_handoff",
+    "reboot": "all_guests",
+}
+
+
+class _NodeFailedError(BlockedError):
+    """The change itself is at fault, so waiting does not help."""
+
+
+class _AbandonedError(BlockedError):
+    """The node is intact, and leaves maintenance without the change. It may have no blockers."""
+
+
+class NodeMaintenance:
+    def __init__(self, context: PassContext, node: str) -> None:
+        self.actions = NodeActions(context, node)
+        self.is_reserved = asyncio.Event()
+        self._context = context
+        self._node = node
+        self._maintenance = context.state.maintenances[node]
+        self._start = self._maintenance.start
+        self._scope = DRAIN_SCOPES.get(self._start.strategy) if self._start.runs_guests else None
+        # Nodes without guests keep their traffic during a switch, so that the gate tests it.
+        self._needs_cordon = self._start.runs_guests or self._start.strategy == "reboot"
+
+    async def run(self, *, is_adopted: bool) -> records.MaintenanceResult:
+        """Raises BlockedError, and leaves the node in maintenance, if its state is not safe."""
+        context = self._context
+        await context.recorder.commit()
+        if is_adopted and not await self._is_registered():
+            return await self._end("abandoned", is_removed=True)
+        is_overtaken = self._maintenance.operation_id != context.operation.operation_id
+        if self._maintenance.failure or is_overtaken:
+            return await self._restore(is_overtaken=is_overtaken)
+        try:
+            await self._change(is_adopted=is_adopted)
+        except _AbandonedError as error:
+            context.pause(error.blockers)
+            await self.actions.cancel_pending()
+            return await self._end("abandoned")
+        except _NodeFailedError as error:
+            if context.operation.is_rollback:
+                await self._pause_in_maintenance(error.blockers)
+            context.recorder.submit(records.NodeFailed(self._node, error.blockers))
+            context.pause(error.blockers, needs_resume=True)
+            await context.recorder.commit()
+            await self.actions.call(lambda: context.driver.set_preferred(()))
+            return await self._restore(is_overtaken=False)
+        if blockers := await self._run_hooks("after_host"):
+            raise BlockedError(*blockers)
+        return await self._end("completed")
+
+    async def _is_registered(self) -> bool:
+        if not self._start.runs_guests:
+            return True
+        return (
+            await self.actions.call(lambda: self._context.driver.get_host(self._node)) is not None
+        )
+
+    async def _change(self, *, is_adopted: bool) -> None:
+        context, target = self._context, self._context.transition.target
+        await self._cordon(is_adopted=is_adopted)
+        if not self._maintenance.succeeded:
+            await self._evacuate()
+        if self._start.strategy == "reboot":
+            if not self._maintenance.has_actions:
+                await self.actions.prepare_reboot()
+                await context.drain_support.wait_until_running()
+            await self._install(target, needs_reboot=True)
+        else:
+            await self._apply("switch", target)
+        await self._pass_gate(target)
+
+    async def _cordon(self, *, is_adopted: bool) -> None:
+        context, scope = self._context, self._scope
+        try:
+            if scope and not is_adopted:
+                planner = context.drain_planner
+                if not await self.actions.call(lambda: planner.reserve(self._node, scope)):
+                    raise _AbandonedError
+            elif self._needs_cordon:
+                await self.actions.call(lambda: context.driver.cordon(self._node, CORDON_OWNER))
+        except BlockedError as error:
+            raise (error if is_adopted else _AbandonedError(*error.blockers)) from None
+        finally:
+            self.is_reserved.set()
+
+    async def _evacuate(self) -> None:
+        context, node, scope = self._context, self._node, self._scope
+        has_drained = scope is not None and self._maintenance.has_actions
+        if has_drained or not self._start.runs_guests:
+            return
+        if blockers := await self._run_hooks("before_host"):
+            raise _AbandonedError(*blockers)
+        if scope is None:
+            # Guests can arrive until the cordon. The next survey then chooses a partial drain.
+            host = await self.actions.call(lambda: context.driver.get_host(node))
+            if host is None or host.incoming or not all(guest.handoff for guest in host.guests):
+                raise _AbandonedError
+            return
+        try:
+            is_drained = await self.actions.call(lambda: context.drain_planner.drain(node, scope))
+        except BlockedError as error:
+            raise _AbandonedError(*error.blockers) from None
+        if not is_drained:
+            raise _AbandonedError
+        await context.drain_support.wait_until_running()
+
+    async def _install(self, bundle: Bundle, *, needs_reboot: bool) -> None:
+        is_new = bundle is self._context.transition.new
+        await self._apply("install" if is_new else "undo", bundle)
+        if needs_reboot:
+            await self._apply("reboot", bundle)
+        await self._apply("verify" if is_new else "verify_undo", bundle)
+        # A node that lost its state directory in the reboot starts its initial release.
+        status = await self.actions.call(lambda: self._context.nodes.get_status(self._node))
+        if set(status.selected.values()) - {bundle.manifest.release}:
+            await self.actions.call(lambda: self._context.nodes.stage(self._node, bundle))
+            await self._apply("switch", bundle)
+
+    async def _apply(self, action: records.NodeAction, bundle: Bundle) -> None:
+        release = bundle.manifest.release
+        outcome = await self.actions.apply(action, release)
+        subject = f"{self._node}/{outcome.component}" if outcome.component else self._node
+        if outcome.state == "unresponsive":
+            raise _AbandonedError(Blocker("member_unreachable", subject, outcome.detail))
+        if outcome.state != "succeeded":
+            detail = f"{action} for release {release} {outcome.state}: {outcome.detail}"
+            raise _NodeFailedError(Blocker("step_failed", subject, detail))
+
+    async def _pass_gate(self, bundle: Bundle, *, versions_only: bool = False) -> None:
+        context, node = self._context, self._node
+        has_rebooted = self._start.strategy == "reboot"
+        checks: list[gates.Check] = [lambda: gates.check_versions(context, node, bundle.manifest)]
+        if not versions_only:
+            checks.append(lambda: context.driver.check_node(node, self._maintenance.baseline))
+            checks.append(self._check_cloud)
+            if context.environment.hooks:
+                checks.append(lambda: self._run_hooks("check_host", bundle))
+            if has_rebooted:
+                checks.append(lambda: gates.check_members(context, node))
+        timeout_s = gates.BOOT_GATE_TIMEOUT_S if has_rebooted else gates.SWITCH_GATE_TIMEOUT_S
+        known_blockers = self._start.known_blockers
+        if blockers := await gates.run_gate(context, node, checks, timeout_s, known_blockers):
+            # A silent member proves nothing about the release, and a host cannot break the API.
+            external = ["member_unreachable", *["api_unhealthy"] * self._start.runs_guests]
+            if causes := [blocker for blocker in blockers if blocker.reason in external]:
+                raise BlockedError(*causes)
+            raise _NodeFailedError(*blockers)
+
+    async def _check_cloud(self) -> list[Blocker]:
+        return await self._context.driver.check_cloud()
+
+    async def _run_hooks(self, kind: HookKind, bundle: Bundle | None = None) -> list[Blocker]:
+        if not self._start.runs_guests:
+            return []
+        release = (bundle or self._context.transition.target).manifest.release
+        return await self._context.environment.run_hooks(kind, self._node, release)
+
+    async def _restore(self, *, is_overtaken: bool) -> Literal["restored", "abandoned"]:
+        context, old = self._context, self._context.transition.old
+        await self.actions.cancel_pending()
+        # Once the cap may be raised, the old release cannot register; a rollback lowers it first.
+        version = await self.actions.call(context.driver.get_version)
+        if not self._maintenance.has_actions or version.floor != old.manifest.release:
+            await self._end("abandoned")
+            return "abandoned"
+        try:
+            if self._needs_cordon:
+                await self.actions.call(lambda: context.driver.cordon(self._node, CORDON_OWNER))
+            await self.actions.call(lambda: context.nodes.stage(self._node, old))
+            if self._start.strategy == "reboot":
+                await self._vacate_again()
+                booted_new = ("reboot", context.transition.new.manifest.release)
+                await self._install(old, needs_reboot=booted_new in self._maintenance.succeeded)
+            else:
+                await self._apply("restore", old)
+            await self._pass_gate(old, versions_only=is_overtaken)
+        except _NodeFailedError as error:
+            await self._pause_in_maintenance(error.blockers)
+        await self._end("restored")
+        return "restored"
+
+    async def _vacate_again(self) -> None:
+        """A crash between the uncordon and its record may have let guests onto the host."""
+        context, node, scope = self._context, self._node, self._scope
+        if scope and not await self.actions.call(lambda: context.drain_planner.drain(node, scope)):
+            raise BlockedError(Blocker("insufficient_capacity", node, "cannot be emptied again"))
+
+    async def _pause_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
+        """No earlier release is left to restore. A resume accepts the guests as they are now."""
+        context = self._context
+        context.pause(blockers, needs_resume=True)
+        baseline = await self.actions.call(lambda: context.driver.record_baseline(self._node))
+        context.recorder.submit(records.BaselineRecorded(self._node, baseline))
+        raise BlockedError(*blockers)
+
+    async def _end(
+        self, result: records.MaintenanceResult, *, is_removed: bool = False
+    ) -> records.MaintenanceResult:
+        context, node = self._context, self._node
+        if self._needs_cordon and not is_removed:
+            pause = context.operation.pause
+            is_preferred = result == "completed" and not (pause and pause.needs_resume)
+            preferred = is_preferred if self._start.runs_guests else None
+            await self.actions.call(
+                lambda: context.driver.uncordon(node, CORDON_OWNER, preferred=preferred)
+            )
+        if self._scope:
+            await self.actions.call(lambda: context.drain_planner.release(node))
+        context.recorder.submit(records.MaintenanceEnded(node, result))
+        return result

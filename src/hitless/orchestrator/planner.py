@@ -1,0 +1,150 @@
+"""Pure functions from a manifest, the remaining nodes and a policy to a plan."""
+
+import collections
+import graphlib
+import hashlib
+import math
+from collections.abc import Collection, Iterable, Sequence
+
+import msgspec
+
+from hitless.orchestrator.driver import Blocker, Guarantees
+from hitless.orchestrator.environment import RefusedError, Transition
+from hitless.orchestrator.plan import ComponentPlan, NodePlan, Plan, PlanStep, StepKind
+from hitless.orchestrator.policy import Policy
+from hitless.protocol.manifest import Manifest
+
+
+def build_plan(
+    transition: Transition,
+    nodes: Sequence[NodePlan],
+    policy: Policy,
+    guarantees: Guarantees,
+    blockers: Iterable[Blocker] = (),
+) -> Plan:
+    manifest = transition.new.manifest
+    host_names = {node.name for node in nodes if node.runs_guests}
+    if unknown := sorted(set(policy.canary_hosts) - host_names):
+        raise RefusedError(f"canary_hosts={unknown} are not among the hosts to change")
+    if transition.direction == "upgrade":
+        steps = build_upgrade_steps(manifest, guarantees)
+    else:
+        steps = build_rollback_steps(manifest)
+    # Guest churn changes neither the names nor the bundle, so it never makes a plan stale.
+    inputs = (transition.direction, transition.new.digest, policy, sorted(n.name for n in nodes))
+    return Plan(
+        direction=transition.direction,
+        source_release=transition.source.manifest.release,
+        target_release=transition.target.manifest.release,
+        bundle_digest=transition.new.digest,
+        fingerprint=hashlib.sha256(msgspec.json.encode(inputs, order="sorted")).hexdigest(),
+        policy=policy,
+        steps=steps,
+        nodes=tuple(order_nodes(nodes, policy.canary_hosts)),
+        wave_sizes=compute_wave_sizes(len(host_names), policy),
+        components=tuple(
+            ComponentPlan(item.name, item.roles, item.switch)
+            for item in transition.target.manifest.components
+        ),
+        features=manifest.features,
+        reboot_duration_s=manifest.reboot.expected_duration_s if manifest.reboot else 0,
+        rollback_ends_at=next((step.name for step in steps if step.ends_rollback), ""),
+        blockers=tuple(blockers),
+    )
+
+
+def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[PlanStep, ...]:
+    steps = [PlanStep("preflight"), PlanStep("stage", after=("preflight",))]
+    expanded = _append_chain(steps, "expand", _list_schema_steps(manifest, "expand"), ("stage",))
+    for role in manifest.roles:
+        after = tuple(f"role:{name}" for name in role.after)
+        steps.append(PlanStep("role", role.name, after or expanded))
+    # The backfill runs beside the hosts, once the nodes that write rows have been switched.
+    writers = tuple(
+        f"role:{role.name}" for role in manifest.roles if not (role.after or role.runs_guests)
+    )
+    _append_chain(steps, "migrate", _list_schema_steps(manifest, "migrate"), writers or expanded)
+    steps.append(PlanStep("activate", after=_find_leaves(steps)))
+    steps.append(PlanStep("commit_contract", after=("activate",)))
+    _append_chain(steps, "contract", _list_schema_steps(manifest, "contract"), ("commit_contract",))
+    if manifest.rollback_ends_at.startswith("role:"):
+        role_step = manifest.rollback_ends_at
+        last_node = PlanStep("last_node", role_step.removeprefix("role:"), (role_step,))
+        steps = [*(_replace_dependency(s, role_step, last_node.name) for s in steps), last_node]
+        boundary = last_node.name
+    else:
+        boundary = "commit_contract" if guarantees.rollback_after_activation else "activate"
+    return _insert_hold(_sort_steps(steps), boundary)
+
+
+def build_rollback_steps(manifest: Manifest) -> tuple[PlanStep, ...]:
+    steps = [
+        PlanStep("preflight"),
+        PlanStep("stage", after=("preflight",)),
+        PlanStep("deactivate", after=("stage",)),
+    ]
+    for role in manifest.roles:
+        after = tuple(f"role:{other.name}" for other in manifest.roles if role.name in other.after)
+        steps.append(PlanStep("role", role.name, after or ("deactivate",)))
+    steps.append(PlanStep("verify", after=_find_leaves(steps)))
+    applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")
+    _append_chain(steps, "undo_schema", applied[::-1], ("verify",))
+    return _sort_steps(steps)
+
+
+def compute_wave_sizes(host_count: int, policy: Policy) -> tuple[int, ...]:
+    canary_count = len(set(policy.canary_hosts)) or 1
+    sizes = {canary_count, host_count, *(math.ceil(r * host_count) for r in policy.wave_ratios)}
+    return tuple(sorted(size for size in sizes if canary_count <= size <= host_count))
+
+
+def order_nodes(nodes: Iterable[NodePlan], canary_hosts: Collection[str]) -> list[NodePlan]:
+    """Canaries first, then hosts with guests, which a gate can probe. Racks take turns."""
+    rack_sizes: collections.Counter[tuple[str, str]] = collections.Counter()
+    keyed = []
+    for node in sorted(nodes, key=lambda item: (item.guest_count == 0, item.name)):
+        rack_sizes[node.role, node.rack] += 1
+        priority = (node.runs_guests, node.name not in canary_hosts, node.guest_count == 0)
+        keyed.append(((priority, rack_sizes[node.role, node.rack], node.name), node))
+    return [node for _, node in sorted(keyed, key=lambda item: item[0])]
+
+
+def _list_schema_steps(manifest: Manifest, phase: str) -> list[str]:
+    return [step.name for step in manifest.schema_steps if step.phase == phase]
+
+
+def _append_chain(
+    steps: list[PlanStep], kind: StepKind, subjects: Iterable[str], after: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Append steps that run one after another, and return what their dependents wait for."""
+    for subject in subjects:
+        steps.append(PlanStep(kind, subject, after))
+        after = (steps[-1].name,)
+    return after
+
+
+def _find_leaves(steps: Sequence[PlanStep]) -> tuple[str, ...]:
+    dependencies = {name for step in steps for name in step.after}
+    return tuple(step.name for step in steps if step.name not in dependencies)
+
+
+def _replace_dependency(step: PlanStep, old: str, new: str) -> PlanStep:
+    after = tuple(new if name == old else name for name in step.after)
+    return msgspec.structs.replace(step, after=after)
+
+
+def _insert_hold(steps: Sequence[PlanStep], boundary: str) -> tuple[PlanStep, ...]:
+    """Put the hold after every step that does not depend on `boundary`, and before `boundary`."""
+    later = {boundary: next(step for step in steps if step.name == boundary)}
+    later[boundary] = msgspec.structs.replace(later[boundary], after=("hold",), ends_rollback=True)
+    for step in steps:
+        if later.keys() & step.after:
+            later[step.name] = step
+    earlier = [step for step in steps if step.name not in later]
+    return (*earlier, PlanStep("hold", after=_find_leaves(earlier)), *later.values())
+
+
+def _sort_steps(steps: Sequence[PlanStep]) -> tuple[PlanStep, ...]:
+    by_name = {step.name: step for step in steps}
+    sorter = graphlib.TopologicalSorter({step.name: step.after for step in steps})
+    return tuple(by_name[name] for name in sorter.static_order())

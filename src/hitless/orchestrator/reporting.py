@@ -1,0 +1,160 @@
+"""Turns the journal's state into the status that operators read."""
+
+import collections
+from collections.abc import Iterable
+
+from hitless.orchestrator import records
+from hitless.orchestrator.driver import Blocker, CloudVersion, PauseReason
+from hitless.orchestrator.state import JournalState, Maintenance, Operation
+from hitless.orchestrator.status import BlockerStatus, MaintenanceStatus, Status, StepStatus
+
+REMEDIES: dict[PauseReason, str] = {
+    "member_unreachable": "Restore the process or its network. To go on with the other hosts, run"
+    " `hitless host defer HOST`; for a host that will not return, `hitless host remove HOST`.",
+    "member_version_mismatch": "Run `hitless host defer --undo HOST` for a deferred host;"
+    " otherwise `hitless node switch NODE --to RELEASE`, or remove the member.",
+    "insufficient_capacity": "Add a host to the pool, uncordon one, or free memory in it.",
+    "migration_not_converging": "Wait until the guest writes less, or allow throttling for its"
+    " pool with `hitless resume --throttle POOL=0.4`.",
+    "guest_not_migratable": "Have the tenant delete the guest, or run `hitless host defer HOST`.",
+    "step_failed": "Read the node's log and fix the cause, then run `hitless resume`;"
+    " or run `hitless rollback`.",
+    "schema_lock_timeout": "End the database transaction that holds the lock.",
+    "api_unhealthy": "Restore the API and its database, or run `hitless rollback`.",
+    "guest_probe_failed": "Check the guests. If the release is at fault run `hitless rollback`;"
+    " otherwise `hitless resume`.",
+    "window_closing": "Run `hitless resume --window DURATION` in the next window.",
+    "operator_hold": "Run `hitless resume`.",
+}
+
+
+class LiveProgress:
+    """The latest notices. They are not journaled, so a new leader learns them again."""
+
+    def __init__(self) -> None:
+        self.steps: dict[str, records.StepProgress] = {}
+        self.upcoming: dict[str, tuple[str, ...]] = {}
+
+    def apply_event(self, event: records.Event) -> None:
+        if isinstance(event, records.StepProgress):
+            self.steps[event.step] = event
+        elif isinstance(event, records.UpcomingNodes):
+            self.upcoming[event.role] = event.nodes
+        elif isinstance(event, records.Entry) and isinstance(
+            event.record, records.OperationStarted
+        ):
+            self.steps.clear()
+            self.upcoming.clear()
+
+
+def describe_blockers(blockers: Iterable[Blocker]) -> tuple[BlockerStatus, ...]:
+    return tuple(
+        BlockerStatus(item.reason, item.subject, item.detail, REMEDIES[item.reason])
+        for item in blockers
+    )
+
+
+def find_rollback_boundary(operation: Operation) -> str | None:
+    """Return the step that has certainly ended the ability to roll back."""
+    for step in operation.plan.steps:
+        passed = operation.started_steps if step.kind == "last_node" else operation.finished_steps
+        if step.ends_rollback and step.name in passed:
+            return step.name
+    return None
+
+
+def build_status(
+    state: JournalState,
+    progress: LiveProgress,
+    *,
+    sequence: int,
+    epoch: int,
+    now: float,
+    version: CloudVersion | None,
+    findings: Iterable[Blocker],
+) -> Status:
+    """`findings` are those of the health monitor, which are shown while the upgrade holds."""
+    deferred_hosts = tuple(sorted(state.deferred_hosts))
+    if (operation := state.operation) is None:
+        next_command = "hitless plan --to RELEASE"
+        return Status(
+            "idle", sequence, epoch, now, version, (), False, next_command,
+            deferred_hosts=deferred_hosts,
+        )  # fmt: skip
+    plan, pause, soak_started_at = operation.plan, operation.pause, operation.soak_started_at
+    findings = findings if operation.state == "ready_to_finalize" else ()
+    planned_hosts = {node.name for node in plan.nodes if node.runs_guests}
+    return Status(
+        state=operation.state,
+        sequence=sequence,
+        epoch=epoch,
+        time=now,
+        version=version,
+        blockers=describe_blockers(pause.blockers if pause else findings),
+        needs_resume=bool(pause and pause.needs_resume),
+        next_command=_choose_next_command(operation),
+        can_roll_back=not (
+            operation.result or operation.is_rollback or find_rollback_boundary(operation)
+        ),
+        operation_id=operation.operation_id,
+        direction=plan.direction,
+        source_release=plan.source_release,
+        target_release=plan.target_release,
+        policy=operation.policy,
+        steps=_describe_steps(operation, progress, now),
+        host_count=len(planned_hosts | operation.completed_hosts),
+        completed_host_count=len(operation.completed_hosts),
+        in_maintenance=tuple(_describe_maintenance(item) for item in state.maintenances.values()),
+        upcoming_nodes=tuple(node for nodes in progress.upcoming.values() for node in nodes),
+        deferred_hosts=deferred_hosts,
+        wave_index=operation.wave_index,
+        wave_count=len(plan.wave_sizes),
+        soak_end=None if soak_started_at is None else soak_started_at + operation.policy.soak_s,
+        running_migration_count=len(state.migrations),
+        migrated_mib=operation.migrated_mib,
+        started_at=operation.started_at,
+        finished_at=operation.finished_at,
+        window_end=operation.window_end,
+        paused_s=operation.paused_s + (now - operation.paused_at if pause else 0),
+        soak_s=operation.soak_s,
+    )
+
+
+def _choose_next_command(operation: Operation) -> str:
+    if operation.result:
+        return "hitless plan --to RELEASE"
+    if operation.pause and operation.pause.needs_resume:
+        return "hitless resume"
+    return (
+        "hitless finalize" if operation.state == "ready_to_finalize" else "hitless status --watch"
+    )
+
+
+def _describe_steps(
+    operation: Operation, progress: LiveProgress, now: float
+) -> tuple[StepStatus, ...]:
+    node_counts = collections.Counter(f"role:{node.role}" for node in operation.plan.nodes)
+    steps = []
+    for name in (step.name for step in operation.plan.steps):
+        counts = progress.steps.get(name) or records.StepProgress(name, 0, node_counts[name])
+        if (started_at := operation.started_steps.get(name)) is None:
+            steps.append(StepStatus(name, "pending", 0, counts.total_count))
+        elif (finished_at := operation.finished_steps.get(name)) is None:
+            completed_count, total_count = counts.completed_count, counts.total_count
+            steps.append(
+                StepStatus(name, "running", completed_count, total_count, now - started_at)
+            )
+        else:
+            count = counts.total_count
+            steps.append(StepStatus(name, "finished", count, count, finished_at - started_at))
+    return tuple(steps)
+
+
+def _describe_maintenance(maintenance: Maintenance) -> MaintenanceStatus:
+    start = maintenance.start
+    activity = "gate" if maintenance.has_actions else "drain"
+    if maintenance.pending:
+        activity = maintenance.pending.action
+    return MaintenanceStatus(
+        start.node, start.role, start.strategy, activity, maintenance.started_at
+    )

@@ -1,0 +1,141 @@
+"""Observes what every node runs, and derives the remaining work from it."""
+
+import collections
+import dataclasses
+from collections.abc import Collection, Mapping
+
+from hitless.orchestrator.calls import (
+    NODE_RETRY_S,
+    call_with_retry,
+    flatten_blockers,
+    map_concurrently,
+    run_concurrently,
+)
+from hitless.orchestrator.driver import Blocker, Member, Node
+from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.plan import NodePlan, Strategy
+from hitless.orchestrator.state import Platform
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import Manifest
+from hitless.protocol.node_api import NodeStatus
+
+
+@dataclasses.dataclass(frozen=True)
+class Survey:
+    nodes: dict[str, Node]
+    members: dict[str, list[Member]]  # By node.
+    statuses: dict[str, NodeStatus]  # Lacks nodes that are unreachable, deferred or in maintenance.
+    unreachable: dict[str, tuple[Blocker, ...]]
+
+
+async def survey_nodes(
+    environment: Environment, role: str | None = None, node_retry_s: float = NODE_RETRY_S
+) -> Survey:
+    driver, state = environment.driver, environment.recorder.state
+    nodes = {
+        node.name: node
+        for node in await call_with_retry(driver.list_nodes)
+        if role in (None, node.role)
+    }
+    members = collections.defaultdict(list)
+    for member in await call_with_retry(driver.list_members):
+        members[member.node].append(member)
+
+    async def get_status(node: str) -> NodeStatus:
+        return await call_with_retry(lambda: environment.nodes.get_status(node), node, node_retry_s)
+
+    skipped = state.deferred_hosts | state.maintenances.keys()
+    names = [name for name in nodes if name not in skipped]
+    return Survey(nodes, dict(members), *await map_concurrently(get_status, names))
+
+
+async def list_hosts(environment: Environment) -> dict[str, Host]:
+    hosts = await call_with_retry(lambda: environment.driver.list_hosts({}))
+    return {name: host for name, host in hosts.items() if host is not None}
+
+
+def is_on_release(status: NodeStatus, manifest: Manifest) -> bool:
+    """Whether the node runs nothing of another release, idle successors aside."""
+    components = [component.name for component in manifest.get_components(status.role)]
+    return status.selected == dict.fromkeys(components, manifest.release) and all(
+        process.release == manifest.release or process.phase in ("starting", "idle")
+        for process in status.processes
+    )
+
+
+def find_remaining_nodes(
+    transition: Transition,
+    survey: Survey,
+    platforms: Mapping[str, Platform],
+    hosts: Mapping[str, Host],
+) -> list[NodePlan]:
+    """Return the nodes that differ from the target, each with its strategy."""
+    manifest, target = transition.new.manifest, transition.target.manifest
+    guest_roles = {role.name for role in manifest.roles if role.runs_guests}
+    target_platform = "new" if transition.direction == "upgrade" else "old"
+    remaining = []
+    for name, node in sorted(survey.nodes.items()):
+        if status := survey.statuses.get(name):
+            is_done = is_on_release(status, target)
+        else:
+            is_done = all(item.release == target.release for item in survey.members.get(name, ()))
+        # A node that joined during the operation has the platform of the release that it runs.
+        has_platform = platforms[name] == target_platform if name in platforms else is_done
+        guests = hosts[name].guests if name in hosts else ()
+        strategy: Strategy
+        if not has_platform and manifest.requires_reboot(name):
+            strategy = "reboot"
+        elif is_done:
+            continue
+        else:
+            strategy = "switch" if all(guest.handoff for guest in guests) else "partial_drain"
+        runs_guests = node.role in guest_roles
+        remaining.append(NodePlan(name, node.role, strategy, runs_guests, node.rack, len(guests)))
+    return remaining
+
+
+def find_survey_blockers(transition: Transition, survey: Survey) -> list[Blocker]:
+    """Unreachable node agents, and nodes and members that the manifest does not cover."""
+    blockers = flatten_blockers(survey.unreachable)
+    roles = {role.name for role in transition.new.manifest.roles}
+    releases = [transition.old.manifest.release, transition.new.manifest.release]
+    for name, node in survey.nodes.items():
+        if node.role not in roles:
+            detail = f"release {releases[1]} does not declare the role {node.role!r}"
+            blockers.append(Blocker("member_version_mismatch", name, detail))
+        for member in survey.members.get(name, ()):
+            if member.release not in releases:
+                detail = f"runs release {member.release}, expected one of {releases}"
+                subject = f"{name}/{member.component}"
+                blockers.append(Blocker("member_version_mismatch", subject, detail))
+    return blockers
+
+
+async def stage_bundle(
+    environment: Environment, bundle: Bundle, statuses: Collection[NodeStatus]
+) -> list[Blocker]:
+    """Copy `bundle` where it is missing, and end the idle successors of other releases."""
+    nodes, release = environment.nodes, bundle.manifest.release
+
+    async def stage_node(node: str) -> None:
+        await call_with_retry(lambda: nodes.stage(node, bundle), node)
+
+    async def discard_successors(node: str) -> None:
+        await call_with_retry(lambda: nodes.discard_successors(node), node)
+
+    unstaged = [status.name for status in statuses if status.staged.get(release) != bundle.digest]
+    with_successors = [
+        status.name
+        for status in statuses
+        if any(
+            process.phase in ("starting", "idle")
+            and process.release not in (release, status.selected.get(process.component))
+            for process in status.processes
+        )
+    ]
+    results = await run_concurrently(
+        map_concurrently(stage_node, unstaged),
+        map_concurrently(discard_successors, with_successors),
+    )
+    return [blocker for _, blockers in results for blocker in flatten_blockers(blockers)]
