@@ -108,6 +108,7 @@ class Port(Strict, frozen=True):
     rules: tuple[SecurityRule, ...]
     rules_revision: int
     deleted: bool = False
+    incoming: bool = False  # On a migration's destination, until the migration is completed.
 
 
 class Gateway(Strict, frozen=True):
@@ -141,7 +142,7 @@ class Route(Strict, frozen=True):
 
 
 class RouteState(Strict, frozen=True):
-    """The routes that changed after the requested revision; with -1, all of them."""
+    """The routes that changed after the requested revision; with -1, all, and every tombstone."""
 
     revision: int
     routes: tuple[Route, ...]

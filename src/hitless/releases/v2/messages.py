@@ -45,6 +45,7 @@ class Port(Strict, frozen=True):
     rules: tuple[SecurityRule, ...]
     rules_revision: int
     deleted: bool
+    incoming: bool
 
 
 class PortState(Strict, frozen=True):
@@ -96,12 +97,16 @@ def _decode_rule(rule: SecurityRule) -> neutral.SecurityRule:
 
 def _encode_port(port: neutral.Port) -> Port:
     rules = tuple(map(_encode_rule, port.rules))
-    return Port(port.guest_id, port.address, rules, port.rules_revision, port.deleted)
+    return Port(
+        port.guest_id, port.address, rules, port.rules_revision, port.deleted, port.incoming
+    )
 
 
 def _decode_port(port: Port) -> neutral.Port:
     rules = tuple(map(_decode_rule, port.rules))
-    return neutral.Port(port.guest_id, port.address, rules, port.rules_revision, port.deleted)
+    return neutral.Port(
+        port.guest_id, port.address, rules, port.rules_revision, port.deleted, port.incoming
+    )
 
 
 def _encode_ports(state: neutral.PortState) -> PortState:

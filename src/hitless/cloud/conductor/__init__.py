@@ -1,0 +1,1 @@
+"""Sends desired state to agents, and records what they report."""

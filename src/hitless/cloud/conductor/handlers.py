@@ -1,0 +1,83 @@
+"""Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
+
+import asyncio
+
+from hitless.cloud import messages
+from hitless.cloud.conductor.revisions import RevisionTracker
+from hitless.cloud.messages import Acknowledgement, HostState, PortState, RouteState
+from hitless.cloud.store import desired_state
+from hitless.cloud.store.ledger import change_ledger
+from hitless.cloud.store.reports import Report, ReportBatch, record_reports
+from hitless.compat.dispatch import RequestHandlers
+from hitless.database.client import Database
+from hitless.rpc.peer import Peer, RemoteError
+from hitless.rpc.tasks import TaskSet
+
+
+def _authorize_node(peer: Peer, role: str) -> str:
+    if peer.identity is None or peer.identity.role != role:
+        raise RemoteError("refused", f"this request needs the role {role}, not {peer.identity}")
+    return peer.identity.name
+
+
+class AgentRequests:
+    def __init__(self, database: Database, tasks: TaskSet) -> None:
+        self._database = database
+        self._tracker = RevisionTracker(database)
+        self._open_batch: tuple[ReportBatch, asyncio.Task[None]] | None = None
+        self._commit_lock = asyncio.Lock()
+        tasks.spawn(self._tracker.follow_revisions())
+        self.handlers: RequestHandlers = {
+            messages.WatchHost: self._watch_host,
+            messages.WatchPorts: self._watch_ports,
+            messages.WatchRoutes: self._watch_routes,
+            messages.ReportGuests: self._accept_report,
+            messages.ReportPorts: self._accept_report,
+            messages.ReportRoutes: self._accept_report,
+        }
+
+    async def _watch_host(self, peer: Peer, request: messages.WatchHost) -> HostState:
+        host = _authorize_node(peer, "host")
+        if await self._wait_for_change(host, request.after_revision):
+            return await desired_state.load_host_state(self._database, host)
+        return HostState(request.after_revision, ())
+
+    async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
+        host = _authorize_node(peer, "host")
+        if await self._wait_for_change(host, request.after_revision):
+            return await desired_state.load_port_state(self._database, host)
+        return PortState(request.after_revision, (), ())
+
+    async def _watch_routes(self, peer: Peer, request: messages.WatchRoutes) -> RouteState:
+        node = _authorize_node(peer, "network")
+        await self._wait_for_change(desired_state.ROUTES_TOPIC, request.after_revision)
+        return await desired_state.load_route_state(self._database, node, request.after_revision)
+
+    async def _wait_for_change(self, topic: str, after_revision: int) -> bool:
+        return await self._tracker.wait_for_revision(
+            topic, after_revision, messages.WATCH_TIMEOUT_S
+        )
+
+    async def _accept_report(self, peer: Peer, report: Report) -> Acknowledgement:
+        """Reports that arrive during a commit share the next transaction."""
+        role = "network" if isinstance(report, messages.ReportRoutes) else "host"
+        node = _authorize_node(peer, role)
+        batch, commit = self._open_batch or (ReportBatch(), None)
+        try:
+            batch.add_report(node, report)
+        except ValueError as error:
+            raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
+        if commit is None:
+            commit = asyncio.create_task(self._commit_batch(batch))
+            self._open_batch = (batch, commit)
+        await asyncio.shield(commit)
+        return Acknowledgement()
+
+    async def _commit_batch(self, batch: ReportBatch) -> None:
+        async with self._commit_lock:
+            self._open_batch = None
+            async with (
+                self._database.transaction() as connection,
+                change_ledger(connection) as change,
+            ):
+                await record_reports(change, batch)

@@ -1,0 +1,1 @@
+"""The SQL of the control plane that no release changes."""

@@ -1,0 +1,172 @@
+"""The capacity ledger: which guest claims memory on which host.
+
+A claim is a guest's row, so no counter can drift from it. Every transaction that changes a claim, a
+cordon, a route or a migration runs inside `change_ledger`.
+"""
+
+import contextlib
+import dataclasses
+from collections.abc import AsyncIterator, Collection, Sequence
+
+import msgspec
+
+from hitless.database.client import Connection
+from hitless.placement import rules
+from hitless.placement.model import Guest, Host
+
+LEDGER_CHANNEL = "ledger_changed"
+DESIRED_STATE_CHANNEL = "desired_state_changed"
+SCHEDULER_CHANNEL = "scheduler_work"
+_LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
+
+# The fields of Guest, from "guests g". An exited guest blocks a drain until its tenant deletes it.
+GUEST_JSON = """json_build_object(
+    'guest_id', g.id, 'memory_mib', g.memory_mib, 'pool', g.pool,
+    'group_id', coalesce(g.group_id::text, ''),
+    'group_scope', coalesce((SELECT scope FROM groups WHERE id = g.group_id), 'host'),
+    'migratable', g.migratable AND g.state <> 'exited', 'handoff', g.handoff,
+    'running', g.state IN ('running', 'exited') AND NOT g.deleted,
+    'dirty_mib_per_s', g.dirty_mib_per_s, 'working_set_mib', g.working_set_mib)"""
+
+# For a planner, a guest stays on the source until its migration has finished.
+_HOSTS_SQL = f"""
+SELECT json_build_object(
+    'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
+    'claimed_mib', coalesce(claimed_mib, 0), 'cordons', cordons, 'preferred', preferred,
+    'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
+    'revision', ledger_revision,
+    'guests', coalesce(guests, '[]'), 'incoming', coalesce(incoming, '[]'))
+FROM nodes n JOIN node_state USING (name), LATERAL (
+    SELECT sum(memory_mib) AS claimed_mib,
+           json_agg(guest) FILTER (WHERE is_listed AND NOT is_incoming) AS guests,
+           json_agg(guest) FILTER (WHERE is_listed AND is_incoming) AS incoming
+    FROM (
+        SELECT g.memory_mib, is_listed, CASE WHEN is_listed THEN {GUEST_JSON} END AS guest,
+               g.migration_id IS NOT NULL
+                   AND n.name = (SELECT destination FROM migrations WHERE id = g.migration_id)
+                   AS is_incoming
+        FROM guests g, LATERAL (SELECT $2::uuid[] IS NULL OR g.group_id = ANY ($2)) f (is_listed)
+        WHERE g.host = n.name OR g.spare_host = n.name ORDER BY g.key
+    ) claims
+) totals
+WHERE role = 'host' AND NOT removed AND ($1::text[] IS NULL OR name = ANY ($1))
+ORDER BY name"""
+
+_UPDATE_ROUTES_SQL = """
+WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
+written AS (
+    INSERT INTO routes (address, floating_address, host, revision)
+    SELECT address, floating_address, CASE WHEN NOT $2 THEN host END, revision
+    FROM guests, clock WHERE id = ANY ($1)
+    ON CONFLICT (address) DO UPDATE
+    SET floating_address = excluded.floating_address, host = excluded.host,
+        revision = excluded.revision
+)
+SELECT revision, pg_notify($3, '') FROM clock"""
+
+_DELETE_GUESTS_SQL = """
+WITH gone AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
+detached AS (
+    UPDATE volumes SET server_id = NULL, deleted = delete_with_server
+    FROM gone WHERE volumes.id = volume_id AND server_id = gone.id
+), cancelled AS (
+    UPDATE migrations SET phase = 'aborted', reason = 'cancelled', finished = true,
+                          detail = 'the guest was deleted'
+    FROM gone WHERE guest_id = gone.id AND NOT finished
+)
+SELECT host, spare_host FROM gone"""
+
+_host_decoder = msgspec.json.Decoder(Host)
+
+
+@dataclasses.dataclass
+class LedgerChange:
+    """A locked transaction, and the hosts whose revisions advance at its end."""
+
+    connection: Connection
+    notified_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Desired state.
+    changed_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Only the ledger.
+
+
+@contextlib.asynccontextmanager
+async def change_ledger(connection: Connection) -> AsyncIterator[LedgerChange]:
+    """Lock the ledger until the caller's transaction ends.
+
+    Revisions advance last. The API locks a guest and then its host without this lock, so locking
+    a host any earlier could deadlock with it.
+    """
+    await connection.execute(f"SELECT pg_advisory_xact_lock({_LEDGER_LOCK_KEY})")
+    change = LedgerChange(connection)
+    yield change
+    if change.notified_hosts or change.changed_hosts:
+        await connection.execute(
+            "SELECT advance_revisions($1, $2)",
+            list(change.notified_hosts),
+            list(change.changed_hosts),
+        )
+
+
+async def load_hosts(
+    connection: Connection,
+    names: Collection[str] | None = None,
+    group_ids: Collection[str] | None = None,
+) -> list[Host]:
+    """Return the hosts in `names`, listing only the guests in `group_ids`. None means all."""
+    arguments = [None if items is None else list(items) for items in (names, group_ids)]
+    return [_host_decoder.decode(row[0]) for row in await connection.fetch(_HOSTS_SQL, *arguments)]
+
+
+class Capacity:
+    """Applies the placement rules to a series of claims that are not committed yet."""
+
+    def __init__(self, hosts: Sequence[Host]) -> None:
+        self.hosts = {host.name: host for host in hosts}
+        self._free_mib = {host.name: rules.get_free_mib(host) for host in hosts}
+
+    def claim_best_host(self, guest: Guest, host_names: Collection[str]) -> str | None:
+        """Claim the best of `host_names` that may take `guest`, and return its name."""
+        occupied = rules.find_occupied_domains(guest, self.hosts.values())
+        candidates = [
+            host
+            for name in host_names
+            if (host := self.hosts.get(name))
+            and not rules.find_refusal(guest, host, self._free_mib[name], occupied)
+        ]
+        if not candidates:
+            return None
+        best = min(
+            candidates, key=lambda host: rules.rank_destination(host, self._free_mib[host.name])
+        )
+        self._free_mib[best.name] -= guest.memory_mib
+        if guest.group_id:
+            self.hosts[best.name] = msgspec.structs.replace(best, incoming=(*best.incoming, guest))
+        return best.name
+
+
+async def load_capacity(
+    change: LedgerChange, guests: Sequence[Guest], host_names: Collection[str] | None
+) -> Capacity:
+    """Load what placing `guests` on `host_names` (None for any host) depends on."""
+    group_ids = {guest.group_id for guest in guests if guest.group_id}
+    # Another member of a group can be on any host.
+    names = None if group_ids else host_names
+    return Capacity(await load_hosts(change.connection, names, group_ids))
+
+
+async def update_routes(
+    change: LedgerChange, guest_ids: Sequence[object], *, withdraw: bool = False
+) -> int:
+    """Route each guest to its host, or nowhere with `withdraw`, and return the route revision."""
+    revision: int = await change.connection.fetchval(
+        _UPDATE_ROUTES_SQL, guest_ids, withdraw, DESIRED_STATE_CHANNEL
+    )
+    return revision
+
+
+async def delete_guests(change: LedgerChange, guest_ids: Sequence[object]) -> None:
+    """Release the claims, routes and volumes of guests that are known to run nowhere."""
+    if guest_ids:
+        await update_routes(change, guest_ids, withdraw=True)
+        for row in await change.connection.fetch(_DELETE_GUESTS_SQL, guest_ids):
+            change.notified_hosts.add(row["host"])
+            change.changed_hosts.add(row["spare_host"])

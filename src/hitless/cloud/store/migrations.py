@@ -1,0 +1,160 @@
+"""The migration state machine. `cloud.messages.MigrationSpec` describes the phases.
+
+    reserved -> preparing -> copying -> switched -> completed
+        |           |          |  \\        ^
+        |           |          |   aborting
+        v           v          v      v
+        +-----------+------- aborted -+
+
+The transitions are pure; `edit_migration` stores their result and its effects on the ledger.
+"""
+
+import contextlib
+import dataclasses
+from collections.abc import AsyncIterator
+from typing import Literal
+
+from hitless.cloud.messages import MigrationReport
+from hitless.cloud.store.ledger import LedgerChange, update_routes
+
+Phase = Literal["reserved", "preparing", "copying", "switched", "completed", "aborting", "aborted"]
+AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
+_FINAL_PHASES = ("completed", "aborted")
+_MAX_DETAIL_LENGTH = 1000
+
+
+@dataclasses.dataclass
+class MigrationRow:
+    id: str
+    guest_id: str
+    source: str
+    destination: str
+    phase: Phase = "reserved"
+    link_mib_per_s: float = 0
+    max_throttle_ratio: float = 0
+    copied_mib: float = 0
+    reason: AbortReason = ""
+    detail: str = ""
+    route_revision: int = 0
+    source_finished: bool = False
+    destination_finished: bool = False
+
+    @property
+    def finished(self) -> bool:
+        return self.phase in _FINAL_PHASES and self.source_finished and self.destination_finished
+
+    def start(self, link_mib_per_s: float, max_throttle_ratio: float) -> None:
+        if self.phase == "reserved":
+            self.phase = "preparing"
+            self.link_mib_per_s = link_mib_per_s
+            self.max_throttle_ratio = max_throttle_ratio
+
+    def request_abort(self, reason: AbortReason, detail: str = "") -> None:
+        """Abort at once if the source was never told to copy; otherwise only it can decide."""
+        if self.phase == "reserved":
+            self.source_finished = self.destination_finished = True
+        if self.phase in ("reserved", "preparing", "copying"):
+            self.phase = "aborting" if self.phase == "copying" else "aborted"
+            self.reason, self.detail = reason, detail
+
+    def apply_report(self, host: str, report: MigrationReport) -> None:
+        """Apply what `host` reports. A repeated, late or unauthorized report changes nothing."""
+        if host not in (self.source, self.destination) or self.phase == "reserved":
+            return
+        is_source = host == self.source
+        if is_source:
+            self.copied_mib = max(self.copied_mib, report.copied_mib)
+        match report.status:
+            case "listening" if not is_source and self.phase == "preparing":
+                self.phase = "copying"
+            case "switched" if self._can_switch(is_source):
+                self.phase, self.reason, self.detail = "switched", "", ""
+            case "aborted":
+                detail = report.detail[:_MAX_DETAIL_LENGTH].replace("\0", "")
+                self.request_abort(report.reason or "failed", detail)
+                if is_source and self.phase == "aborting":
+                    self.phase = "aborted"
+            case "finished" if self.phase in _FINAL_PHASES:
+                self.source_finished |= is_source
+                self.destination_finished |= not is_source
+
+    def remove_host(self, host: str, *, powered_off: bool) -> None:
+        """Stop waiting for `host`. Unless it is powered off, a source may still switch."""
+        self.request_abort("failed", f"host {host} was removed")
+        if host == self.destination:
+            self.destination_finished = True
+        elif powered_off or self.phase != "aborting":
+            self.source_finished = True
+            if self.phase == "aborting":
+                self.phase = "aborted"
+
+    def _can_switch(self, is_source: bool) -> bool:
+        # A source that lost power may have sent its decision, which only the destination knows.
+        source_is_gone = self.phase == "aborted" and self.source_finished and not is_source
+        return self.phase in ("copying", "aborting") or source_is_gone
+
+
+_FIELD_NAMES = [field.name for field in dataclasses.fields(MigrationRow)]
+_STATE_NAMES = _FIELD_NAMES[_FIELD_NAMES.index("phase") :]
+SELECT_MIGRATIONS_SQL = (
+    f"SELECT {', '.join(_FIELD_NAMES).replace('guest_id', 'guest_id::text')} FROM migrations"
+)
+_ASSIGNMENTS = ", ".join(f"{name} = ${index}" for index, name in enumerate(_STATE_NAMES, start=3))
+_SAVE_SQL = f"UPDATE migrations SET finished = $2, {_ASSIGNMENTS} WHERE id = $1"
+
+_SWAP_HOSTS_SQL = """
+UPDATE guests SET host = spare_host, spare_host = host,
+    applied_rules_revision = spare_applied_rules_revision,
+    spare_applied_rules_revision = applied_rules_revision,
+    state = 'running'
+WHERE id = $1"""
+
+_RELEASE_SPARE_SQL = """
+UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
+WHERE id = $1"""
+
+# A network node that has applied its drain forwards nothing, and applies the current routes before
+# it forwards again. Any other one, dead or alive, may still use the old route.
+CONFIRMED_MIGRATIONS_SQL = """
+SELECT id FROM migrations WHERE NOT finished AND phase = 'switched' AND NOT EXISTS (
+    SELECT FROM nodes JOIN node_state USING (name)
+    WHERE role = 'network' AND NOT removed
+      AND applied_route_revision < least(route_revision, drain_route_revision))"""
+
+
+@contextlib.asynccontextmanager
+async def edit_migration(
+    change: LedgerChange, migration_id: str
+) -> AsyncIterator[MigrationRow | None]:
+    """Yield the unfinished migration `migration_id`, if any, and store what the block changed."""
+    sql = f"{SELECT_MIGRATIONS_SQL} WHERE id = $1 AND NOT finished"
+    row = await change.connection.fetchrow(sql, migration_id)
+    if row is None:
+        yield None
+        return
+    migration = MigrationRow(*row)
+    yield migration
+    if migration != (previous := MigrationRow(*row)):
+        await _save_migration(change, migration, previous.phase)
+
+
+async def complete_confirmed_migrations(change: LedgerChange) -> None:
+    for row in await change.connection.fetch(CONFIRMED_MIGRATIONS_SQL):
+        async with edit_migration(change, row["id"]) as migration:
+            if migration is not None:
+                migration.phase = "completed"
+
+
+async def _save_migration(
+    change: LedgerChange, migration: MigrationRow, previous_phase: Phase
+) -> None:
+    connection = change.connection
+    if migration.phase == "switched" != previous_phase:
+        await connection.execute(_SWAP_HOSTS_SQL, migration.guest_id)
+        migration.route_revision = await update_routes(change, [migration.guest_id])
+    if migration.finished:
+        await connection.execute(_RELEASE_SPARE_SQL, migration.guest_id)
+    values = [getattr(migration, name) for name in _STATE_NAMES]
+    await connection.execute(_SAVE_SQL, migration.id, migration.finished, *values)
+    if migration.phase != previous_phase or migration.finished:
+        change.notified_hosts |= {migration.source, migration.destination}

@@ -1,0 +1,260 @@
+"""The cloud-state operations of the orchestrator's driver. Each is idempotent.
+
+Call one changing operation in a transaction, and before any write to `nodes`: the ledger's lock
+comes first in the lock order. Reading operations take no lock.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, NamedTuple, Protocol
+
+import msgspec
+
+from hitless.cloud.store import ledger, migrations
+from hitless.cloud.store.ledger import LEDGER_CHANNEL, LedgerChange, change_ledger
+from hitless.cloud.store.migrations import MigrationRow, edit_migration
+from hitless.database.client import Connection
+from hitless.placement.model import Guest, Host
+
+CHANGE_CHANNEL = LEDGER_CHANNEL  # Notified when a host or a migration's phase changes.
+
+
+class Move(Protocol):
+    @property
+    def migration_id(self) -> str: ...
+    @property
+    def guest_id(self) -> str: ...
+    @property
+    def source(self) -> str: ...
+    @property
+    def destination(self) -> str: ...
+
+
+class GuestAddress(NamedTuple):
+    guest_id: str
+    floating_address: str
+    host: str
+
+
+# A network node learns of its drain through a new route revision, and reports that revision.
+_SET_CORDONS_SQL = """
+WITH new AS (
+    SELECT name, role = 'network' AS is_network,
+           array_remove(cordons, $2) || CASE WHEN $3 THEN ARRAY[$2] END AS cordons
+    FROM node_state JOIN nodes USING (name) WHERE name = $1 AND ($2 = ANY (cordons)) <> $3
+), clock AS (
+    UPDATE route_clock SET revision = revision + 1 FROM new WHERE is_network RETURNING revision
+)
+UPDATE node_state s SET cordons = new.cordons, drain_route_revision = CASE
+    WHEN new.cordons <> '{}' THEN coalesce(drain_route_revision, (SELECT revision FROM clock)) END
+FROM new WHERE s.name = new.name RETURNING is_network"""
+
+_MOVABLE_GUESTS_SQL = f"""
+SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
+WHERE id = ANY ($1) AND state = 'running' AND NOT deleted AND migration_id IS NULL"""
+
+_INSERT_MIGRATION_SQL = """
+WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $2)
+INSERT INTO migrations (id, guest_id, source, destination) VALUES ($1, $2, $3, $4)"""
+
+_ADDRESSES_SQL = """
+SELECT id::text, host(floating_address), host FROM guests WHERE state = 'running' AND NOT deleted"""
+
+_IS_DRAINED_SQL = """
+SELECT cordons <> '{}' AND applied_route_revision >= coalesce(drain_route_revision, -1)
+       AND NOT EXISTS (SELECT FROM guests WHERE host = $1 OR spare_host = $1)
+FROM node_state WHERE name = $1"""
+
+# A guest that never ran is scheduled again. The volume of one that did outlives its server.
+_RELEASE_GUESTS_SQL = """
+WITH released AS (
+    UPDATE guests SET host = NULL, requested_host = NULL, applied_rules_revision = 0,
+                      state = CASE state WHEN 'starting' THEN 'pending' ELSE 'lost' END
+    WHERE host = $1 AND migration_id IS NULL RETURNING id, volume_id, state, deleted
+), detached AS (
+    UPDATE volumes SET server_id = NULL, delete_with_server = false
+    FROM released r WHERE volumes.id = volume_id AND state = 'lost' AND NOT r.deleted
+)
+SELECT id FROM released"""
+
+
+async def cordon(connection: Connection, node: str, owner: str) -> None:
+    async with change_ledger(connection) as change:
+        await _set_cordon(change, node, owner, cordoned=True)
+
+
+async def uncordon(
+    connection: Connection, node: str, owner: str, *, preferred: bool | None = None
+) -> None:
+    async with change_ledger(connection) as change:
+        await _set_cordon(change, node, owner, cordoned=False)
+        if preferred is not None:
+            sql = "UPDATE node_state SET preferred = $2 WHERE name = $1"
+            await connection.execute(sql, node, preferred)
+            change.changed_hosts.add(node)
+
+
+async def set_preferred(connection: Connection, hosts: Collection[str]) -> None:
+    async with change_ledger(connection) as change:
+        rows = await connection.fetch(
+            "UPDATE node_state SET preferred = NOT preferred WHERE name IN ("
+            " SELECT name FROM node_state WHERE preferred <> (name = ANY ($1))"
+            " ORDER BY name FOR NO KEY UPDATE) RETURNING name",
+            list(hosts),
+        )
+        change.changed_hosts.update(row["name"] for row in rows)
+
+
+async def get_host(connection: Connection, name: str) -> Host | None:
+    return next(iter(await ledger.load_hosts(connection, [name])), None)
+
+
+async def list_hosts(
+    connection: Connection, known_revisions: Mapping[str, int]
+) -> dict[str, Host | None]:
+    """Return the hosts that differ from `known_revisions`; None for a removed host."""
+    rows = await connection.fetch(
+        "SELECT name, ledger_revision FROM nodes JOIN node_state USING (name)"
+        " WHERE role = 'host' AND NOT removed"
+    )
+    revisions = {row["name"]: row["ledger_revision"] for row in rows}
+    hosts: dict[str, Host | None] = dict.fromkeys(known_revisions.keys() - revisions.keys())
+    if changed := [name for name in revisions if revisions[name] != known_revisions.get(name)]:
+        hosts.update((host.name, host) for host in await ledger.load_hosts(connection, changed))
+    return hosts
+
+
+async def reserve(
+    connection: Connection, moves: Sequence[Move], *, cordon: str | None, owner: str
+) -> bool:
+    """Claim every destination and cordon the host `cordon`, or change nothing and return False."""
+    async with change_ledger(connection) as change:
+        sql = "SELECT id FROM migrations WHERE id = ANY ($1)"
+        rows = await connection.fetch(sql, [move.migration_id for move in moves])
+        recorded_ids = {row["id"] for row in rows}
+        new_moves = [move for move in moves if move.migration_id not in recorded_ids]
+        if cordon is not None and await _has_incoming_guests(connection, cordon, new_moves):
+            return False
+        if not await _can_reserve(change, new_moves):
+            return False
+        await connection.executemany(
+            _INSERT_MIGRATION_SQL,
+            [
+                (move.migration_id, move.guest_id, move.source, move.destination)
+                for move in new_moves
+            ],
+        )
+        for move in new_moves:
+            change.changed_hosts |= {move.source, move.destination}
+        if cordon is not None:
+            await _set_cordon(change, cordon, owner, cordoned=True)
+        return True
+
+
+async def start_migration(
+    connection: Connection, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+) -> None:
+    async with change_ledger(connection) as change, edit_migration(change, migration_id) as row:
+        if row is None:
+            return
+        sql = "SELECT deleted OR state <> 'running' FROM guests WHERE id = $1 FOR NO KEY UPDATE"
+        if row.phase == "reserved" and await connection.fetchval(sql, row.guest_id):
+            row.request_abort("cancelled", "the guest was deleted or has exited")
+        row.start(link_mib_per_s, max_throttle_ratio)
+
+
+async def cancel_migration(connection: Connection, migration_id: str) -> None:
+    async with change_ledger(connection) as change, edit_migration(change, migration_id) as row:
+        if row is not None:
+            row.request_abort("cancelled")
+
+
+async def list_migrations(
+    connection: Connection, migration_ids: Collection[str] = ()
+) -> list[MigrationRow]:
+    """Return every unfinished migration, and those in `migration_ids`."""
+    sql = f"{migrations.SELECT_MIGRATIONS_SQL} WHERE NOT finished OR id = ANY ($1) ORDER BY id"
+    return [MigrationRow(*row) for row in await connection.fetch(sql, list(migration_ids))]
+
+
+def get_migration_state(
+    row: MigrationRow,
+) -> Literal["reserved", "running", "completed", "aborted"]:
+    if row.finished:
+        return "completed" if row.phase == "completed" else "aborted"
+    return "reserved" if row.phase == "reserved" else "running"
+
+
+async def remove_host(connection: Connection, host: str, *, powered_off: bool) -> list[str]:
+    """Mark the node removed, release its reservations and return its guests' IDs.
+
+    With `powered_off`, its guests are lost and their volumes are detached. A guest whose migration
+    has not finished may be running at the other end; it is released by a later call.
+    """
+    async with change_ledger(connection) as change:
+        sql = "SELECT id FROM migrations WHERE NOT finished AND $1 IN (source, destination)"
+        for row in await connection.fetch(sql, host):
+            async with edit_migration(change, row["id"]) as migration:
+                if migration is not None:
+                    migration.remove_host(host, powered_off=powered_off)
+        sql = "SELECT id::text FROM guests WHERE host = $1 AND NOT deleted ORDER BY id"
+        guest_ids = [row["id"] for row in await connection.fetch(sql, host)]
+        if powered_off:
+            rows = await connection.fetch(_RELEASE_GUESTS_SQL, host)
+            await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)
+        await connection.execute("UPDATE nodes SET removed = true WHERE name = $1", host)
+        await migrations.complete_confirmed_migrations(change)  # If it was a network node.
+        change.notified_hosts.add(host)
+        return guest_ids
+
+
+async def list_guest_addresses(connection: Connection, host: str) -> list[GuestAddress]:
+    """Return the running guests of `host`."""
+    rows = await connection.fetch(f"{_ADDRESSES_SQL} AND host = $1", host)
+    return [GuestAddress(*row) for row in rows]
+
+
+async def sample_guest_addresses(connection: Connection, count: int) -> list[GuestAddress]:
+    rows = await connection.fetch(f"{_ADDRESSES_SQL} ORDER BY random() LIMIT $1", count)
+    return [GuestAddress(*row) for row in rows]
+
+
+async def find_guest_addresses(
+    connection: Connection, guest_ids: Collection[str]
+) -> list[GuestAddress]:
+    """Return those of `guest_ids` that are not deleted, including any that exited."""
+    sql = (
+        "SELECT id::text, host(floating_address), host FROM guests"
+        " WHERE id = ANY ($1) AND NOT deleted AND host IS NOT NULL"
+    )
+    return [GuestAddress(*row) for row in await connection.fetch(sql, list(guest_ids))]
+
+
+async def is_drained(connection: Connection, node: str) -> bool:
+    """Return whether `node` is cordoned, holds no claim and has withdrawn from forwarding."""
+    return bool(await connection.fetchval(_IS_DRAINED_SQL, node))
+
+
+async def _set_cordon(change: LedgerChange, node: str, owner: str, *, cordoned: bool) -> None:
+    if row := await change.connection.fetchrow(_SET_CORDONS_SQL, node, owner, cordoned):
+        (change.notified_hosts if row["is_network"] else change.changed_hosts).add(node)
+
+
+async def _has_incoming_guests(connection: Connection, host: str, moves: Sequence[Move]) -> bool:
+    sql = "SELECT EXISTS (SELECT FROM migrations WHERE NOT finished AND destination = $1)"
+    return any(move.destination == host for move in moves) or await connection.fetchval(sql, host)
+
+
+async def _can_reserve(change: LedgerChange, moves: Sequence[Move]) -> bool:
+    rows = await change.connection.fetch(_MOVABLE_GUESTS_SQL, [move.guest_id for move in moves])
+    sources = {guest_id: host for guest_id, host, _ in rows}
+    guests = {guest_id: msgspec.json.decode(guest, type=Guest) for guest_id, _, guest in rows}
+    if len(guests) < len(moves):  # A guest cannot move, or is listed twice.
+        return False
+    destinations = {move.destination for move in moves}
+    capacity = await ledger.load_capacity(change, list(guests.values()), destinations)
+    return all(
+        sources[move.guest_id] == move.source != move.destination
+        and guests[move.guest_id].migratable
+        and capacity.claim_best_host(guests[move.guest_id], [move.destination])
+        for move in moves
+    )

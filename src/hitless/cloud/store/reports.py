@@ -1,0 +1,139 @@
+"""Records agents' reports, many in one transaction. A host can change only its own guests."""
+
+import dataclasses
+import uuid
+from collections.abc import Sequence
+
+import asyncpg
+
+from hitless.cloud.messages import GuestReport, ReportGuests, ReportPorts, ReportRoutes
+from hitless.cloud.store import ledger, migrations
+from hitless.cloud.store.ledger import LedgerChange
+
+_GUEST_STATES_SQL = """
+UPDATE guests g SET state = r.state
+FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
+WHERE g.id = r.id AND g.host = r.host AND r.state IN ('running', 'exited') AND g.state <> r.state
+RETURNING g.host, g.spare_host"""
+
+_DIRTY_RATES_SQL = """
+UPDATE guests g SET dirty_mib_per_s = r.rate, working_set_mib = r.size
+FROM unnest($1::text[], $2::uuid[], $3::float8[], $4::float8[]) r (host, id, rate, size)
+WHERE g.id = r.id AND g.host = r.host
+  AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size)
+RETURNING g.host, g.spare_host"""
+
+_DELETED_GUESTS_SQL = """
+SELECT id FROM guests g JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
+WHERE deleted AND NOT EXISTS (
+    SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved')"""
+
+_ERASED_VOLUMES_SQL = """
+DELETE FROM volumes v USING unnest($1::text[], $2::uuid[]) r (host, id)
+WHERE v.id = r.id AND erasing_host = r.host RETURNING r.host"""
+
+_APPLIED_RULES_SQL = """
+UPDATE guests g SET {column} = r.revision FROM (
+    SELECT host, id, max(revision)
+    FROM unnest($1::text[], $2::uuid[], $3::bigint[]) r (host, id, revision)
+    GROUP BY host, id
+) r (host, id, revision)
+WHERE g.id = r.id AND g.{host_column} = r.host
+  AND r.revision > {column} AND r.revision <= rules_revision"""
+_APPLIED_RULES_STATEMENTS = (
+    _APPLIED_RULES_SQL.format(column="applied_rules_revision", host_column="host"),
+    _APPLIED_RULES_SQL.format(column="spare_applied_rules_revision", host_column="spare_host"),
+)
+
+_APPLIED_ROUTES_SQL = """
+UPDATE node_state SET applied_route_revision = $2 FROM route_clock
+WHERE name = $1 AND applied_route_revision < $2 AND $2 <= route_clock.revision
+RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
+
+Report = ReportGuests | ReportPorts | ReportRoutes
+
+
+@dataclasses.dataclass
+class ReportBatch:
+    guests: dict[tuple[str, uuid.UUID], GuestReport] = dataclasses.field(default_factory=dict)
+    migrations: list[tuple[str, GuestReport]] = dataclasses.field(default_factory=list)
+    erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
+    applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
+    applied_routes: list[tuple[str, int]] = dataclasses.field(default_factory=list)
+
+    def add_report(self, node: str, report: Report) -> None:
+        """Raises ValueError, and adds nothing, for a report that could fail the whole batch."""
+        match report:
+            case ReportGuests():
+                guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
+                self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
+                self.guests |= guests
+                self.migrations += [(node, guest) for guest in report.guests if guest.migration]
+            case ReportPorts():
+                self.applied_rules += [
+                    (node, uuid.UUID(guest_id), _check_revision(revision))
+                    for guest_id, revision in report.applied_rules_revisions.items()
+                ]
+            case ReportRoutes():
+                self.applied_routes.append((node, _check_revision(report.applied_revision)))
+
+
+def _check_revision(revision: int) -> int:
+    if not -1 <= revision < 1 << 63:
+        raise ValueError(f"revision {revision} is out of range")
+    return revision
+
+
+def _parse_guest_id(report: GuestReport) -> uuid.UUID:
+    migration = report.migration
+    sizes = (report.dirty_mib_per_s, report.working_set_mib, migration and migration.copied_mib)
+    if not all(0 <= (size or 0) < 1e12 for size in sizes):
+        raise ValueError(f"guest {report.guest_id!r} reports sizes out of range: {sizes}")
+    if migration is not None and "\0" in migration.migration_id:
+        raise ValueError(f"migration_id {migration.migration_id!r} contains NUL")
+    return uuid.UUID(report.guest_id)
+
+
+async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
+    for statement in _APPLIED_RULES_STATEMENTS:
+        await _run_for_rows(change, statement, batch.applied_rules)
+    await _record_guests(change, batch.guests)
+    for host, guest in batch.migrations:
+        if guest.migration is not None:
+            async with migrations.edit_migration(change, guest.migration.migration_id) as row:
+                if row is not None:
+                    row.apply_report(host, guest.migration)
+    for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
+        change.notified_hosts.update(row_hosts)
+    # The API never locks a network node's row, so this may precede the updates of guests below.
+    for node, revision in batch.applied_routes:
+        if await change.connection.fetchval(_APPLIED_ROUTES_SQL, node, revision):
+            change.changed_hosts.add(node)  # The driver waits for a drain to be applied.
+    if batch.migrations or batch.applied_routes:
+        await migrations.complete_confirmed_migrations(change)
+
+
+async def _record_guests(
+    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
+) -> None:
+    states = [(*key, guest.state) for key, guest in guests.items()]
+    for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
+        change.notified_hosts.add(host)
+        change.changed_hosts.add(spare_host)
+    rates = [
+        (*key, guest.dirty_mib_per_s, guest.working_set_mib)
+        for key, guest in guests.items()
+        if guest.dirty_mib_per_s is not None
+    ]
+    for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
+        change.changed_hosts.update(row_hosts)
+    deleted = [key for key, guest in guests.items() if guest.state == "deleted"]
+    rows = await _run_for_rows(change, _DELETED_GUESTS_SQL, deleted)
+    await ledger.delete_guests(change, [row[0] for row in rows])
+
+
+async def _run_for_rows(
+    change: LedgerChange, sql: str, rows: Sequence[tuple[object, ...]]
+) -> list[asyncpg.Record]:
+    """Run `sql` with one array parameter for each column of `rows`, unless there are none."""
+    return await change.connection.fetch(sql, *map(list, zip(*rows, strict=True))) if rows else []
