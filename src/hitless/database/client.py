@@ -30,7 +30,7 @@ _KEEPALIVE_INTERVAL_S = 0.5
 _BARRIER_SQL = "SELECT pg_logical_emit_message(true, 'b', '')"
 _SESSION_SETTINGS = {
     # Bounds how long a stopped or partitioned client holds its locks.
-    "idle_in_transaction_session_timeout": "3s",
+    "idle_in_transaction_session_timeout": "2s",
     "client_connection_check_interval": "1s",
     "default_transaction_isolation": "read committed",
     "jit": "off",

@@ -92,8 +92,8 @@ def _read_archive(content: bytes) -> dict[str, bytes]:
             if (size := sum(entry.file_size for entry in entries)) > MAX_EXTRACTED_BYTES:
                 raise BundleError(f"{size} extracted bytes exceed {MAX_EXTRACTED_BYTES}")
             return {entry.filename: archive.read(entry) for entry in entries}
-    except (zipfile.BadZipFile, zlib.error, NotImplementedError, EOFError) as error:
-        raise BundleError(f"malformed archive: {error}") from None
+    except (zipfile.BadZipFile, zlib.error, RuntimeError, ValueError, OSError, EOFError) as error:
+        raise BundleError(f"invalid archive: {error}") from None
 
 
 def _check_files(files: Mapping[str, bytes]) -> Manifest:

@@ -1,0 +1,131 @@
+"""The named checks that follow a node's maintenance."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Collection
+
+import httpx
+import msgspec
+
+from hitless.cloud.checks import ATTACHMENTS_QUERY, FLOWS_QUERY, GUESTS_QUERY, CheckReply
+from hitless.database.client import Database
+from hitless.drivers.ping import find_silent
+from hitless.orchestrator.driver import Blocker
+from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
+
+SAMPLE_SIZE = 100  # Guests that stand for a node that has none of its own.
+PROBE_TIMEOUT_S = 1.0
+API_TIMEOUT_S = 5.0
+_BASELINE_TIMEOUT_S = 0.25
+# A silent guest must answer a whole round, so that retries do not hide partial loss.
+_CONFIRMATION_PROBE_COUNT = 10
+_CONFIRMATION_ROUND_COUNT = 3
+_QUERIES_BY_ROLE = {
+    "host": {
+        "network_agent": FLOWS_QUERY,
+        "storage_agent": ATTACHMENTS_QUERY,
+        "compute_agent": GUESTS_QUERY,
+    },
+    "network": {"network_agent": FLOWS_QUERY},
+}
+_PROBED_GUESTS_SQL = """
+SELECT id::text, host(floating_address), rules_revision FROM guests
+WHERE state = 'running' AND NOT deleted"""
+
+
+class _ProbedGuest(msgspec.Struct, array_like=True):
+    guest_id: str
+    address: str
+    rules_revision: int
+
+
+class Checks:
+    def __init__(
+        self, database: Database, nodes: NodeApi, http: httpx.AsyncClient, api_health_url: str
+    ) -> None:
+        self._database = database
+        self._nodes = nodes
+        self._http = http
+        self._api_health_url = api_health_url
+
+    async def record_baseline(self, node: str, role: str) -> bytes:
+        if role == "host":
+            rows = await self._database.fetch(f"{_PROBED_GUESTS_SQL} AND host = $1", node)
+        else:
+            sql = f"{_PROBED_GUESTS_SQL} ORDER BY random() LIMIT {SAMPLE_SIZE}"
+            rows = await self._database.fetch(sql)
+        guests = [_ProbedGuest(*row) for row in rows]
+        silent = await find_silent([guest.address for guest in guests], 1, _BASELINE_TIMEOUT_S)
+        silent = await find_silent(silent, 1, _BASELINE_TIMEOUT_S)
+        return msgspec.json.encode([guest for guest in guests if guest.address not in silent])
+
+    async def check_node(self, node: str, role: str, baseline: bytes) -> list[Blocker]:
+        queries = _QUERIES_BY_ROLE.get(role, {}).items()
+        results = await asyncio.gather(
+            self._probe_guests(
+                node, msgspec.json.decode(baseline or b"[]", type=list[_ProbedGuest])
+            ),
+            *(self._ask_agent(node, component, name) for component, name in queries),
+        )
+        return [blocker for blockers in results for blocker in blockers]
+
+    async def check_api(self) -> list[Blocker]:
+        deadline = time.monotonic() + API_TIMEOUT_S
+        while await self.measure_api_latency() is None:
+            if time.monotonic() > deadline:
+                detail = f"{self._api_health_url} did not succeed within {API_TIMEOUT_S:g} s"
+                return [Blocker("api_unhealthy", "api", detail)]
+            await asyncio.sleep(0.1)
+        return []
+
+    async def measure_api_latency(self) -> float | None:
+        started_at = time.monotonic()
+        with contextlib.suppress(httpx.HTTPError):
+            if (await self._http.get(self._api_health_url)).is_success:
+                return time.monotonic() - started_at
+        return None
+
+    async def _ask_agent(self, node: str, component: str, name: str) -> list[Blocker]:
+        subject = f"{node}/{component}"
+        try:
+            reply = await self._nodes.query(node, component, name)
+        except (NodeUnreachableError, NodeRefusedError) as error:
+            return [Blocker("member_unreachable", subject, f"no result of check {name}: {error}")]
+        problems = msgspec.msgpack.decode(reply, type=CheckReply).problems
+        return [Blocker("step_failed", subject, f"check {name}: {item}") for item in problems[:5]]
+
+    async def _probe_guests(self, node: str, guests: list[_ProbedGuest]) -> list[Blocker]:
+        # Most guests that are silent were deleted since the baseline, so ask early.
+        silent = await find_silent([guest.address for guest in guests], 1, PROBE_TIMEOUT_S / 20)
+        guests = await self._select_unchanged(guests, silent)
+        for _ in range(_CONFIRMATION_ROUND_COUNT):
+            addresses = [guest.address for guest in guests]
+            silent = await find_silent(addresses, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S)
+            guests = await self._select_unchanged(guests, silent)
+        return [
+            Blocker(
+                "guest_probe_failed",
+                guest.guest_id,
+                f"{guest.address} answered before the maintenance of {node}, and now loses pings",
+            )
+            for guest in guests[:5]
+        ]
+
+    async def _select_unchanged(
+        self, guests: list[_ProbedGuest], addresses: Collection[str]
+    ) -> list[_ProbedGuest]:
+        """Keep the guests at `addresses` that their tenants neither deleted nor closed to ICMP."""
+        guests = [guest for guest in guests if guest.address in addresses]
+        if not guests:
+            return []
+        rows = await self._database.fetch(
+            "SELECT id::text FROM guests"
+            " JOIN unnest($1::uuid[], $2::bigint[]) AS probed(id, revision) USING (id)"
+            " WHERE NOT deleted AND (rules_revision = revision OR rules @> $3::text::jsonb)",
+            [guest.guest_id for guest in guests],
+            [guest.rules_revision for guest in guests],
+            '[{"protocol": "icmp", "source_network": "0.0.0.0/0"}]',
+        )
+        guest_ids = {row[0] for row in rows}
+        return [guest for guest in guests if guest.guest_id in guest_ids]

@@ -1,0 +1,255 @@
+"""The built-in cloud behind the driver protocol."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+
+import httpx
+
+from hitless.cloud.store import operations
+from hitless.compat import cap
+from hitless.compat.registry import STATE_SQL
+from hitless.database.client import Connection, Database
+from hitless.drivers.builtin.checks import Checks
+from hitless.drivers.builtin.config import BuiltinConfig
+from hitless.drivers.builtin.patroni import Patroni
+from hitless.drivers.builtin.schema_runner import SchemaRunner
+from hitless.orchestrator.driver import (
+    BlockedError,
+    Blocker,
+    CloudVersion,
+    Guarantees,
+    Member,
+    Migration,
+    Move,
+    Node,
+    PauseReason,
+    SchemaProgress,
+)
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+from hitless.protocol.node_api import NodeApi, NodeUnreachableError, StaleEpochError
+from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tls import TlsConfig
+
+ACKNOWLEDGEMENT_TIMEOUT_S = 8.0
+DRAIN_TIMEOUT_S = 20.0
+_TRANSACTION_TIMEOUT_S = 10.0
+_POLL_INTERVAL_S = 0.02
+_EXIT_CHECK_INTERVAL_S = 1.0
+_FENCE_LOCK = 0x6665_6E63
+_OTHER_GATEWAYS_SQL = """
+SELECT FROM nodes JOIN node_state USING (name)
+WHERE role = 'network' AND name <> $1 AND NOT removed AND cordons = '{}'
+AND applied_route_revision >= 0
+AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
+"""
+
+
+class BuiltinDriver:
+    guarantees = Guarantees(
+        atomic_reservations=True, fenced_effects=True, rollback_after_activation=True
+    )
+
+    def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
+        context = ssl.create_default_context(cafile=tls.authority)
+        context.load_cert_chain(tls.certificate, tls.key)
+        self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
+        self._database = Database(config.database)
+        self._nodes = nodes
+        self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
+        self._schema = SchemaRunner(self._change, self._checks.measure_api_latency)
+        self._patroni = Patroni(config.patroni_urls, self._http)
+        self._epoch = 0
+        self._roles: dict[str, str] = {}
+        self._changed = asyncio.Event()
+        self._database.listen(operations.CHANGE_CHANNEL, lambda _: self._changed.set())
+
+    async def close(self) -> None:
+        await self._http.aclose()
+        await self._database.close()
+
+    async def fence(self, epoch: int) -> None:
+        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            # Waits for every effect in flight, each of which holds the lock shared.
+            await connection.execute(f"SELECT pg_advisory_xact_lock({_FENCE_LOCK})")
+            sql = "UPDATE leader_fence SET epoch = greatest(epoch, $1) RETURNING epoch"
+            _check_epoch(epoch, await connection.fetchval(sql, epoch))
+        self._epoch = epoch
+
+    async def list_nodes(self) -> list[Node]:
+        sql = "SELECT name, role, agent_address, rack FROM nodes WHERE NOT removed ORDER BY name"
+        nodes = [Node(*row) for row in await self._database.fetch(sql)]
+        self._roles = {node.name: node.role for node in nodes}
+        return nodes
+
+    async def list_members(self) -> list[Member]:
+        rows = await self._database.fetch(
+            "SELECT node, component, incarnation, release::text, reachable,"
+            " exited OR acknowledged_epoch >= epoch FROM member_status, version_state ORDER BY 1, 2"
+        )
+        return [Member(*row) for row in rows]
+
+    async def get_version(self) -> CloudVersion:
+        [(_, *releases)] = await self._database.fetch(STATE_SQL)
+        return CloudVersion(*map(str, releases))
+
+    async def set_cap(self, release: str) -> None:
+        async with self._change_version("member_version_mismatch") as connection:
+            await cap.move_cap(connection, int(release))
+        await self._wait_for_acknowledgements()
+        async with self._change_version("member_unreachable") as connection:
+            await cap.lower_floor(connection)
+
+    async def commit_contract(self, release: str) -> None:
+        async with self._change_version("member_unreachable") as connection:
+            await cap.commit_contract(connection, int(release))
+
+    async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        return await self._schema.advance(bundle, step)
+
+    async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        await self._schema.undo(bundle, step)
+
+    async def cordon(self, node: str, owner: str) -> None:
+        async with self._change() as connection:
+            await operations.cordon(connection, node, owner)
+
+    async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        async with self._change() as connection:
+            await operations.uncordon(connection, node, owner, preferred=preferred)
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        async with self._change() as connection:
+            await operations.set_preferred(connection, hosts)
+
+    async def prepare_reboot(self, node: str) -> None:
+        role = await self._get_role(node)
+        if role == "network" and not await self._database.fetch(_OTHER_GATEWAYS_SQL, node):
+            detail = "no other network node is reachable and uncordoned to take its traffic"
+            raise BlockedError(Blocker("insufficient_capacity", node, detail))
+        deadline = time.monotonic() + DRAIN_TIMEOUT_S
+        while True:
+            async with self._database.transaction() as connection:
+                if await operations.is_drained(connection, node):
+                    break
+            if time.monotonic() > deadline:
+                reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
+                detail = f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s"
+                raise BlockedError(Blocker(reason, node, detail))
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        await self._patroni.release_node(node)
+
+    async def record_baseline(self, node: str) -> bytes:
+        return await self._checks.record_baseline(node, await self._get_role(node))
+
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        return await self._checks.check_node(node, await self._get_role(node), baseline)
+
+    async def check_cloud(self) -> list[Blocker]:
+        return await self._checks.check_api()
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            return await operations.list_hosts(connection, known_revisions)
+
+    async def get_host(self, name: str) -> Host | None:
+        async with self._database.transaction() as connection:
+            return await operations.get_host(connection, name)
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        async with self._change() as connection:
+            return await operations.reserve(connection, moves, cordon=cordon, owner=owner)
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        async with self._change() as connection:
+            await operations.start_migration(
+                connection, migration_id, link_mib_per_s, max_throttle_ratio
+            )
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        async with self._change() as connection:
+            await operations.cancel_migration(connection, migration_id)
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        async with self._database.transaction() as connection:
+            rows = await operations.list_migrations(connection, migration_ids)
+        return [
+            Migration(
+                Move(row.id, row.guest_id, row.source, row.destination),
+                operations.get_migration_state(row),
+                row.copied_mib,
+                row.link_mib_per_s,
+                row.reason,
+                row.detail,
+            )
+            for row in rows
+        ]
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        await wait_for_event(self._changed, timeout_s)
+        self._changed.clear()
+
+    async def remove_member(self, node: str, component: str) -> None:
+        async with self._change() as connection:
+            await cap.remove_members(connection, node, component)
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        async with self._change() as connection:
+            await cap.remove_members(connection, host, None)
+            return await operations.remove_host(connection, host, powered_off=powered_off)
+
+    @contextlib.asynccontextmanager
+    async def _change(self) -> AsyncIterator[Connection]:
+        """A transaction that cannot commit after a newer leader's `fence` has returned."""
+        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            await connection.execute(f"SELECT pg_advisory_xact_lock_shared({_FENCE_LOCK})")
+            _check_epoch(self._epoch, await connection.fetchval("SELECT epoch FROM leader_fence"))
+            yield connection
+
+    @contextlib.asynccontextmanager
+    async def _change_version(self, member_reason: PauseReason) -> AsyncIterator[Connection]:
+        try:
+            async with self._change() as connection:
+                yield connection
+        except cap.VersionChangeRefusedError as error:
+            blockers = [
+                Blocker(member_reason, "/".join(item), str(error)) for item in error.members
+            ]
+            raise BlockedError(*blockers or [Blocker("step_failed", "cap", str(error))]) from None
+
+    async def _wait_for_acknowledgements(self) -> None:
+        """A confirmed exit counts, so a crashing release cannot block its own rollback."""
+        started_at = exits_checked_at = time.monotonic()
+        while rows := await self._database.fetch(cap.UNACKNOWLEDGED_SQL):
+            if time.monotonic() - started_at > ACKNOWLEDGEMENT_TIMEOUT_S:
+                detail = f"has not acknowledged the cap in {ACKNOWLEDGEMENT_TIMEOUT_S:g} s"
+                raise BlockedError(
+                    *(Blocker("member_unreachable", f"{row[0]}/{row[1]}", detail) for row in rows)
+                )
+            if time.monotonic() - exits_checked_at > _EXIT_CHECK_INTERVAL_S:
+                await asyncio.gather(*(self._confirm_exit(row[0], row[2]) for row in rows))
+                exits_checked_at = time.monotonic()
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _confirm_exit(self, node: str, incarnation: str) -> None:
+        with contextlib.suppress(NodeUnreachableError):
+            status = await self._nodes.get_status(node)
+            if all(process.incarnation != incarnation for process in status.processes):
+                async with self._change() as connection:
+                    await cap.mark_exited(connection, [incarnation])
+
+    async def _get_role(self, node: str) -> str:
+        if node not in self._roles:
+            await self.list_nodes()
+        return self._roles.get(node, "")
+
+
+def _check_epoch(epoch: int, newest_epoch: int) -> None:
+    if epoch != newest_epoch:
+        raise StaleEpochError(f"epoch {epoch} is not the cloud's current epoch {newest_epoch}")

@@ -1,0 +1,76 @@
+import asyncio
+import random
+import socket
+import ssl
+
+import pytest
+
+from hitless.node import certificates
+from hitless.rpc.peer import MAX_FRAME_BYTES, RemoteError, connect_tls, serve
+from hitless.rpc.tls import create_context
+
+AUTHORITY = certificates.create_authority()
+
+
+def build_context(directory, name, authority=AUTHORITY, server_side=False):
+    credential = certificates.issue_certificate(authority, name, "host")
+    config = certificates.write_credential(directory, name, credential, AUTHORITY.certificate)
+    return create_context(config, server_side=server_side)
+
+
+async def handle_frame(peer, frame):
+    if frame.method == "refuse":
+        raise RemoteError("code", "reason")
+    if frame.method == "stall":
+        await peer.closed.wait()
+    return peer.identity.name.encode() + frame.body
+
+
+@pytest.fixture
+async def address(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listening_socket:
+        context = build_context(tmp_path, "server", server_side=True)
+        listener = await serve(listening_socket, handle_frame, context)
+        yield f"127.0.0.1:{listening_socket.getsockname()[1]}"
+    listener.close()
+
+
+async def test_calls_overlap_and_report_refusals_and_timeouts(address, tmp_path):
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    with pytest.raises(TimeoutError, match="stall"):
+        await peer.call("stall", b"", timeout_s=0.05)
+    body = random.Random(1).randbytes(3 << 20)
+    assert await peer.call("echo", body, timeout_s=30) == b"client" + body
+    with pytest.raises(RemoteError, match="reason") as caught:
+        await peer.call("refuse", b"", timeout_s=30)
+    assert caught.value.code == "code"
+    peer.close()
+
+
+async def test_server_must_be_the_named_node(address, tmp_path):
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await connect_tls(address, "other", build_context(tmp_path, "client"))
+
+
+async def test_client_from_another_authority_is_disconnected(address, tmp_path):
+    context = build_context(tmp_path, "client", certificates.create_authority())
+    with pytest.raises(ConnectionError):
+        peer = await connect_tls(address, "server", context)
+        await peer.call("echo", b"", timeout_s=30)
+
+
+async def test_malformed_or_oversized_frame_closes_only_its_connection(address, tmp_path):
+    context, generator = build_context(tmp_path, "client"), random.Random(1)
+    payloads = [generator.randbytes(generator.randrange(40)) for _ in range(50)]
+    frames = [len(item).to_bytes(4) + item for item in [*payloads, b"\x91" * 100_000]]
+    host, port = address.split(":")
+    for frame in [*frames, MAX_FRAME_BYTES.to_bytes(4)]:
+        reader, writer = await asyncio.open_connection(
+            host, port, ssl=context, server_hostname="server"
+        )
+        writer.write(frame)
+        assert await reader.read() == b""
+        writer.close()
+    peer = await connect_tls(address, "server", context)
+    assert await peer.call("echo", b"", timeout_s=30) == b"client"
+    peer.close()
