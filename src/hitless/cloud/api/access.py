@@ -1,0 +1,68 @@
+"""Authentication, and each tenant's rate limit."""
+
+import hashlib
+import hmac
+import time
+from collections.abc import Mapping
+
+from hitless.cloud.api.operation import ApiError
+from hitless.database.client import Database
+
+TOKEN_CACHE_S = 10.0
+REQUESTS_PER_S = 2000.0  # For one tenant on one process; also the size of a burst.
+
+
+def hash_token(token: str) -> bytes:
+    return hashlib.sha256(token.encode()).digest()
+
+
+class AccessControl:
+    def __init__(self, database: Database, admin_token: str) -> None:
+        self._database = database
+        self._admin_token_hash = hash_token(admin_token)
+        self._tenants_by_token_hash: dict[bytes, tuple[str, float]] = {}  # With the expiry time.
+        self._known_tenants: set[str] = set()
+        self._refill_times: dict[str, float] = {}  # When each tenant's token bucket is full again.
+
+    async def identify_caller(self, headers: Mapping[str, str]) -> tuple[str, bool]:
+        """Return the tenant, which is empty for the administrator alone, and `is_admin`."""
+        scheme, _, token = headers.get("authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not token:
+            raise ApiError("unauthenticated", "the header Authorization: Bearer TOKEN is required")
+        token_hash = hash_token(token)
+        requested_tenant = headers.get("x-tenant", "")
+        if hmac.compare_digest(token_hash, self._admin_token_hash):
+            if requested_tenant:
+                await self._check_tenant(requested_tenant)
+            return requested_tenant, True
+        tenant = await self._find_tenant(token_hash)
+        if requested_tenant not in ("", tenant):
+            raise ApiError("forbidden", "only the administrator may set X-Tenant")
+        self._limit_rate(tenant)
+        return tenant, False
+
+    async def _find_tenant(self, token_hash: bytes) -> str:
+        now = time.monotonic()
+        tenant, expiry_time = self._tenants_by_token_hash.get(token_hash, ("", 0))
+        if now >= expiry_time:
+            sql = "SELECT name FROM tenants WHERE token_hash = $1"
+            if not (rows := await self._database.fetch(sql, token_hash)):
+                self._tenants_by_token_hash.pop(token_hash, None)
+                raise ApiError("unauthenticated", "the bearer token is unknown")
+            tenant = rows[0]["name"]
+            self._tenants_by_token_hash[token_hash] = (tenant, now + TOKEN_CACHE_S)
+        return tenant
+
+    async def _check_tenant(self, tenant: str) -> None:
+        if tenant not in self._known_tenants:
+            if not await self._database.fetch("SELECT FROM tenants WHERE name = $1", tenant):
+                raise ApiError("not_found", f"X-Tenant names the unknown tenant {tenant!r}")
+            self._known_tenants.add(tenant)
+
+    def _limit_rate(self, tenant: str) -> None:
+        now = time.monotonic()
+        refill_time = max(self._refill_times.get(tenant, now), now) + 1 / REQUESTS_PER_S
+        if refill_time > now + 1:
+            message = f"tenant {tenant} exceeds {REQUESTS_PER_S:g} requests/s"
+            raise ApiError("rate_limited", message)
+        self._refill_times[tenant] = refill_time

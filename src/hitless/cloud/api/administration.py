@@ -1,0 +1,81 @@
+"""Health checks, tenants, and the administrator's view of guests."""
+
+import asyncpg
+
+from hitless.cloud.api.access import hash_token
+from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
+from hitless.cloud.api.resources import (
+    GuestPlacement,
+    Health,
+    Name,
+    Page,
+    PageQuery,
+    Tenant,
+    TenantUpdate,
+)
+
+_HEALTHY = '{"status":"ok"}'
+_PUT_TENANT_SQL = f"""
+INSERT INTO tenants (name, token_hash) VALUES ($1, $2)
+ON CONFLICT (name) DO UPDATE SET token_hash = $2 RETURNING {render_json("name")}"""
+_GUEST_JSON = render_json("""
+    id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
+    host(address) AS address, host(floating_address) AS floating_address""")
+_GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
+
+
+async def get_health(call: Call) -> str:
+    """Check that this process serves requests."""
+    return _HEALTHY
+
+
+async def get_database_health(call: Call) -> str:
+    """Check that this process reaches a database primary that has a quorum."""
+    await call.database.fetch("SELECT 1")
+    return _HEALTHY
+
+
+async def put_tenant(call: Call) -> str:
+    """Create a tenant, or replace its token."""
+    token_hash = hash_token(call.body.token)
+    try:
+        rows = await call.database.execute(_PUT_TENANT_SQL, call.resource_id, token_hash)
+    except asyncpg.UniqueViolationError:
+        raise ApiError("conflict", "another tenant has this token") from None
+    body: str = rows[0][0]
+    return body
+
+
+async def get_guest(call: Call) -> str:
+    """Get the host of a guest."""
+    return await call.read(f"{_GUESTS_SQL} AND id = $2", call.resource_id)
+
+
+async def list_guests(call: Call) -> str:
+    """List guests and their hosts in ID order."""
+    return await call.read_page(f"{_GUESTS_SQL} AND id > $2 ORDER BY id LIMIT $3")
+
+
+OPERATIONS = [
+    Operation("GET", "/health", get_health, Health, access="public"),
+    Operation("GET", "/health/database", get_database_health, Health, access="public"),
+    Operation(
+        "PUT",
+        "/admin/tenants/{id}",
+        put_tenant,
+        Tenant,
+        200,
+        TenantUpdate,
+        id_type=Name,
+        access="admin",
+    ),
+    Operation(
+        "GET",
+        "/admin/guests",
+        list_guests,
+        Page[GuestPlacement],
+        query_type=PageQuery,
+        access="admin",
+    ),
+    Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
+]

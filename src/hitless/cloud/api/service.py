@@ -1,0 +1,50 @@
+"""The API process."""
+
+import gc
+import ssl
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from hitless.cloud.api import administration, groups, volumes
+from hitless.cloud.api.application import Application
+from hitless.cloud.api.http_server import HttpServer
+from hitless.cloud.api.operation import Operation
+from hitless.cloud.api.rows import RowFormat
+from hitless.cloud.api.servers import Servers
+from hitless.cloud.service import ControlBase, adopt_listener
+from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.service import ServiceContext, StoredEntry
+
+
+class Api(ControlBase):
+    def __init__(
+        self,
+        context: ServiceContext,
+        row_formats: Mapping[int, RowFormat],
+        features: Sequence[Operation],
+    ) -> None:
+        super().__init__(context)
+        admin_token = Path(self.control.admin_token_file).read_text().strip()
+        if not admin_token:
+            raise ConfigurationError(f"{self.control.admin_token_file}: the token is empty")
+        self._servers = Servers(row_formats, self.config.network, self.control.storage_addresses)
+        operations = [
+            *self._servers.list_operations(),
+            *volumes.list_operations(self.control.storage_addresses),
+            *groups.OPERATIONS,
+            *administration.OPERATIONS,
+            *features,
+        ]
+        application = Application(operations, self.database, self.membership, admin_token)
+        tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls_context.load_cert_chain(self.config.tls.certificate, self.config.tls.key)
+        self._server = HttpServer(application.router, tls_context)
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.
+        self.tasks.spawn(self._servers.notify_schedulers(self.database))
+        await self._server.start(adopt_listener(self.context, stored, self.control.api_listen))
+
+    async def stop(self) -> None:
+        await self._server.stop()
+        await self.tasks.cancel()
