@@ -86,10 +86,12 @@ class BuiltinDriver:
         self._roles = {node.name: node.role for node in nodes}
         return nodes
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         rows = await self._database.fetch(
             "SELECT node, component, incarnation, release::text, reachable,"
-            " exited OR acknowledged_epoch >= epoch FROM member_status, version_state ORDER BY 1, 2"
+            " exited OR acknowledged_epoch >= epoch FROM member_status, version_state"
+            " WHERE NOT (reachable AND $1) ORDER BY 1, 2",
+            unreachable_only,
         )
         return [Member(*row) for row in rows]
 
