@@ -71,4 +71,7 @@ def delete_tun(descriptor: int) -> None:
             return
         raise
     with Netlink() as connection:
-        connection.execute(netlink.build_link_deletion(request[:16].rstrip(b"\0").decode()))
+        name = request[:16].rstrip(b"\0").decode()
+        (code,) = connection.execute_batch([netlink.build_link_deletion(name)])
+    if code not in (0, errno.ENODEV):  # Another holder may have deleted it meanwhile.
+        raise OSError(code, f"cannot delete the interface {name}: {os.strerror(code)}")

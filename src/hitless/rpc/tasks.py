@@ -22,9 +22,12 @@ class TaskSet:
         task.add_done_callback(self._finish)
         return task
 
-    async def cancel(self) -> None:
+    def request_cancellation(self) -> None:
         for task in self._tasks:
             task.cancel()
+
+    async def cancel(self) -> None:
+        self.request_cancellation()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _finish(self, task: asyncio.Task[Any]) -> None:

@@ -15,13 +15,14 @@ _MAX_ROUNDS = 4  # Then the event loop runs its other callbacks.
 class Poller:
     def __init__(self) -> None:
         self.running = False
+        self._started = asyncio.Event()
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], object]] = {}
 
     def register(
         self, descriptor: int, callback: Callable[[], object], events: int = select.EPOLLIN
     ) -> None:
-        """Add or replace a level-triggered `callback`. It must tolerate a spurious call."""
+        """Add or replace a level-triggered `callback`."""
         if descriptor in self._callbacks:
             self._epoll.modify(descriptor, events)
         else:
@@ -36,12 +37,19 @@ class Poller:
     def start(self) -> None:
         if not self.running:
             self.running = True
+            self._started.set()
             asyncio.get_running_loop().add_reader(self._epoll.fileno(), self.dispatch_events)
 
     def stop(self) -> None:
         if self.running:
             self.running = False
+            self._started.clear()
             asyncio.get_running_loop().remove_reader(self._epoll.fileno())
+
+    async def wait_until_running(self) -> None:
+        """Return at a time when this process, and no other, may do guest I/O."""
+        while not self.running:
+            await self._started.wait()
 
     def close(self) -> None:
         self.stop()

@@ -18,7 +18,7 @@ class RuntimeContext:
     config: CloudConfig
     membership: Membership
     message_codec: Codec
-    state_codec: Codec  # Of the handoff state and the descriptor store's metadata.
+    state_codec: Codec  # Of the handoff state.
     report_change: Callable[[], None]  # Call after `get_reports` has changed.
 
 
@@ -27,7 +27,10 @@ class GuestRuntime(Protocol):
 
     async def start_guest(self, spec: GuestSpec) -> None: ...
 
-    async def delete_guest(self, guest_id: str) -> None: ...
+    async def delete_guest(self, guest_id: str) -> None:
+        """Begin the deletion, which survives a handoff and ends when `has_guest` is false."""
+
+    def has_guest(self, guest_id: str) -> bool: ...
 
     async def advance_migration(self, spec: GuestSpec) -> None: ...
 
@@ -42,11 +45,11 @@ class GuestRuntime(Protocol):
     async def export_state(self, channel: socket.socket, version: int) -> None:
         """Stop guest I/O and send the state in format `version`."""
 
-    async def import_state(self, channel: socket.socket) -> None:
+    async def import_state(self, channel: socket.socket, version: int) -> None:
         """Adopt the state of a predecessor, without any guest I/O."""
 
     def resume(self) -> None:
         """Start or continue guest I/O."""
 
     def release_state(self) -> None:
-        """Forget every guest and leave it running."""
+        """Forget every guest and leave it running. The object is not used again."""

@@ -1,0 +1,97 @@
+"""The hypervisor's end of the protocol in `launcher.py`."""
+
+import asyncio
+import marshal
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import hitless
+from hitless.cloud.hypervisor import launcher, relay, transfer
+from hitless.cloud.hypervisor.messages import get_interface_name
+from hitless.rpc.peer import RemoteError
+
+_IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
+
+
+def _build_launch_error(reply: bytes) -> RemoteError:
+    return RemoteError("launch_failed", reply.decode() or "the launcher exited; see the host's log")
+
+
+class LauncherClient:
+    def __init__(self, program: str) -> None:
+        self._program = program
+        self._requests: socket.socket | None = None
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._lock = asyncio.Lock()
+
+    async def create_child(self, address: str) -> tuple[socket.socket, list[int]]:
+        """Return the channel to a new child, which exits if it is closed, and its descriptors."""
+        channel, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        try:
+            with child_end:
+                request = (address, get_interface_name(address), relay.MTU, relay.QUEUE_LENGTH)
+                channel.send(marshal.dumps(request))
+                channel.setblocking(False)
+                async with self._lock:
+                    await transfer.send_message(self._connect(), b"\0", [child_end.fileno()])
+            reply, descriptors = await transfer.receive_message(channel)
+            if reply != launcher.READY:
+                raise _build_launch_error(reply)
+        except BaseException as error:
+            channel.close()
+            if isinstance(error, ConnectionError):
+                self.close()
+                raise _build_launch_error(b"") from None
+            raise
+        return channel, descriptors
+
+    def close(self) -> None:
+        """Let the launcher exit after the requests that it has received."""
+        if self._requests is not None and not self._lock.locked():
+            self._requests.close()
+            self._requests = None
+
+    def _connect(self) -> socket.socket:
+        loop = asyncio.get_running_loop()
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        self._idle_timer = loop.call_later(_IDLE_TIMEOUT_S, self.close)
+        if self._requests is None:
+            requests, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with launcher_end:
+                process = subprocess.Popen(
+                    [sys.executable, "-P", "-S", "-m", launcher.__name__, self._program],
+                    stdin=launcher_end.fileno(),
+                    env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
+                )
+            _reap_on_exit(process)
+            requests.setblocking(False)
+            self._requests = requests
+        return self._requests
+
+
+async def execute_command(
+    channel: socket.socket,
+    command: Sequence[str],
+    environment: Mapping[str, str],
+    descriptors: Sequence[int],
+) -> None:
+    request = marshal.dumps((list(command), dict(environment)))
+    await transfer.send_message(channel, request, descriptors)
+    if reply := (await transfer.receive_message(channel))[0]:
+        raise _build_launch_error(reply)
+
+
+def _reap_on_exit(process: subprocess.Popen[bytes]) -> None:
+    loop, pidfd = asyncio.get_running_loop(), os.pidfd_open(process.pid)
+
+    def reap() -> None:
+        loop.remove_reader(pidfd)
+        os.close(pidfd)
+        process.wait()
+
+    loop.add_reader(pidfd, reap)

@@ -1,0 +1,90 @@
+"""Pings, TCP traffic and synced writes against test guests, checked when the load ends."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+import time
+
+from tests.hypervisor.host import GUEST_PORT
+
+PING = struct.Struct("=Qd")
+MAX_DURATION_S = 240
+SO_RCVBUFFORCE = 33
+
+
+class Pinger:
+    def __init__(self, addresses, interval_s):
+        self.sent_count = 0
+        self.samples = {}  # By sequence number: the send time and the round trip, in seconds.
+        self.duplicate_count = 0
+        self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
+        asyncio.get_running_loop().add_reader(self.socket.fileno(), self._receive)
+        self._task = asyncio.create_task(self._send(addresses, interval_s))
+
+    async def finish(self):
+        """Return the number of lost pings."""
+        self._task.cancel()
+        deadline = time.monotonic() + 3
+        while len(self.samples) < self.sent_count and time.monotonic() < deadline:
+            await asyncio.sleep(0.01)
+        asyncio.get_running_loop().remove_reader(self.socket.fileno())
+        self.socket.close()
+        return self.sent_count - len(self.samples)
+
+    async def _send(self, addresses, interval_s):
+        for _ in range(int(MAX_DURATION_S / interval_s)):
+            for address in addresses:
+                payload = PING.pack(self.sent_count, time.monotonic())
+                self.socket.sendto(payload, (address, GUEST_PORT))
+                self.sent_count += 1
+            await asyncio.sleep(interval_s)
+
+    def _receive(self):
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                sequence, sent_at = PING.unpack(self.socket.recv(PING.size))
+                self.duplicate_count += sequence in self.samples
+                self.samples[sequence] = (sent_at, time.monotonic() - sent_at)
+
+
+async def write_until_stopped(host, spec, connection, stopped, block_bytes):
+    nonce = await connection.call("get_nonce")
+    acknowledged = {}
+    deadline = time.monotonic() + MAX_DURATION_S
+    sequence = 0
+    while time.monotonic() < deadline:
+        is_last = stopped.is_set()
+        offset, text = sequence % 4 * block_bytes, f"{sequence:08}" * (block_bytes // 8)
+        assert await connection.call("write", offset, text) == block_bytes
+        acknowledged[offset] = text
+        assert await connection.call("read", offset, block_bytes) == text
+        sequence += 1
+        if is_last:
+            break
+    for offset, text in acknowledged.items():
+        assert host.read_storage(spec, offset, block_bytes) == text
+    assert await connection.call("get_nonce") == nonce
+
+
+@contextlib.asynccontextmanager
+async def run_checked_load(host, specs):
+    """Fail if a guest restarts, or a ping, a connection or a write is lost during the block."""
+    pids = host.find_guest_pids()
+    stopped = asyncio.Event()
+    pinger = Pinger([spec.address for spec in specs], 0.01)
+    async with asyncio.TaskGroup() as writers:
+        for index, spec in enumerate(specs):
+            # The large blocks leave partial buffers in both directions.
+            block_bytes = 4096 if index % 2 else 1 << 20
+            connection = await host.connect_guest(spec)
+            writers.create_task(write_until_stopped(host, spec, connection, stopped, block_bytes))
+        await asyncio.sleep(0.1)
+        yield pinger
+        stopped.set()
+    assert await pinger.finish() == 0
+    assert pinger.sent_count > 0
+    assert pinger.duplicate_count == 0
+    current_pids = host.find_guest_pids()
+    assert all(current_pids[spec.guest_id] == pids[spec.guest_id] for spec in specs)
