@@ -38,11 +38,11 @@ class Fleet:
         self._changed_hosts: dict[str, None] = {}  # An ordered set, for reproducible plans.
 
     def update(self, changes: Mapping[str, Host | None]) -> None:
-        """Apply a reply of `Driver.list_hosts`. A revision that is not newer is ignored."""
+        """Apply a reply of `Driver.list_hosts`. A host older than the known one is ignored."""
         self._add_pools([host for host in changes.values() if host and host.pool not in self.pools])
         for name, host in changes.items():
             if previous := self.hosts.get(name):
-                if host and host.revision <= previous.revision:
+                if host and (host.revision < previous.revision or host == previous):
                     continue
                 self._index_host(previous, -1)
                 del self.hosts[name], self.revisions[name]

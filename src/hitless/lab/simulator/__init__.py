@@ -1,0 +1,1 @@
+"""Runs the production orchestrator against a modelled cloud, on a virtual clock."""

@@ -1,0 +1,145 @@
+"""Everything that outlives an orchestrator: the cloud, its nodes and the stored journal."""
+
+import importlib.resources
+import itertools
+import math
+import tomllib
+from collections.abc import Callable
+
+import msgspec
+
+from hitless.lab.layout import Layout, PlannedHost
+from hitless.lab.scenario import Scenario
+from hitless.lab.simulator import timings
+from hitless.lab.simulator.checker import CapacityChecker, Findings, OrderChecker
+from hitless.lab.simulator.ledger import Ledger
+from hitless.lab.simulator.migrator import Migrator
+from hitless.lab.simulator.network import Network
+from hitless.lab.simulator.node import SimulatedNode
+from hitless.orchestrator.driver import CloudVersion, Member
+from hitless.orchestrator.records import Entry
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import Manifest
+
+# The event's name, the node that it concerns, and a ratio for the events that have one.
+Listener = Callable[[str, str, float], None]
+_SCHEMA_STEPS = (
+    "expand_servers",
+    "expand_volumes",
+    "migrate_servers",
+    "contract_servers",
+    "contract_volumes",
+)
+
+
+class World:
+    def __init__(self, scenario: Scenario, layout: Layout) -> None:
+        self.scenario, self.layout = scenario, layout
+        self.findings = Findings()
+        self.capacity_checker = CapacityChecker(scenario, self.findings)
+        self.order_checker = OrderChecker(scenario, self.findings, self.capacity_checker)
+        self.listeners: list[Listener] = []
+        self.network = Network(timings.MIGRATION_STALL_TIMEOUT_S)
+        self.ledger = Ledger(self.capacity_checker, scenario.migration.rack_uplink_mib_per_s)
+        self.migrator = Migrator(
+            self.ledger,
+            self.network,
+            self.capacity_checker,
+            lambda move, ratio: self.emit("migration_copied_ratio", move.source, ratio),
+        )
+        self.nodes: dict[str, SimulatedNode] = {}
+        self.reboot_nodes = {host.name for host in layout.hosts if host.reboot_required}
+        first = str(scenario.upgrade.releases[0])
+        self.version = CloudVersion(first, first, first)
+        self.converted_row_counts: dict[tuple[str, str], int] = {}  # By release and schema step.
+        self.journal: list[Entry] = []
+        self.leader_epoch = self.fenced_epoch = 0
+        self.database_outage_count = self.schema_lock_count = 0
+        self._members: dict[str, list[Member]] = {}
+        self._member_list: list[Member] | None = None
+        self._build_cloud(first)
+
+    def emit(self, event: str, node: str = "", ratio: float = 0) -> None:
+        for listener in self.listeners:
+            listener(event, node, ratio)
+
+    def add_host(self, plan: PlannedHost, release: str) -> None:
+        self.ledger.add_host(plan)
+        self.network.set_capacity(plan.name, plan.migration_mib_per_s)
+        node = self._add_node(plan.name, "host", release)
+        node.rack, node.reboot_duration_s = plan.rack, plan.reboot_duration_s
+        defect, new_release = self.scenario.upgrade.defect, str(self.scenario.upgrade.releases[1])
+        node.unstartable_release = new_release if defect == "fails_to_start" else ""
+        node.defective_release = new_release if defect == "drops_packets" else ""
+
+    def list_members(self) -> list[Member]:
+        if self._member_list is None:
+            self._member_list = list(itertools.chain.from_iterable(self._members.values()))
+        return self._member_list
+
+    def update_members(self, node: SimulatedNode) -> None:
+        self._members[node.name], self._member_list = node.list_members(), None
+
+    def _build_cloud(self, release: str) -> None:
+        fleet = self.scenario.fleet
+        counts = {"control": fleet.control_node_count, "network": fleet.network_node_count}
+        roles = {f"{role}-{i}": role for role, count in counts.items() for i in range(count)}
+        self.reboot_nodes |= {name for name in roles if roles[name] in fleet.reboot_required_roles}
+        self.bundles = {
+            str(number): self._create_bundle(number) for number in self.scenario.upgrade.releases
+        }
+        for name, role in roles.items():
+            self._add_node(name, role, release).reboot_duration_s = fleet.reboot_duration_s
+        for host in self.layout.hosts:
+            self.add_host(host, release)
+            uplink_mib_per_s = self.scenario.migration.rack_uplink_mib_per_s
+            self.network.set_capacity(host.rack, uplink_mib_per_s or math.inf)
+        for guest in self.layout.guests:
+            self.ledger.add_guest(guest, running=True)
+
+    def _add_node(self, name: str, role: str, release: str) -> SimulatedNode:
+        manifest = self.bundles[release].manifest
+        node = SimulatedNode(name, role, manifest, self.order_checker, self._handle_node_event)
+        self.nodes[name] = node
+        self.update_members(node)
+        return node
+
+    def _handle_node_event(self, node: SimulatedNode, event: str) -> None:
+        if event == "members_changed":
+            self.update_members(node)
+        self.emit(event, node.name)
+
+    def _create_bundle(self, number: int) -> Bundle:
+        """The built-in cloud's roles and components, with commands that are never run."""
+        components = importlib.resources.files("hitless.releases") / "components.toml"
+        document = tomllib.loads(components.read_text()) | {"release": str(number)}
+        for component in document["components"]:
+            component["command"] = ["true"]
+        if number > self.scenario.upgrade.releases[0]:
+            document["upgrades_from"] = [str(number - 1)]
+            document["schema_steps"] = [
+                {"name": name, "phase": name.split("_")[0], "file": name, "undo_file": name}
+                for name in _SCHEMA_STEPS
+            ]
+            for name in _SCHEMA_STEPS:
+                self.order_checker.add_schema_step(number, name.split("_")[0], name)
+            if self.reboot_nodes:
+                document["reboot"] = self._describe_reboot()
+        return Bundle(msgspec.convert(document, Manifest), f"digest-{number}")
+
+    def _describe_reboot(self) -> dict[str, object]:
+        durations_s = [host.reboot_duration_s for host in self.layout.hosts if host.reboot_required]
+        durations_s = durations_s or [self.scenario.fleet.reboot_duration_s]
+        # A pattern for each name would cost the square of the fleet's size to match.
+        is_every_host = all(host.reboot_required for host in self.layout.hosts)
+        has_added_host = any(fault.action == "add_host" for fault in self.scenario.faults)
+        patterns = {
+            "host-*" if is_every_host and not has_added_host and name.startswith("host-") else name
+            for name in self.reboot_nodes
+        }
+        commands = dict.fromkeys(("install", "reboot", "verify", "undo", "verify_undo"), ("true",))
+        return commands | {
+            "nodes": sorted(patterns),
+            "expected_duration_s": sum(durations_s) / len(durations_s) + timings.SERVICE_START_S,
+            "timeout_s": min(3 * max(durations_s) + 60, 86400),
+        }
