@@ -1,12 +1,29 @@
 """Queries that agents answer through the node agent. The same in every release; MessagePack."""
 
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
 from hitless.protocol.configuration import Strict
 
 FLOWS_QUERY = "flows"  # network_agent: the kernel's active rules and routes are the desired ones.
 ATTACHMENTS_QUERY = "attachments"  # storage_agent: its attachments are adopted and consistent.
 # compute_agent: each guest that should run here does, and has its attachment and its port.
 GUESTS_QUERY = "guests"
+CONVERGENCE_TIMEOUT_S = 2.0
+_MAX_PROBLEM_COUNT = 20
 
 
 class CheckReply(Strict, frozen=True):
     problems: tuple[str, ...]
+
+
+async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> bytes:
+    """Return an encoded CheckReply, after waiting briefly for changes that are in progress."""
+    deadline, delay_s = time.monotonic() + CONVERGENCE_TIMEOUT_S, 0.002
+    while (problems := await find_problems()) and time.monotonic() < deadline:
+        await asyncio.sleep(delay_s)
+        delay_s = min(delay_s * 2, 0.2)
+    return msgspec.msgpack.encode(CheckReply(tuple(problems[:_MAX_PROBLEM_COUNT])))

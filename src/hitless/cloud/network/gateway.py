@@ -1,0 +1,119 @@
+"""The network agent of a network node: stateless 1:1 NAT, and a route to each guest's host."""
+
+import errno
+import os
+import socket
+
+from hitless.cloud.messages import ReportRoutes, WatchRoutes
+from hitless.cloud.network.agent import (
+    GATEWAY_MAC,
+    GUEST_TABLE_ID,
+    HOST_MAC,
+    NetworkAgent,
+    compare_routes,
+    set_sysctl,
+    synchronize_routes,
+)
+from hitless.cloud.network.layout import FlowLayout, build_gateway_base
+from hitless.cloud.network.ruleset import Ruleset
+from hitless.compat.codec import Codec
+from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
+from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, ensure_policy_rule
+from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.service import ServiceContext
+
+_REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
+
+
+class GatewayNetworkAgent(NetworkAgent):
+    own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
+    audit_delay_s = 5.0  # Reading back 9,000 guests blocks route changes for about 0.2 s.
+
+    def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
+        super().__init__(context, codec, layout)
+        if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
+            raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
+        self._floating_addresses: dict[str, str] = {}  # By private address.
+        self._routes: dict[str, tuple[NextHop, ...]] = {}
+        self._deleted_destinations: set[str] = set()
+        self._changed_destinations: set[str] = set()
+        self._draining = False
+        self._announced: bool | None = None
+        self._reported_revision = -1
+
+    def configure_role(self) -> None:
+        network = self.config.network
+        public_index = socket.if_nametoindex(network.public_interface)
+        self._routes[network.private_network] = ()
+        self._routes[DEFAULT_DESTINATION] = (NextHop(public_index, network.public_gateway),)
+        self.guest_table.replace({DEFAULT_DESTINATION: self._routes[DEFAULT_DESTINATION]})
+        ensure_policy_rule(self.netlink, 101, GUEST_TABLE_ID, interface=network.public_interface)
+        set_sysctl(f"conf/{network.public_interface}/rp_filter", "0")
+
+    def build_base(self, entry_chain: str) -> Ruleset:
+        return build_gateway_base(self.config.network, entry_chain)
+
+    def build_ruleset(self, prefix: str) -> Ruleset:
+        return self.layout.build_translation(prefix, self.config.network, self._floating_addresses)
+
+    async def receive_state(self) -> None:
+        state = await self.link.call(WatchRoutes(self.revision))
+        if state.revision <= self.revision:
+            return
+        rules_changed = False
+        for route in state.routes:
+            destination = f"{route.address}/32"
+            previous_address = self._floating_addresses.pop(route.address, None)
+            if route.tunnel_address:
+                self._floating_addresses[route.address] = route.floating_address
+                self._routes[destination] = (self.build_overlay_hop(route.tunnel_address),)
+                self._deleted_destinations.discard(destination)
+            else:
+                self._routes.pop(destination, None)
+                self._deleted_destinations.add(destination)
+            self._changed_destinations.add(destination)
+            rules_changed |= previous_address != self._floating_addresses.get(route.address)
+        self.revision, self._draining = state.revision, state.draining
+        self.converge(rules_changed=rules_changed)
+
+    def find_omitted_routes(self) -> list[str]:
+        installed = self.guest_table.read()
+        # The view is about to be activated, and only these differences are left to install.
+        differences = installed.items() ^ self._routes.items()
+        self._changed_destinations = {destination for destination, _ in differences}
+        return sorted(installed.keys() - self._routes.keys() - self._deleted_destinations)
+
+    def apply_routes(self, *, reread: bool) -> None:
+        if reread:
+            synchronize_routes(self.guest_table, self.guest_table.read(), self._routes)
+        else:
+            changed = self._changed_destinations
+            self.guest_table.delete([key for key in changed if key not in self._routes])
+            self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
+        self._changed_destinations = set()
+        if reread or self._announced != (not self._draining):
+            self._announce_health(healthy=not self._draining)
+
+    def find_route_problems(self) -> list[str]:
+        return compare_routes(self.guest_table.read(), self._routes)
+
+    async def report_state(self) -> None:
+        if (revision := self.applied_revision) > self._reported_revision:
+            await self.link.call(ReportRoutes(revision))
+            self._reported_revision = revision
+        else:
+            await self.converged.wait(60)
+
+    def _announce_health(self, *, healthy: bool) -> None:
+        """The kernel answers the probes, so a restart of this agent moves no traffic."""
+        network = self.config.network
+        for interface, address in (
+            (network.tunnel_interface, self.config.node.health_address),
+            (network.public_interface, network.public_health_address),
+        ):
+            kind = RTM_NEWADDR if healthy else RTM_DELADDR
+            message = build_address_change(kind, socket.if_nametoindex(interface), address)
+            (code,) = self.netlink.execute_batch([message])
+            if code not in (0, errno.EADDRNOTAVAIL):
+                raise OSError(code, f"health address {address} on {interface}: {os.strerror(code)}")
+        self._announced = healthy

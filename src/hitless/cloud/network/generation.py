@@ -1,0 +1,102 @@
+"""One process's generation of flow rules, beside those of other processes in the same table.
+
+    load (inactive) -> update ... -> read back and compare -> activate -> delete the others
+
+A generation is the set of objects whose names share its prefix. Its layout is opaque to other
+releases, which need only the prefix to delete it. Packets enter through the base chains, which are
+the same in every release and name the active generation's entry chain.
+"""
+
+import os
+import re
+import socket
+from collections.abc import Callable
+
+from hitless.cloud.network.ruleset import (
+    TABLE,
+    Ruleset,
+    build_commands,
+    find_differences,
+    parse_ruleset,
+)
+from hitless.linux.nftables import Nftables, NftablesError
+
+ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
+_PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
+
+
+def _take_ownership(prefix: str) -> socket.socket:
+    """Bind an abstract address, which is scoped to the network namespace and freed at exit."""
+    owner = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    try:
+        owner.bind(f"\0hitless-flows-{prefix}")
+    except OSError:
+        owner.close()
+        raise
+    return owner
+
+
+def _is_abandoned(prefix: str) -> bool:
+    try:
+        _take_ownership(prefix).close()
+    except OSError:
+        return False
+    return True
+
+
+class Generation:
+    def __init__(
+        self, nftables: Nftables, release: str, build_base: Callable[[str], Ruleset]
+    ) -> None:
+        """`build_base` returns the base chains for the name of an entry chain."""
+        self.prefix = f"r{release}_{os.urandom(4).hex()}_"
+        self.active = False
+        self._nftables = nftables
+        self._base = build_base(self.prefix + ENTRY_CHAIN)
+        self._owner = _take_ownership(self.prefix)
+        self._loaded = Ruleset()
+        self._others: dict[str, Ruleset] = {}
+        # While the kernel's commit count has this value, its rules are known to match.
+        self._verified_commit_count: int | None = None
+
+    def abandon(self) -> None:
+        """Let the next active generation delete this one."""
+        self._owner.close()
+
+    def update(self, desired: Ruleset) -> None:
+        if commands := build_commands(self._loaded, desired):
+            self._nftables.commit(commands)
+            self._loaded = desired
+
+    def verify(self) -> None:
+        """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
+        commit_count = self._nftables.get_commit_count()
+        if commit_count == self._verified_commit_count:
+            return
+        installed = parse_ruleset(self._nftables.list_objects(f"table {TABLE}"))
+        differences = list(find_differences(installed, self._loaded))
+        if self.active:
+            differences += find_differences(installed, self._base)
+        if differences:
+            raise NftablesError("; ".join(differences[:5]))
+        matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
+        prefixes = {match[0] for match in matches if match} - {self.prefix}
+        self._others = {prefix: installed.select(prefix) for prefix in prefixes}
+        self._verified_commit_count = commit_count
+
+    def activate(self) -> None:
+        """Compare, then direct all packets to this generation in one transaction."""
+        self.verify()
+        self._commit_without_rule_change(build_commands(Ruleset(), self._base))
+        self.active = True
+
+    def delete_abandoned(self) -> None:
+        """Delete the generations of exited processes. An idle successor keeps its own."""
+        self.verify()
+        for prefix in list(filter(_is_abandoned, self._others)):
+            self._commit_without_rule_change(build_commands(self._others.pop(prefix), Ruleset()))
+
+    def _commit_without_rule_change(self, commands: list[str]) -> None:
+        self._nftables.commit(commands)
+        if self._verified_commit_count is not None:
+            self._verified_commit_count += 1  # Any other transaction still invalidates it.

@@ -1,0 +1,55 @@
+"""Chooses a host's next hops by pinging the network nodes' health addresses."""
+
+import contextlib
+import socket
+from collections.abc import Collection
+
+from hitless.cloud.messages import Gateway
+
+PROBE_INTERVAL_S = 0.25
+MAX_MISSED_PROBES = 3
+_ECHO_REQUEST = bytes.fromhex("0800 8f93 686c 0000")  # Type, code, checksum, identifier, sequence.
+_ECHO_REPLY = bytes.fromhex("0000 9793 686c 0000")
+
+
+class GatewayProber:
+    """Counts rounds instead of time, so a pause of this process marks nothing dead."""
+
+    def __init__(self) -> None:
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
+        self._socket.setblocking(False)
+        self._missed_counts: dict[str, int] = {}
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def probe(self, gateways: Collection[Gateway], current: Collection[str]) -> set[str]:
+        """Evaluate the previous round, start the next one, and return the tunnel addresses to use.
+
+        `current` are those in use, and stay in use while no gateway answers.
+        """
+        answered = self._receive_replies()
+        missed_counts = {}
+        for gateway in gateways:
+            address = gateway.health_address
+            initial_count = -1 if gateway.tunnel_address in current else MAX_MISSED_PROBES
+            previous_count = self._missed_counts.get(address, initial_count)
+            missed_counts[address] = 0 if address in answered else previous_count + 1
+            with contextlib.suppress(OSError):  # Counts as a missed probe.
+                self._socket.sendto(_ECHO_REQUEST, (address, 0))
+        self._missed_counts = missed_counts
+        live = {
+            gateway.tunnel_address
+            for gateway in gateways
+            if missed_counts[gateway.health_address] < MAX_MISSED_PROBES
+        }
+        return live or set(current) or {gateway.tunnel_address for gateway in gateways}
+
+    def _receive_replies(self) -> set[str]:
+        addresses = set()
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(1024):  # More than the socket's buffer holds.
+                packet, (address, _) = self._socket.recvfrom(128)
+                if packet.endswith(_ECHO_REPLY):
+                    addresses.add(address)
+        return addresses

@@ -1,0 +1,184 @@
+"""The network agent of a host: security rules, routes to its guests, and the uplink.
+
+Everything that a guest sends goes to a network node, even for a neighbour on the same host: during
+a migration both hosts have an interface for the guest, and only network nodes know where it runs.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Collection, Mapping
+
+from hitless.cloud.hypervisor.messages import get_interface_name
+from hitless.cloud.local import serve_locally
+from hitless.cloud.messages import Acknowledgement, Port, ReportPorts, WatchPorts
+from hitless.cloud.network.agent import (
+    GATEWAY_MAC,
+    HOST_MAC,
+    NetworkAgent,
+    compare_routes,
+    synchronize_routes,
+)
+from hitless.cloud.network.health import PROBE_INTERVAL_S, GatewayProber
+from hitless.cloud.network.layout import CREATE_UDP_FLOWS, FlowLayout, build_host_base
+from hitless.cloud.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
+from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.retry import repeat_forever
+from hitless.compat.codec import Codec
+from hitless.linux.routes import (
+    DEFAULT_DESTINATION,
+    NextHop,
+    Routes,
+    RouteTable,
+    ensure_policy_rule,
+    find_interface_index,
+)
+from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.peer import Peer, RemoteError
+
+UPLINK_TABLE_ID = 101  # The default route of guests.
+_CONNECT_TIMEOUT_S = 2.0
+_log = logging.getLogger(__name__)
+
+
+def _find_guest_interface(address: str) -> int | None:
+    return find_interface_index(get_interface_name(address))
+
+
+class HostNetworkAgent(NetworkAgent):
+    own_mac, peer_mac = HOST_MAC, GATEWAY_MAC
+    audit_delay_s = 1.0
+
+    def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
+        super().__init__(context, codec, layout)
+        tunnel_address = self.config.node.tunnel_address
+        self._uplink_table = RouteTable(self.netlink, UPLINK_TABLE_ID, tunnel_address)
+        self._uplinks: set[str] = set()
+        self._prober = GatewayProber()
+        self._listed_ports: tuple[Port, ...] = ()
+        self._ports: dict[str, Port] = {}  # By address.
+        self._connected_guest_ids: set[str] = set()
+        self._applied_rules_revisions: dict[str, int] = {}
+        self._unreported_rules_revisions: dict[str, int] = {}
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        self._uplinks = self._read_uplinks()
+        if self.revision < 0:
+            self.gateways = self.read_applied_view().gateways
+        await super().start(stored)
+        self.tasks.spawn(repeat_forever(self._probe_gateways))
+        self.listener = await serve_locally(
+            self,
+            stored,
+            SOCKET_NAME,
+            {ConnectPort: self._connect_port, ListPorts: self._list_ports},
+        )
+
+    async def stop(self) -> None:
+        self.listener.close()
+        await super().stop()
+
+    def configure_role(self) -> None:
+        self.nftables.commit([CREATE_UDP_FLOWS])
+        private_network = self.config.network.private_network
+        ensure_policy_rule(self.netlink, 101, UPLINK_TABLE_ID, source=private_network)
+
+    def build_base(self, entry_chain: str) -> Ruleset:
+        return build_host_base(self.config.network, entry_chain)
+
+    def build_ruleset(self, prefix: str) -> Ruleset:
+        return self.layout.build_filter(prefix, self._ports.values())
+
+    async def receive_state(self) -> None:
+        state = await self.link.call(WatchPorts(self.revision))
+        if state.revision > self.revision:
+            self.revision, self._listed_ports = state.revision, state.ports
+            self.gateways = state.gateways or self.gateways
+            self.converge(rules_changed=self.refresh_view())
+
+    def refresh_view(self) -> bool:
+        """An unlisted port stays as long as its guest's interface exists."""
+        listed_addresses = {port.address for port in self._listed_ports}
+        ports = {
+            address: port
+            for address, port in self._ports.items()
+            if address not in listed_addresses and _find_guest_interface(address)
+        }
+        ports |= {port.address: port for port in self._listed_ports if not port.deleted}
+        previous_ports, self._ports = self._ports, ports
+        return ports != previous_ports
+
+    def find_omitted_routes(self) -> list[str]:
+        known = {f"{port.address}/32" for port in (*self._listed_ports, *self._ports.values())}
+        routes = self.guest_table.read()
+        return [key for key, next_hops in routes.items() if next_hops and key not in known]
+
+    def apply_routes(self, *, reread: bool) -> None:
+        # Always read: the kernel removes a route with its interface.
+        routes = self._build_guest_routes()
+        synchronize_routes(self.guest_table, self.guest_table.read(), routes)
+        if reread:
+            self._uplinks = self._read_uplinks()
+        if not self._uplinks:
+            self._set_uplinks({gateway.tunnel_address for gateway in self.gateways})
+        ports = self._ports.values()
+        self._connected_guest_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
+        for port in ports:
+            # An incoming port may belong to a new migration, which needs its own report.
+            if self._applied_rules_revisions.get(port.guest_id) != port.rules_revision or (
+                port.incoming and self.applied_revision != self.revision
+            ):
+                self._unreported_rules_revisions[port.guest_id] = port.rules_revision
+        self._applied_rules_revisions = {port.guest_id: port.rules_revision for port in ports}
+
+    def find_route_problems(self) -> list[str]:
+        problems = compare_routes(self.guest_table.read(), self._build_guest_routes())
+        if not self._uplinks or self._read_uplinks() != self._uplinks:
+            problems.append(f"no default route through the network nodes {sorted(self._uplinks)}")
+        return problems
+
+    async def report_state(self) -> None:
+        if not (revisions := self._unreported_rules_revisions):
+            await self.converged.wait(60)
+            return
+        self._unreported_rules_revisions = {}
+        try:
+            await self.link.call(ReportPorts(revisions))
+        except RemoteError:
+            self._unreported_rules_revisions = revisions | self._unreported_rules_revisions
+            raise
+
+    def _build_guest_routes(self) -> Routes:
+        routes: dict[str, tuple[NextHop, ...]] = {self.config.network.private_network: ()}
+        for address in self._ports:
+            if index := _find_guest_interface(address):
+                routes[f"{address}/32"] = (NextHop(index),)
+        return routes
+
+    def _read_uplinks(self) -> set[str]:
+        next_hops = self._uplink_table.read().get(DEFAULT_DESTINATION, ())
+        return {next_hop.tunnel_destination for next_hop in next_hops}
+
+    def _set_uplinks(self, tunnel_addresses: Collection[str]) -> None:
+        if tunnel_addresses and tunnel_addresses != self._uplinks:
+            next_hops = tuple(sorted(map(self.build_overlay_hop, tunnel_addresses)))
+            self._uplink_table.replace({DEFAULT_DESTINATION: next_hops})
+            if self._uplinks:
+                _log.info("guest traffic now leaves through %s", sorted(tunnel_addresses))
+            self._uplinks = set(tunnel_addresses)
+
+    async def _probe_gateways(self) -> None:
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        self._set_uplinks(self._prober.probe(self.gateways, self._uplinks))
+
+    async def _connect_port(self, peer: Peer, request: ConnectPort) -> Acknowledgement:
+        self.converge(rules_changed=False)
+        deadline = time.monotonic() + _CONNECT_TIMEOUT_S
+        while request.guest_id not in self._connected_guest_ids:
+            if not await self.converged.wait(deadline - time.monotonic()):
+                message = f"guest {request.guest_id} has no port or no interface on this host"
+                raise RemoteError("unavailable", message)
+        return Acknowledgement()
+
+    async def _list_ports(self, peer: Peer, request: ListPorts) -> PortList:
+        return PortList(tuple(self._connected_guest_ids))
