@@ -1,0 +1,1 @@
+"""The storage agent: records which guest may write each volume, and erases deleted volumes."""
