@@ -1,0 +1,1 @@
+"""The compute agent: sequences storage, network and hypervisor towards the desired state."""
