@@ -80,6 +80,28 @@ def issue_certificate(
     return _sign(builder, key, authority_key)
 
 
+class CertificateSummary(NamedTuple):
+    name: str
+    role: str
+    addresses: list[str]
+    expires_at: datetime.datetime
+
+
+def summarize_certificate(certificate_pem: bytes) -> CertificateSummary:
+    """Read back what `issue_certificate` was given."""
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    if NameOID.ORGANIZATIONAL_UNIT_NAME not in subject:
+        raise ValueError(f"the certificate of {certificate.subject.rfc4514_string()} has no role")
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return CertificateSummary(
+        subject[NameOID.COMMON_NAME],
+        subject[NameOID.ORGANIZATIONAL_UNIT_NAME],
+        [str(address) for address in names.get_values_for_type(x509.IPAddress)],
+        certificate.not_valid_after_utc,
+    )
+
+
 def write_credential(
     directory: Path, stem: str, credential: Credential, authority_certificate: bytes
 ) -> TlsConfig:
