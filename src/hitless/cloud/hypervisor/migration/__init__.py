@@ -1,0 +1,1 @@
+"""Live migration of process guests. `messages` describes the protocol."""

@@ -1,0 +1,164 @@
+"""The destination of a migration. Only its source or the conductor starts or discards a guest."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import socket
+import ssl
+
+from hitless.cloud.hypervisor.guest import Guest
+from hitless.cloud.hypervisor.guests import GuestTable
+from hitless.cloud.hypervisor.migration import pages, sockets
+from hitless.cloud.hypervisor.migration.messages import (
+    Accepted,
+    Checkpoint,
+    EndRound,
+    Forward,
+    Hello,
+    Pages,
+    Refused,
+)
+from hitless.cloud.hypervisor.migration.parking import park_guest, resume_guest
+from hitless.cloud.hypervisor.migration.record import get_record, save_stage
+from hitless.cloud.hypervisor.migration.stream import Stream
+from hitless.cloud.messages import MigrationReport
+from hitless.rpc.peer import split_address
+from hitless.rpc.tls import Identity, create_context
+
+MAX_HANDSHAKE_COUNT = 32
+_MAX_HELLO_BYTES = 1024
+_PARK_TIMEOUT_S = 5.0
+_log = logging.getLogger(__name__)
+
+
+def start_incoming_guest(table: GuestTable, guest: Guest) -> None:
+    """Act on the source's decision to switch. Repeating this has no effect."""
+    record = get_record(guest)
+    if record is None or record.stage != "ready":
+        return
+    guest.state = "running"
+    guest.migration_report = MigrationReport(record.migration_id, "switched")
+    save_stage(table, guest, "running")
+    resume_guest(guest)
+    guest.outbound.release()
+    guest.inbound.release()
+
+
+class Receiver:
+    """Listens while this host is the destination of a migration."""
+
+    def __init__(self, table: GuestTable) -> None:
+        self._table = table
+        self._listeners: dict[str, socket.socket] = {}
+        self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
+        self._tls_context: ssl.SSLContext | None = None
+
+    def listen(self, addresses: set[str]) -> None:
+        """Accept connections on exactly `addresses`."""
+        loop = asyncio.get_running_loop()
+        for address in self._listeners.keys() - addresses:
+            listener = self._listeners.pop(address)
+            loop.remove_reader(listener.fileno())
+            listener.close()
+        for address in addresses - self._listeners.keys():
+            listener = self._listeners[address] = socket.create_server(split_address(address))
+            listener.setblocking(False)
+            loop.add_reader(listener.fileno(), self._accept_connection, listener)
+
+    async def disconnect(self, guest_id: str | None = None) -> None:
+        """End the streams of `guest_id`, or all, and return once none can touch a guest."""
+        tasks = [task for task, served_id in self._guest_ids.items() if guest_id in (None, served_id)]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _accept_connection(self, listener: socket.socket) -> None:
+        try:
+            connection, _ = listener.accept()
+        except OSError:
+            return
+        if list(self._guest_ids.values()).count(None) >= MAX_HANDSHAKE_COUNT:
+            connection.close()
+            return
+        stream = Stream(connection, self._table.context.message_codec)
+        task = asyncio.create_task(self._serve(stream))
+        self._guest_ids[task] = None
+        task.add_done_callback(self._guest_ids.pop)
+        task.add_done_callback(lambda _: stream.close())
+
+    async def _serve(self, stream: Stream) -> None:
+        try:
+            identity, hello = await stream.run(functools.partial(self._receive_hello, stream))
+            guest = self._authorize(identity, hello)
+            await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
+            guest = self._authorize(identity, hello)
+            self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
+            stream.disable_timeout()
+            if hello.purpose == "copy":
+                await self._receive_guest(stream, guest)
+            while True:
+                request = await stream.run(functools.partial(_accept_and_receive, stream))
+                if not isinstance(request, Forward):
+                    raise ValueError(f"expected Forward, received {type(request).__name__}")
+                start_incoming_guest(self._table, guest)
+                for packet in request.packets:
+                    guest.inbound.inject(packet)
+        except ConnectionError as error:
+            _log.debug("a migration stream ended: %s", error)
+        except Exception as error:
+            detail = f"{type(error).__name__}: {error}"
+            _log.warning("refusing a migration stream: %s", detail)
+            with contextlib.suppress(OSError, ValueError):
+                await stream.run(functools.partial(stream.send, Refused(detail)))
+
+    def _receive_hello(self, stream: Stream) -> tuple[Identity, Hello]:
+        if self._tls_context is None:
+            self._tls_context = create_context(self._table.context.config.tls, server_side=True)
+        identity = stream.accept(self._tls_context)
+        hello = stream.receive(_MAX_HELLO_BYTES)
+        if not isinstance(hello, Hello):
+            raise ValueError(f"expected Hello, received {type(hello).__name__}")
+        return identity, hello
+
+    def _authorize(self, identity: Identity, hello: Hello) -> Guest:
+        guest = self._table.guests.get(hello.guest_id)
+        record = None if guest is None else get_record(guest)
+        if (
+            guest is None
+            or record is None
+            or (record.migration_id, record.role) != (hello.migration_id, "destination")
+            or identity != Identity(record.peer, "host")
+        ):
+            raise PermissionError(f"no migration {hello.migration_id} from {identity.name}")
+        if record.stage not in (("listening",) if hello.purpose == "copy" else ("ready", "running")):
+            raise ValueError(f"cannot {hello.purpose} in stage {record.stage}")
+        return guest
+
+    async def _receive_guest(self, stream: Stream, guest: Guest) -> None:
+        save_stage(self._table, guest, "receiving")
+        async with asyncio.timeout(_PARK_TIMEOUT_S):
+            await park_guest(guest)  # It has started, so that takes no time in the pause.
+        await stream.run(functools.partial(_receive_state, stream, guest))
+        async with asyncio.timeout(_PARK_TIMEOUT_S):
+            await park_guest(guest)  # It has installed the sockets.
+        save_stage(self._table, guest, "ready")
+
+
+def _accept_and_receive(stream: Stream) -> object:
+    stream.send(Accepted())
+    return stream.receive()
+
+
+def _receive_state(stream: Stream, guest: Guest) -> None:
+    buffer = memoryview(bytearray(pages.MAX_BATCH_BYTES))
+    request = _accept_and_receive(stream)
+    while not isinstance(request, Checkpoint):
+        if isinstance(request, Pages):
+            pages.receive_pages(stream, guest.memory, request, buffer)
+            request = stream.receive()
+        elif isinstance(request, EndRound):
+            request = _accept_and_receive(stream)
+        else:
+            raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
+    sockets.install_sockets(guest, request.sockets)

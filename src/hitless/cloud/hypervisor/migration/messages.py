@@ -1,0 +1,85 @@
+"""The migration stream. The source sends in the format of the cap; replies use the same format.
+
+    source                          destination
+    Hello(copy)                ->   checks the certificate against the migration's source
+                               <-   Accepted
+    Pages, Pages, ... EndRound ->   once for all pages, then for those written meanwhile
+                               <-   Accepted
+    parks the guest and holds its packets
+    Pages, ... Checkpoint      ->   restores the sockets; the guest stays parked, its packets held
+                               <-   Accepted
+    syncs its decision
+    Forward                    ->   the first one starts the guest
+                               <-   Accepted
+
+Any request may be answered with `Refused`. A failure before the decision aborts the migration.
+After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
+"""
+
+from typing import Literal
+
+from hitless.linux.packets import Address
+from hitless.linux.tcp_repair import Connection
+from hitless.protocol.configuration import Strict
+
+AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
+
+
+class MigrationError(Exception):
+    """Aborts a migration. The guest continues on the source."""
+
+    def __init__(self, reason: AbortReason, detail: str) -> None:
+        super().__init__(detail)
+        self.reason = reason
+
+
+class Hello(Strict, frozen=True):
+    guest_id: str
+    migration_id: str
+    purpose: Literal["copy", "forward"]
+
+
+class Pages(Strict, frozen=True):
+    """The contents of the ranges follow the message, unencoded."""
+
+    ranges: list[tuple[int, int]]  # Offset and size in bytes.
+
+
+class EndRound(Strict, frozen=True):
+    pass
+
+
+class SocketState(Strict, frozen=True, array_like=True):
+    descriptor: int
+    protocol: Literal["tcp", "udp"]
+    blocking: bool
+    local: Address
+    peer: Address | None
+    options: dict[str, bytes]  # Those that differ from a new socket's.
+    buffer_sizes: tuple[int, int]  # Send, receive.
+    buffer_locks: int  # SO_BUF_LOCK: which of the sizes the program has fixed.
+    backlog: int | None = None  # Of a listener.
+    connection: Connection | None = None  # None while a TCP socket is still connecting.
+    datagrams: tuple[tuple[Address, bytes], ...] = ()
+
+
+class Checkpoint(Strict, frozen=True):
+    sockets: list[SocketState]
+
+
+class Forward(Strict, frozen=True):
+    """The source has decided to switch. These packets reached it for the guest."""
+
+    packets: list[bytes]
+
+
+class Accepted(Strict, frozen=True):
+    pass
+
+
+class Refused(Strict, frozen=True):
+    detail: str
+
+
+# A message's index here is its kind in the frame header: append only.
+STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused)

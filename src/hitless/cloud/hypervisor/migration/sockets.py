@@ -1,0 +1,233 @@
+"""Reads the sockets of a parked guest, and recreates them for its copy. These functions block."""
+
+import contextlib
+import functools
+import os
+import socket
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+from hitless.cloud.hypervisor.guest import Guest
+from hitless.cloud.hypervisor.migration.messages import MigrationError, SocketState
+from hitless.linux import libc, packets, tcp_repair
+from hitless.linux.namespaces import enter_network_namespace
+from hitless.linux.packets import Address
+from hitless.linux.tcp_repair import TcpState
+from hitless.protocol.guest import (
+    MAX_INSTALL_COUNT,
+    USERFAULT_DESCRIPTOR,
+    ControlKind,
+    encode_control,
+)
+
+_SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
+_IP_PKTINFO = 8
+_COMMON_OPTIONS = {
+    "reuse_address": (socket.SOL_SOCKET, socket.SO_REUSEADDR),
+    "reuse_port": (socket.SOL_SOCKET, socket.SO_REUSEPORT),
+    "receive_timeout": (socket.SOL_SOCKET, socket.SO_RCVTIMEO),
+    "send_timeout": (socket.SOL_SOCKET, socket.SO_SNDTIMEO),
+    "type_of_service": (socket.SOL_IP, socket.IP_TOS),
+    "time_to_live": (socket.SOL_IP, socket.IP_TTL),
+}
+_OPTIONS = {
+    "tcp": _COMMON_OPTIONS
+    | {
+        "keepalive": (socket.SOL_SOCKET, socket.SO_KEEPALIVE),
+        "linger": (socket.SOL_SOCKET, socket.SO_LINGER),
+        "receive_low_water": (socket.SOL_SOCKET, socket.SO_RCVLOWAT),
+        "no_delay": (socket.SOL_TCP, socket.TCP_NODELAY),
+        "cork": (socket.SOL_TCP, socket.TCP_CORK),
+        "keepalive_idle": (socket.SOL_TCP, socket.TCP_KEEPIDLE),
+        "keepalive_interval": (socket.SOL_TCP, socket.TCP_KEEPINTVL),
+        "keepalive_count": (socket.SOL_TCP, socket.TCP_KEEPCNT),
+        "user_timeout": (socket.SOL_TCP, socket.TCP_USER_TIMEOUT),
+        "unsent_low_water": (socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT),
+    },
+    "udp": _COMMON_OPTIONS
+    | {
+        "broadcast": (socket.SOL_SOCKET, socket.SO_BROADCAST),
+        "packet_information": (socket.SOL_IP, _IP_PKTINFO),
+    },
+}
+_TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
+# A peer that has ignored this many repeated SYN-ACKs does not regard itself as connected.
+_ABANDONED_HANDSHAKE_RETRIES = 2
+
+
+class NotTransferableError(Exception):
+    """The switchover must wait, but may succeed a moment later."""
+
+
+def check_connections(pid: int) -> int:
+    """Return the bytes in the guest's TCP queues; it may be running.
+
+    Raises NotTransferableError for a connection without a descriptor, which TCP_REPAIR cannot
+    reach: half-open, not yet accepted, or closed with data or a FIN still unacknowledged.
+    """
+    queued_size = 0
+    for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]:
+        _, local, _, state_number, queues, _, retries, _, _, inode, *_ = line.split()
+        state = TcpState(int(state_number, 16))
+        queued_size += sum(int(size, 16) for size in queues.split(":"))
+        if inode != "0" or state in (TcpState.TIME_WAIT, TcpState.FIN_WAIT2):
+            continue
+        if state is not TcpState.SYN_RECV or int(retries, 16) < _ABANDONED_HANDSHAKE_RETRIES:
+            port = int(local.partition(":")[2], 16)
+            raise NotTransferableError(
+                f"a connection of port {port} in state {state.name} has no descriptor"
+            )
+    return queued_size
+
+
+def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
+    """Return the sockets of a parked guest whose packets are held, by ascending descriptor."""
+    states = []
+    open_count = 0
+    for descriptor, connection in _iterate_sockets(guest):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the deadline passed after {len(states)} sockets")
+        protocol = _get_protocol(descriptor, connection)
+        states.append(_read_socket(descriptor, protocol, connection))
+        open_count += protocol == "tcp" and tcp_repair.get_state(connection) is not TcpState.CLOSE
+    # The guest may have closed one since `check_connections`, which takes too long to repeat here:
+    # it walks the hash table of the whole machine.
+    statistics = Path(f"/proc/{guest.pid}/net/sockstat").read_text()
+    kernel_count = int(statistics.partition("TCP: inuse")[2].split()[0])
+    if kernel_count != open_count:
+        raise NotTransferableError(f"{kernel_count} TCP sockets have {open_count} descriptors")
+    return states
+
+
+def cancel_reading(guest: Guest) -> None:
+    """Undo what a hypervisor that died inside `read_sockets` had changed."""
+    for _, connection in _iterate_sockets(guest):
+        if connection.proto == socket.IPPROTO_TCP:
+            tcp_repair.cancel_repair(connection)
+        elif connection.proto == socket.IPPROTO_UDP:
+            connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
+
+
+def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
+    """Recreate `states` in the namespace of an incoming guest, and send them to it."""
+    with contextlib.ExitStack() as stack:
+        with enter_network_namespace(guest.network_namespace):
+            connections = [
+                stack.enter_context(socket.socket(type=_TYPES[state.protocol] | socket.SOCK_NONBLOCK))
+                for state in states
+            ]
+        # Listeners come first: only a socket in repair mode may share a port unconditionally.
+        pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
+        for state, connection in pairs:
+            _restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+        for start in range(0, len(states), MAX_INSTALL_COUNT):
+            batch = slice(start, start + MAX_INSTALL_COUNT)
+            message = encode_control(ControlKind.INSTALL, [s.descriptor for s in states[batch]])
+            socket.send_fds(guest.control, [message], [c.fileno() for c in connections[batch]])
+
+
+def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
+    directory = f"/proc/{guest.pid}/fd"
+    for descriptor in sorted(map(int, os.listdir(directory))):
+        if descriptor <= USERFAULT_DESCRIPTOR:
+            continue
+        if os.readlink(f"{directory}/{descriptor}").startswith("socket:"):
+            with socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection:
+                yield descriptor, connection
+
+
+def _get_protocol(descriptor: int, connection: socket.socket) -> Literal["tcp", "udp"]:
+    kind = (connection.family, connection.type, connection.proto)
+    if kind == (socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP):
+        return "tcp"
+    if kind == (socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_UDP):
+        return "udp"
+    detail = f"descriptor {descriptor} is not an IPv4 TCP or UDP socket: {kind}"
+    raise MigrationError("not_migratable", detail)
+
+
+def _read_options(protocol: str, connection: socket.socket) -> dict[str, bytes]:
+    return {name: connection.getsockopt(*key, 16) for name, key in _OPTIONS[protocol].items()}
+
+
+@functools.cache
+def _get_default_options(protocol: str) -> dict[str, bytes]:
+    with socket.socket(type=_TYPES[protocol]) as connection:
+        return _read_options(protocol, connection)
+
+
+def _read_peer(connection: socket.socket) -> Address | None:
+    try:  # Unlike getpeername, this works while a connection is opening and after it has ended.
+        address = connection.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, 16)
+    except OSError:
+        return None
+    return socket.inet_ntoa(address[4:8]), int.from_bytes(address[2:4])
+
+
+def _read_socket(
+    descriptor: int, protocol: Literal["tcp", "udp"], connection: socket.socket
+) -> SocketState:
+    peer = _read_peer(connection)
+    state = tcp_repair.get_state(connection) if protocol == "tcp" else None
+    connected = peer is not None and state not in (None, TcpState.SYN_SENT)
+    options = _read_options(protocol, connection).items() - _get_default_options(protocol).items()
+    get_option = functools.partial(connection.getsockopt, socket.SOL_SOCKET)
+    return SocketState(
+        descriptor=descriptor,
+        protocol=protocol,
+        blocking=os.get_blocking(connection.fileno()),
+        local=connection.getsockname(),
+        peer=peer,
+        options=dict(options),
+        buffer_sizes=(get_option(socket.SO_SNDBUF), get_option(socket.SO_RCVBUF)),
+        buffer_locks=get_option(_SO_BUF_LOCK),
+        backlog=tcp_repair.get_backlog(connection) if state is TcpState.LISTEN else None,
+        connection=tcp_repair.read_connection(connection) if connected else None,
+        datagrams=_peek_datagrams(connection) if protocol == "udp" else (),
+    )
+
+
+def _peek_datagrams(connection: socket.socket) -> tuple[tuple[Address, bytes], ...]:
+    datagrams = []
+    connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
+    try:
+        while True:
+            payload, sender = connection.recvfrom(1 << 16, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            datagrams.append((sender, payload))
+    except BlockingIOError:
+        return tuple(datagrams)
+    finally:
+        connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
+
+
+def _restore_socket(
+    connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
+) -> None:
+    send_size, receive_size = state.buffer_sizes
+    # The queues can exceed the buffer sizes, and take more memory in another layout.
+    _set_buffer_sizes(connection, 2 * send_size + (1 << 20), 2 * receive_size + (1 << 20))
+    if state.connection is not None and state.peer is not None:
+        tcp_repair.restore_connection(connection, state.connection, state.local, state.peer, inject)
+    for name, value in state.options.items():
+        connection.setsockopt(*_OPTIONS[state.protocol][name], value)
+    if state.connection is None and state.local[1]:
+        connection.bind(state.local)
+    for sender, payload in state.datagrams:
+        host = address if state.local[0] == "0.0.0.0" else state.local[0]
+        inject(packets.build_udp_datagram(sender, (host, state.local[1]), payload))
+    _set_buffer_sizes(connection, send_size, receive_size)
+    connection.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, state.buffer_locks)
+    if state.backlog is not None:
+        connection.listen(state.backlog)
+    elif state.connection is None and state.peer is not None:
+        with contextlib.suppress(BlockingIOError):  # A TCP handshake starts again.
+            connection.connect(state.peer)
+    connection.setblocking(state.blocking)
+
+
+def _set_buffer_sizes(connection: socket.socket, send_size: int, receive_size: int) -> None:
+    # The kernel doubles the values.
+    connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, send_size // 2)
+    connection.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, receive_size // 2)

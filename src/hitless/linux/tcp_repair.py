@@ -1,0 +1,256 @@
+"""Reads a TCP connection's state with TCP_REPAIR, and recreates it in another network namespace.
+
+No packet may reach either socket meanwhile. Nothing that the original sends after its state was
+read may reach the peer, which would then acknowledge data that the copy has not sent.
+"""
+
+import enum
+import fcntl
+import select
+import socket
+import struct
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from hitless.linux import packets
+from hitless.linux.packets import Address
+
+_TCP_REPAIR = 19
+_TCP_REPAIR_QUEUE = 20
+_TCP_QUEUE_SEQ = 21
+_TCP_REPAIR_OPTIONS = 22
+_TCP_TIMESTAMP = 24
+_TCP_REPAIR_WINDOW = 29
+_REPAIR_ON, _REPAIR_OFF_WITHOUT_PROBE = 1, -1
+_NO_QUEUE, _RECEIVE_QUEUE, _SEND_QUEUE = range(3)
+_SIOCINQ, _SIOCOUTQ, _SIOCOUTQNSD = 0x541B, 0x5411, 0x894B
+_INFO_TIMESTAMPS, _INFO_SACK, _INFO_WINDOW_SCALE = 1, 2, 4
+_OPTION_MSS, _OPTION_WINDOW_SCALE, _OPTION_SACK, _OPTION_TIMESTAMP = 2, 3, 4, 8
+_WINDOW = struct.Struct("=5I")  # snd_wl1, snd_wnd, max_window, rcv_wnd, rcv_wup.
+_U32 = struct.Struct("=I")
+_MAX_USER_MSS = 32767
+
+
+class TcpState(enum.IntEnum):
+    ESTABLISHED = 1
+    SYN_SENT = 2
+    SYN_RECV = 3
+    FIN_WAIT1 = 4
+    FIN_WAIT2 = 5
+    TIME_WAIT = 6
+    CLOSE = 7
+    CLOSE_WAIT = 8
+    LAST_ACK = 9
+    LISTEN = 10
+    CLOSING = 11
+
+
+class Connection(msgspec.Struct, frozen=True, forbid_unknown_fields=True, array_like=True):
+    send_sequence: int  # Of the first byte of `unacknowledged`.
+    unacknowledged: bytes
+    unsent: bytes
+    local_fin: Literal["none", "unsent", "sent", "acknowledged"]
+    receive_sequence: int  # Of the first byte of `unread`.
+    unread: bytes
+    peer_ending: Literal["none", "fin", "reset"]
+    ack_pending: bool
+    send_window: int
+    max_send_window: int
+    receive_window: int  # From the end of `unread`.
+    mss: int
+    window_scales: tuple[int, int] | None  # Send, receive.
+    sack: bool
+    timestamp: int | None
+
+
+def get_state(connection: socket.socket) -> TcpState:
+    return TcpState(connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 1)[0])
+
+
+def get_backlog(listener: socket.socket) -> int:
+    return int(_U32.unpack_from(listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32), 28)[0])
+
+
+def read_connection(connection: socket.socket) -> Connection:
+    """Return the state of a socket that is or was connected, and leave it unchanged."""
+    reuse = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
+    _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
+    try:
+        return _read_repair_state(connection)
+    finally:
+        _leave_repair_mode(connection, reuse)
+
+
+def cancel_repair(connection: socket.socket) -> None:
+    """Make a socket usable after a process died inside `read_connection`."""
+    if connection.getsockopt(socket.SOL_TCP, _TCP_REPAIR):
+        _leave_repair_mode(connection, reuse=1)
+
+
+def restore_connection(
+    connection: socket.socket,
+    state: Connection,
+    local: Address,
+    peer: Address,
+    inject: Callable[[bytes], None],
+) -> None:
+    """Give a new socket `state`. Its buffers must have room for the queues.
+
+    `inject` passes a packet to the socket's namespace, and returns once it has been processed.
+    """
+    _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
+    for queue, sequence in (
+        (_SEND_QUEUE, state.send_sequence),
+        (_RECEIVE_QUEUE, state.receive_sequence),
+    ):
+        _set_option(connection, _TCP_REPAIR_QUEUE, queue)
+        _set_number(connection, _TCP_QUEUE_SEQ, sequence)
+    # The option below sets only the upper limit: segments would keep the default of 536 bytes.
+    _set_option(connection, socket.TCP_MAXSEG, min(state.mss, _MAX_USER_MSS))
+    connection.bind(local)
+    connection.connect(peer)
+    _restore_options(connection, state)
+    _fill_queue(connection, state.unread)
+
+    receive_end = (state.receive_sequence + len(state.unread)) % 2**32
+    # snd_wl1 precedes every future segment, so the peer's next window update always counts.
+    window = ((receive_end - 1) % 2**32, state.send_window, state.max_send_window)
+    window_option = _WINDOW.pack(*window, state.receive_window, receive_end)
+    connection.setsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, window_option)
+
+    _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+    _fill_queue(connection, state.unacknowledged)
+    if state.local_fin in ("sent", "acknowledged"):
+        connection.shutdown(socket.SHUT_WR)
+    _leave_repair_mode(connection, reuse=0)
+    _fill_queue(connection, state.unsent)
+    if state.local_fin == "unsent":
+        connection.shutdown(socket.SHUT_WR)
+    if (segment := _build_peer_segment(state, local, peer)) is not None:
+        inject(segment)
+
+
+def _build_peer_segment(state: Connection, local: Address, peer: Address) -> bytes | None:
+    """Return a segment that repeats what the peer did and TCP_REPAIR cannot express."""
+    sequence = state.receive_sequence + len(state.unread)
+    flags = {"none": 0, "fin": packets.TCP_FIN, "reset": packets.TCP_RST}[state.peer_ending]
+    fin_acknowledged = state.local_fin == "acknowledged"
+    if not flags and state.ack_pending:
+        sequence -= 1  # A keepalive probe, to which the socket replies with the delayed ACK.
+    elif not flags and not fin_acknowledged:
+        return None
+    window = state.send_window >> (state.window_scales[0] if state.window_scales else 0)
+    ack = state.send_sequence + fin_acknowledged
+    return packets.build_tcp_segment(
+        peer, local, sequence, ack, flags | packets.TCP_ACK, min(window, 0xFFFF)
+    )
+
+
+def _read_repair_state(connection: socket.socket) -> Connection:
+    information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 8)
+    state, options, scales = TcpState(information[0]), information[5], information[6]
+    peer_ending = _get_peer_ending(connection, state)
+    peer_fin = peer_ending == "fin"
+
+    _set_option(connection, _TCP_REPAIR_QUEUE, _RECEIVE_QUEUE)
+    receive_next = _get_number(connection, _TCP_QUEUE_SEQ)
+    receive_end = receive_next - peer_fin
+    unread = _peek_queue(connection, _get_queue_size(connection, _SIOCINQ))
+
+    # Both sizes count a FIN. The kernel marks data as sent while the send queue is selected, so
+    # they are read first.
+    closed = state is TcpState.CLOSE
+    queued_size = 0 if closed else _get_queue_size(connection, _SIOCOUTQ)
+    unsent_size = 0 if closed else _get_queue_size(connection, _SIOCOUTQNSD)
+    local_fin: Literal["none", "unsent", "sent", "acknowledged"] = "none"
+    if state not in (TcpState.ESTABLISHED, TcpState.CLOSE_WAIT) and peer_ending != "reset":
+        local_fin = "unsent" if unsent_size else "sent" if queued_size else "acknowledged"
+        queued_size, unsent_size = max(queued_size - 1, 0), max(unsent_size - 1, 0)
+    _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+    send_end = _get_number(connection, _TCP_QUEUE_SEQ) - (local_fin != "none")
+    queued = _peek_queue(connection, queued_size)
+    _set_option(connection, _TCP_REPAIR_QUEUE, _NO_QUEUE)
+
+    window_option = connection.getsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, _WINDOW.size)
+    _, send_window, max_send_window, receive_window, window_start = _WINDOW.unpack(window_option)
+    used_window = (receive_next - window_start) % 2**32
+    # Reading the clock clears its lowest bit, which is a flag; the copy's must not be behind.
+    timestamp = (_get_number(connection, _TCP_TIMESTAMP) + 2) % 2**32
+    return Connection(
+        send_sequence=(send_end - queued_size) % 2**32,
+        unacknowledged=queued[: queued_size - unsent_size],
+        unsent=queued[queued_size - unsent_size :],
+        local_fin=local_fin,
+        receive_sequence=(receive_end - len(unread)) % 2**32,
+        unread=unread,
+        peer_ending=peer_ending,
+        ack_pending=used_window > 0,
+        send_window=send_window,
+        max_send_window=max(max_send_window, send_window),
+        receive_window=max(receive_window - used_window, 0) + (peer_ending != "none"),
+        mss=connection.getsockopt(socket.SOL_TCP, socket.TCP_MAXSEG),
+        window_scales=(scales & 0xF, scales >> 4) if options & _INFO_WINDOW_SCALE else None,
+        sack=bool(options & _INFO_SACK),
+        timestamp=timestamp if options & _INFO_TIMESTAMPS else None,
+    )
+
+
+def _get_peer_ending(connection: socket.socket, state: TcpState) -> Literal["none", "fin", "reset"]:
+    if state is TcpState.CLOSE:
+        poller = select.poll()  # Reading SO_ERROR would clear it.
+        poller.register(connection, select.POLLERR)
+        return "reset" if any(events & select.POLLERR for _, events in poller.poll(0)) else "fin"
+    return "fin" if state in (TcpState.CLOSE_WAIT, TcpState.LAST_ACK, TcpState.CLOSING) else "none"
+
+
+def _restore_options(connection: socket.socket, state: Connection) -> None:
+    options = [_OPTION_MSS, state.mss]
+    if state.window_scales is not None:
+        options += [_OPTION_WINDOW_SCALE, state.window_scales[0] | state.window_scales[1] << 16]
+    if state.sack:
+        options += [_OPTION_SACK, 0]
+    if state.timestamp is not None:
+        options += [_OPTION_TIMESTAMP, 0]
+        _set_number(connection, _TCP_TIMESTAMP, state.timestamp)
+    packed = struct.pack(f"={len(options)}I", *options)
+    connection.setsockopt(socket.SOL_TCP, _TCP_REPAIR_OPTIONS, packed)
+
+
+def _peek_queue(connection: socket.socket, size: int) -> bytes:
+    if size == 0:
+        return b""
+    # The send queue can begin with the acknowledged part of a segment.
+    content = connection.recv(size + (64 << 10), socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    if len(content) < size:
+        raise OSError(f"read {len(content)} bytes of a TCP queue of {size} bytes")
+    return content[-size:]
+
+
+def _fill_queue(connection: socket.socket, content: bytes) -> None:
+    remaining = memoryview(content)
+    while remaining:
+        remaining = remaining[connection.send(remaining, socket.MSG_DONTWAIT) :]
+
+
+def _leave_repair_mode(connection: socket.socket, reuse: int) -> None:
+    _set_option(connection, _TCP_REPAIR_QUEUE, _NO_QUEUE)
+    _set_option(connection, _TCP_REPAIR, _REPAIR_OFF_WITHOUT_PROBE)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, reuse)  # Repair mode cleared it.
+
+
+def _get_queue_size(connection: socket.socket, request: int) -> int:
+    return int(_U32.unpack(fcntl.ioctl(connection, request, bytes(4)))[0])
+
+
+def _get_number(connection: socket.socket, name: int) -> int:
+    return connection.getsockopt(socket.SOL_TCP, name) % 2**32
+
+
+def _set_number(connection: socket.socket, name: int, value: int) -> None:
+    connection.setsockopt(socket.SOL_TCP, name, _U32.pack(value))
+
+
+def _set_option(connection: socket.socket, name: int, value: int) -> None:
+    connection.setsockopt(socket.SOL_TCP, name, value)
