@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import weakref
 from collections.abc import Iterable
 
 from hitless.cloud.hypervisor.guest import Guest
@@ -21,10 +20,13 @@ from hitless.rpc.tasks import TaskSet
 QUIESCE_TIMEOUT_S = 1.0  # A handoff aborts the copies that take longer.
 _FLUSH_TIMEOUT_S = 1.0
 _LINGER_S = 0.02  # For packets that a network node sent just before its route changed.
+_INACTIVE_STATES = ("departed", "incoming")  # The guest runs on the other host.
 _log = logging.getLogger(__name__)
 
 
 class MigrationEngine:
+    """The calls for one guest must not overlap, and none may follow `quiesce` before `resume`."""
+
     def __init__(self, table: GuestTable) -> None:
         self._table = table
         self._link = Link(table.context)
@@ -33,8 +35,6 @@ class MigrationEngine:
         self._sources: dict[str, Source] = {}
         self._copies: dict[str, asyncio.Task[None]] = {}
         self._absent_reports: dict[str, GuestReport] = {}
-        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        self._active = asyncio.Event()
         self._tasks = TaskSet()
         self._monitor_task: asyncio.Task[None] | None = None
 
@@ -43,18 +43,16 @@ class MigrationEngine:
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
         is_source = migration.source == self._table.context.config.node.name
-        async with self._locks.setdefault(spec.guest_id, asyncio.Lock()):
-            if not self._active.is_set():
-                raise ConnectionError("the hypervisor is being handed off")
-            await self._settle_earlier_migration(spec.guest_id, migration, is_source)
-            if is_source:
-                await self._advance_source(spec.guest_id, migration)
-            else:
-                await self._advance_destination(spec, migration)
+        await self._settle_earlier_migration(spec.guest_id, migration, is_source)
+        if is_source:
+            await self._advance_source(spec.guest_id, migration)
+        else:
+            await self._advance_destination(spec, migration)
 
     def get_reports(self) -> Iterable[GuestReport]:
         """Return the outcomes of migrations whose guest this host has lost, as in a reboot."""
-        return self._absent_reports.values()
+        reports = self._absent_reports.values()
+        return [report for report in reports if report.guest_id not in self._table.guests]
 
     def adopt(self, guest: Guest) -> None:
         """Continue the migration of a guest from a predecessor, which may have died at any point."""
@@ -69,7 +67,6 @@ class MigrationEngine:
 
     def resume(self) -> None:
         """Start, or continue after `quiesce`."""
-        self._active.set()
         self._monitor_task = self._monitor_task or self._tasks.spawn(self._monitor.run())
         for guest_id, source in self._sources.items():
             if (guest := self._table.guests[guest_id]).state == "departed":
@@ -82,10 +79,6 @@ class MigrationEngine:
 
     async def quiesce(self) -> None:
         """Leave every migration in a stage from which a successor can continue."""
-        self._active.clear()
-        for lock in list(self._locks.values()):
-            async with lock:
-                pass
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(QUIESCE_TIMEOUT_S):
                 while self._copies or any(r.stage == "receiving" for r in self._get_records()):
@@ -104,8 +97,11 @@ class MigrationEngine:
 
     async def cancel(self, guest: Guest) -> None:
         """Stop all work for a guest that is about to be destroyed."""
-        async with self._locks.setdefault(guest.spec.guest_id, asyncio.Lock()):
-            await self._release(guest, flush_timeout_s=0)
+        self._absent_reports.pop(guest.spec.guest_id, None)
+        await self._release(guest, flush_timeout_s=0)
+        await self._receiver.disconnect(guest.spec.guest_id)
+        guest.migration_state = b""
+        self._update_listeners()
 
     async def _advance_source(self, guest_id: str, migration: MigrationSpec) -> None:
         guest = self._table.guests.get(guest_id)
@@ -133,7 +129,7 @@ class MigrationEngine:
 
     async def _advance_destination(self, spec: GuestSpec, migration: MigrationSpec) -> None:
         guest = self._table.guests.get(spec.guest_id)
-        if migration.phase == "preparing" and (guest is None or guest.state == "incoming"):
+        if migration.phase == "preparing" and (guest is None or guest.state in _INACTIVE_STATES):
             await self._prepare_destination(spec, migration)
         if migration.phase in ("switched", "completed"):
             if guest is not None:
@@ -150,7 +146,7 @@ class MigrationEngine:
         self._absent_reports.pop(spec.guest_id, None)
         guest = self._table.guests.get(spec.guest_id)
         if guest is None or get_record(guest) is None:
-            if guest is not None:  # An earlier attempt failed halfway.
+            if guest is not None:  # Left by an earlier migration, or by a failed attempt.
                 await self._table.destroy(guest)
             guest = await self._table.create(spec, "incoming")
             await self._table.launch(guest, environment={INCOMING_VARIABLE: "1"})
@@ -180,8 +176,9 @@ class MigrationEngine:
             if guest.state == "departed":
                 await asyncio.sleep(_LINGER_S)
             await self._release(guest, _FLUSH_TIMEOUT_S)
-            if guest.state in ("departed", "incoming"):
-                await self._table.destroy(guest)
+            if guest.state in _INACTIVE_STATES:
+                guest.migration_state = b""
+                self._table.begin_destruction(guest)
             elif guest.migration_state:
                 guest.migration_report = None
                 save_record(self._table, guest, None)
@@ -192,7 +189,7 @@ class MigrationEngine:
         guest_id = guest.spec.guest_id
         await self._cancel_copy(guest_id)
         # A running guest keeps its stream, which the source closes after its last packets.
-        if guest.state != "running" or not flush_timeout_s:
+        if guest.state == "incoming":
             await self._receiver.disconnect(guest_id)
         if (source := self._sources.pop(guest_id, None)) is not None:
             await source.forwarder.stop(flush_timeout_s)
@@ -208,9 +205,7 @@ class MigrationEngine:
 
     async def _stop_departed_process(self, guest: Guest, source: Source) -> None:
         await source.forwarder.wait_until_delivered(0.1)  # This work would lengthen the pause.
-        async with self._locks.setdefault(guest.spec.guest_id, asyncio.Lock()):
-            if self._sources.get(guest.spec.guest_id) is source and self._active.is_set():
-                await self._table.stop_process(guest)
+        await self._table.stop_process(guest)
 
     async def _cancel_copy(self, guest_id: str) -> None:
         if (task := self._copies.get(guest_id)) is not None:
