@@ -68,7 +68,9 @@ class Receiver:
 
     async def disconnect(self, guest_id: str | None = None) -> None:
         """End the streams of `guest_id`, or all, and return once none can touch a guest."""
-        tasks = [task for task, served_id in self._guest_ids.items() if guest_id in (None, served_id)]
+        tasks = [
+            task for task, served_id in self._guest_ids.items() if guest_id in (None, served_id)
+        ]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -131,7 +133,9 @@ class Receiver:
             or identity != Identity(record.peer, "host")
         ):
             raise PermissionError(f"no migration {hello.migration_id} from {identity.name}")
-        if record.stage not in (("listening",) if hello.purpose == "copy" else ("ready", "running")):
+        if record.stage not in (
+            ("listening",) if hello.purpose == "copy" else ("ready", "running")
+        ):
             raise ValueError(f"cannot {hello.purpose} in stage {record.stage}")
         return guest
 

@@ -97,11 +97,15 @@ class MigrationEngine:
 
     async def cancel(self, guest: Guest) -> None:
         """Stop all work for a guest that is about to be destroyed."""
-        self._absent_reports.pop(guest.spec.guest_id, None)
         await self._release(guest, flush_timeout_s=0)
         await self._receiver.disconnect(guest.spec.guest_id)
         guest.migration_state = b""
         self._update_listeners()
+
+    def forget(self, guest_id: str) -> None:
+        """Stop reporting a lost guest that its tenant has deleted."""
+        if self._absent_reports.pop(guest_id, None) is not None:
+            self._table.context.report_change()
 
     async def _advance_source(self, guest_id: str, migration: MigrationSpec) -> None:
         guest = self._table.guests.get(guest_id)
@@ -217,7 +221,9 @@ class MigrationEngine:
         self._sources[guest.spec.guest_id] = source
         return source
 
-    def _report_absent_source(self, guest_id: str, migration: MigrationSpec, switched: bool) -> None:
+    def _report_absent_source(
+        self, guest_id: str, migration: MigrationSpec, switched: bool
+    ) -> None:
         if switched or migration.phase == "switched":
             outcome = MigrationReport(migration.migration_id, "switched")
             report = GuestReport(guest_id, "departed", migration=outcome)

@@ -66,7 +66,9 @@ class Precopy:
     def send_ranges(self, ranges: list[pages.Range], *, paused: bool) -> None:
         """Runs in the stream's thread."""
         batch_size = int(self.bytes_per_s * _BATCH_DURATION_S) or pages.MAX_BATCH_BYTES // 4
-        batch_size = min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES) & -_MIN_BATCH_BYTES
+        batch_size = (
+            min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES) & -_MIN_BATCH_BYTES
+        )
         for batch in pages.split_into_batches(ranges, batch_size):
             if not paused:
                 self._link.wait_until_available()

@@ -42,7 +42,9 @@ def save_record(table: GuestTable, guest: Guest, record: Record | None) -> None:
     table.save(guest)
 
 
-def save_stage(table: GuestTable, guest: Guest, stage: Literal[SourceStage, DestinationStage]) -> None:
+def save_stage(
+    table: GuestTable, guest: Guest, stage: Literal[SourceStage, DestinationStage]
+) -> None:
     record = msgspec.msgpack.decode(guest.migration_state, type=Record)
     save_record(table, guest, msgspec.structs.replace(record, stage=stage))
 

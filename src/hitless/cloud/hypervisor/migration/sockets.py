@@ -89,8 +89,8 @@ def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
     for descriptor, connection in _iterate_sockets(guest):
         if time.monotonic() > deadline:
             raise TimeoutError(f"the deadline passed after {len(states)} sockets")
-        protocol = _get_protocol(descriptor, connection)
-        states.append(_read_socket(descriptor, protocol, connection))
+        protocol = get_protocol(descriptor, connection)
+        states.append(read_socket(descriptor, protocol, connection))
         open_count += protocol == "tcp" and tcp_repair.get_state(connection) is not TcpState.CLOSE
     # The guest may have closed one since `check_connections`, which takes too long to repeat here:
     # it walks the hash table of the whole machine.
@@ -115,13 +115,15 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
             connections = [
-                stack.enter_context(socket.socket(type=_TYPES[state.protocol] | socket.SOCK_NONBLOCK))
+                stack.enter_context(
+                    socket.socket(type=_TYPES[state.protocol] | socket.SOCK_NONBLOCK)
+                )
                 for state in states
             ]
         # Listeners come first: only a socket in repair mode may share a port unconditionally.
         pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
         for state, connection in pairs:
-            _restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+            restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
         for start in range(0, len(states), MAX_INSTALL_COUNT):
             batch = slice(start, start + MAX_INSTALL_COUNT)
             message = encode_control(ControlKind.INSTALL, [s.descriptor for s in states[batch]])
@@ -138,7 +140,7 @@ def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
                 yield descriptor, connection
 
 
-def _get_protocol(descriptor: int, connection: socket.socket) -> Literal["tcp", "udp"]:
+def get_protocol(descriptor: int, connection: socket.socket) -> Literal["tcp", "udp"]:
     kind = (connection.family, connection.type, connection.proto)
     if kind == (socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP):
         return "tcp"
@@ -166,7 +168,7 @@ def _read_peer(connection: socket.socket) -> Address | None:
     return socket.inet_ntoa(address[4:8]), int.from_bytes(address[2:4])
 
 
-def _read_socket(
+def read_socket(
     descriptor: int, protocol: Literal["tcp", "udp"], connection: socket.socket
 ) -> SocketState:
     peer = _read_peer(connection)
@@ -202,7 +204,7 @@ def _peek_datagrams(connection: socket.socket) -> tuple[tuple[Address, bytes], .
         connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
 
 
-def _restore_socket(
+def restore_socket(
     connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
 ) -> None:
     send_size, receive_size = state.buffer_sizes
