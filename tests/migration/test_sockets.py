@@ -175,6 +175,7 @@ def test_lost_segment_is_retransmitted_by_the_copy(network):
 def test_reading_the_state_leaves_the_original_usable(network):
     connection, peer = network.connect()
     sent = fill_window(connection, 1)
+    connection.setblocking(False)
     with network.lock:
         tcp_repair.read_connection(connection)
     connection.close()
