@@ -110,7 +110,9 @@ class Load:
         async for sequence in self._count(0.002):
             index = generator.randrange(self.page_count)
             reply = await connection.call(Operation.READ_PAGE, index)
-            expected = protocol.compute_page(self.seed, index, self.pages.get(index, 0), reply.second)
+            expected = protocol.compute_page(
+                self.seed, index, self.pages.get(index, 0), reply.second
+            )
             assert reply.payload == expected
             assert reply.counter > counter
             counter = (await connection.call(Operation.WRITE_PAGE, index, sequence)).counter
@@ -126,7 +128,9 @@ class Load:
 
     async def _open_connections(self):
         async for sequence in self._count(0.005):
-            connection = Connection(*await asyncio.open_connection(self.address, protocol.SERVICE_PORT))
+            connection = Connection(
+                *await asyncio.open_connection(self.address, protocol.SERVICE_PORT)
+            )
             assert (await connection.call(Operation.ECHO, sequence)).first == sequence
             connection.writer.close()
 

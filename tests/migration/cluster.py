@@ -190,7 +190,9 @@ class Migration:
         assert (report.state, report.migration) == ("running", None)
         assert self.spec.guest_id in kept.find_guest_pids()
         assert self.spec.guest_id not in removed.find_guest_pids()
-        assert not list(self.source.directory.glob(f"state/**/*{self.row.migration_id.encode().hex()}"))
+        assert not list(
+            self.source.directory.glob(f"state/**/*{self.row.migration_id.encode().hex()}")
+        )
         return outcome
 
 
@@ -200,7 +202,9 @@ class Cluster:
         self.link_mib_per_s = link_mib_per_s
         self.locations = {}
         first, second = hosts
-        first.run(f"ip link add migration type veth peer name migration netns {second.namespace_path}")
+        first.run(
+            f"ip link add migration type veth peer name migration netns {second.namespace_path}"
+        )
         for host in hosts:
             host.run(f"ip address add {host.migration_host}/24 dev migration")
             host.run("ip link set migration up")

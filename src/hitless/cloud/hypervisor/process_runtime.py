@@ -17,6 +17,7 @@ import msgspec
 from hitless.cloud.hypervisor import transfer
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GUEST_KEY_PREFIX, GuestTable
+from hitless.cloud.hypervisor.migration.engine import MigrationEngine
 from hitless.cloud.hypervisor.nbd import CONNECTION_KEY_PREFIX
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import (
@@ -37,6 +38,7 @@ class ProcessRuntime:
     def __init__(self, context: RuntimeContext, command: Sequence[str]) -> None:
         self._codec = context.state_codec
         self._table = GuestTable(context, command)
+        self._migrations = MigrationEngine(self._table)
         self._adopted = False  # The table came from another process, and has not run yet.
         for version in self._codec.formats_by_version:  # The first use of a type is slow.
             for value in (GuestInventory(()), VolumeSnapshot(())):
@@ -64,13 +66,17 @@ class ProcessRuntime:
 
     async def delete_guest(self, guest_id: str) -> None:
         if (guest := self._table.guests.get(guest_id)) is not None:
-            self._table.begin_destruction(guest)
+            await self._migrations.cancel(guest)
+            if self._table.guests.get(guest_id) is guest:
+                self._table.begin_destruction(guest)
+        else:
+            self._migrations.forget(guest_id)
 
     def has_guest(self, guest_id: str) -> bool:
         return guest_id in self._table.guests
 
     async def advance_migration(self, spec: GuestSpec) -> None:
-        raise RemoteError("unsupported", f"guest {spec.guest_id} cannot migrate")
+        await self._migrations.advance(spec)
 
     def get_reports(self) -> tuple[GuestReport, ...]:
         reports = (
@@ -84,7 +90,7 @@ class ProcessRuntime:
             for guest_id, guest in self._table.guests.items()
             if guest.state != "starting"
         )
-        return tuple(reports)
+        return (*reports, *self._migrations.get_reports())
 
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         self._adopted = True
@@ -96,6 +102,7 @@ class ProcessRuntime:
                 guest.volume.recover(connection.descriptors[0] if connection else None)
 
     async def quiesce(self) -> None:
+        await self._migrations.quiesce()
         self._table.removal_allowed.clear()
 
     async def export_state(self, channel: socket.socket, version: int) -> None:
@@ -136,16 +143,20 @@ class ProcessRuntime:
             guest.volume.client.resume()
             if adopted:
                 self._adopt(guest)
+        self._migrations.resume()
         table.poller.dispatch_events()
         if adopted:
             table.tasks.spawn(self._store_guests())
 
     def release_state(self) -> None:
+        self._migrations.close()
         self._table.close()
 
     def _adopt(self, guest: Guest) -> None:
         if guest.deleting or guest.state == "starting":
             self._table.begin_destruction(guest)
+        else:
+            self._migrations.adopt(guest)
 
     async def _store_guests(self) -> None:
         """Take over the store's entries, so that they are sent again to a restarted node agent."""

@@ -76,18 +76,16 @@ class Precopy:
             self.copied_size += sum(size for _, size in batch)
 
     async def _copy_round(self) -> int:
-        loop = asyncio.get_running_loop()
+        async def report_progress() -> None:
+            while True:
+                await asyncio.sleep(_PROGRESS_INTERVAL_S)
+                self._report_progress(self.copied_size / MIB)
 
-        def report_progress() -> None:
-            nonlocal timer
-            timer = loop.call_later(_PROGRESS_INTERVAL_S, report_progress)
-            self._report_progress(self.copied_size / MIB)
-
-        timer = loop.call_later(_PROGRESS_INTERVAL_S, report_progress)
+        reporter = asyncio.create_task(report_progress())
         try:
             return await self._stream.run(self._send_round)
         finally:
-            timer.cancel()
+            reporter.cancel()
 
     def _send_round(self) -> int:
         # The reset precedes the copy, so a page that changes while it is read is sent again.

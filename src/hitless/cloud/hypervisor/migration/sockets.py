@@ -32,7 +32,7 @@ _COMMON_OPTIONS = {
     "type_of_service": (socket.SOL_IP, socket.IP_TOS),
     "time_to_live": (socket.SOL_IP, socket.IP_TTL),
 }
-_OPTIONS = {
+_OPTIONS: dict[str, dict[str, tuple[int, int]]] = {
     "tcp": _COMMON_OPTIONS
     | {
         "keepalive": (socket.SOL_SOCKET, socket.SO_KEEPALIVE),
@@ -84,7 +84,7 @@ def check_connections(pid: int) -> int:
 
 def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
     """Return the sockets of a parked guest whose packets are held, by ascending descriptor."""
-    states = []
+    states: list[SocketState] = []
     open_count = 0
     for descriptor, connection in _iterate_sockets(guest):
         if time.monotonic() > deadline:

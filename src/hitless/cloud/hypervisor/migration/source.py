@@ -41,7 +41,7 @@ class Source:
         self._copied_mib = 0.0
 
     async def migrate(self, spec: MigrationSpec) -> None:
-        """End with the guest departed, or running here and the abort reported, even if cancelled."""
+        """End with the guest departed or the abort reported, even if cancelled."""
         self._report_progress(0)
         stream = None
         try:

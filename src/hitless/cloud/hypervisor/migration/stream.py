@@ -108,7 +108,7 @@ class Stream:
     def receive_into(self, buffer: memoryview) -> None:
         read = self._get_tls().read
         while buffer:
-            size: int = read(len(buffer), buffer)  # type: ignore[arg-type,assignment]
+            size: int = read(len(buffer), buffer)  # type: ignore[assignment]
             if not size:
                 raise ConnectionError("the other hypervisor closed the connection")
             buffer = buffer[size:]
