@@ -4,10 +4,28 @@ import importlib
 
 import click
 
+from hitless.cli.options import config_option
+
 # Command name to "MODULE:ATTRIBUTE" under hitless.cli.
 _COMMANDS = {
-    "lab": "lab:lab",
+    "check": "upgrade:check_release",
+    "stage": "upgrade:stage_release",
+    "plan": "upgrade:show_plan",
+    "apply": "upgrade:apply_plan",
+    "status": "progress:show_status",
+    "history": "progress:show_history",
+    "wait": "progress:wait_for_state",
+    "pause": "upgrade:pause_operation",
+    "resume": "upgrade:resume_operation",
+    "set": "upgrade:change_limits",
+    "rollback": "upgrade:roll_back",
+    "finalize": "upgrade:finalize_upgrade",
+    "host": "host:host",
+    "member": "host:member",
+    "release": "release:release",
     "node": "node:node",
+    "server": "server:run_server",
+    "lab": "lab:lab",
 }
 
 
@@ -27,6 +45,7 @@ class _LazyGroup(click.Group):
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="hitless")
+@config_option
 def main() -> None:
     """Upgrade every layer of a running private cloud while its guests keep running.
 

@@ -1,8 +1,84 @@
-"""`hitless node`. Every node runs `serve`, so this module imports little."""
+"""`hitless node`. Every node runs `serve`, so each command imports only what it needs."""
+
+from typing import TYPE_CHECKING
 
 import click
+
+from hitless.cli.options import (
+    config_option,
+    get_config_path,
+    json_option,
+    release_option,
+    report_errors,
+)
+
+if TYPE_CHECKING:
+    from collections.abc import Awaitable, Callable
+
+    from hitless.protocol.node_api import NodeStatus
+    from hitless.server.client import OperatorClient
 
 
 @click.group()
 def node() -> None:
     """Run a node agent, or operate on one node."""
+
+
+@node.command("serve")
+@config_option
+def run_node_agent() -> None:
+    """Run the node agent."""
+    from hitless.node.agent import serve_node
+    from hitless.protocol.bundle import BundleError
+    from hitless.protocol.configuration import ConfigurationError, NodeConfig, load_toml
+
+    with report_errors(ConfigurationError, BundleError):
+        serve_node(load_toml(get_config_path(), NodeConfig))
+
+
+@node.command("status")
+@click.argument("name")
+@json_option
+@config_option
+def show_node(name: str, as_json: bool) -> None:
+    """Show what a node has staged and runs."""
+    _print_node_status(lambda client: client.get_node_status(name), as_json)
+
+
+@node.command("stage")
+@click.argument("name")
+@release_option
+@json_option
+@config_option
+def stage_node(name: str, release: str, as_json: bool) -> None:
+    """Copy a bundle to a node."""
+    _print_node_status(lambda client: client.stage_node(name, release), as_json)
+
+
+@node.command("switch")
+@click.argument("name")
+@release_option
+@json_option
+@config_option
+def switch_node(name: str, release: str, as_json: bool) -> None:
+    """Switch a node to a staged release, with no cordon and no gate."""
+    _print_node_status(lambda client: client.switch_node(name, release), as_json)
+
+
+def _print_node_status(
+    request: "Callable[[OperatorClient], Awaitable[NodeStatus]]", as_json: bool
+) -> None:
+    from hitless.cli.formatting import escape_controls, format_table
+    from hitless.cli.session import print_json, print_lines, run_with_client
+
+    async def run(client: "OperatorClient") -> None:
+        status = await request(client)
+        if as_json:
+            print_json(status)
+            return
+        staged = ", ".join(sorted(status.staged))
+        click.echo(escape_controls(f"{status.name} ({status.role}); staged releases: {staged}"))
+        rows = [(item.component, item.release, item.phase, item.pid) for item in status.processes]
+        print_lines(format_table(("COMPONENT", "RELEASE", "PHASE", "PID"), rows))
+
+    run_with_client(run)

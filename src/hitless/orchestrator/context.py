@@ -9,7 +9,7 @@ import asyncio
 import functools
 import itertools
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 
 from hitless.orchestrator import records
 from hitless.orchestrator.drain_protocol import DrainPlanner
@@ -67,6 +67,23 @@ class DrainSupport:
     @property
     def unfinished_migrations(self) -> Mapping[str, records.MigrationStarted]:
         return self._recorder.state.migrations
+
+    @property
+    def hosts_in_maintenance(self) -> Collection[str]:
+        maintenances = self._recorder.state.maintenances
+        return {node for node, item in maintenances.items() if item.start.runs_guests}
+
+    @property
+    def wave_remaining_count(self) -> int:
+        operation = self._operation
+        if operation is None or not operation.plan.wave_sizes:
+            return 1
+        started_count = len(operation.completed_hosts) + len(self.hosts_in_maintenance)
+        return max(1, operation.plan.wave_sizes[operation.wave_index] - started_count)
+
+    @property
+    def reboot_duration_s(self) -> float:
+        return self._operation.plan.reboot_duration_s if self._operation else 0
 
     def create_migration_id(self) -> str:
         return f"{self._prefix}-{next(self._counter)}"

@@ -12,9 +12,10 @@ from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.context import PassContext, submit_pause
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
-from hitless.orchestrator.environment import Environment, Hooks, RefusedError, Transition
+from hitless.orchestrator.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.executor import Executor
 from hitless.orchestrator.health import describe_unreachable
+from hitless.orchestrator.hooks import Hooks
 from hitless.orchestrator.journal import Journal
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
@@ -80,6 +81,11 @@ class Orchestrator:
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
         return self._recorder.subscribe(subscriber)
+
+    def list_current_notices(self) -> list[records.Notice]:
+        """What a new subscriber has missed."""
+        upcoming = self._progress.upcoming.items()
+        return [*(records.UpcomingNodes(*item) for item in upcoming), *self._progress.steps.values()]
 
     def get_status(self, version: CloudVersion | None = None) -> Status:
         return build_status(

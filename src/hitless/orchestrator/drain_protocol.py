@@ -36,6 +36,16 @@ class DrainContext(Protocol):
     def unfinished_migrations(self) -> Mapping[str, MigrationStarted]:
         """By migration ID: those that the journal shows as started and not finished."""
 
+    @property
+    def hosts_in_maintenance(self) -> Collection[str]: ...
+
+    @property
+    def wave_remaining_count(self) -> int:
+        """The hosts of this wave that have not started, the one being selected included."""
+
+    @property
+    def reboot_duration_s(self) -> float: ...
+
     def create_migration_id(self) -> str:
         """Return an ID that no leader has used."""
 

@@ -2,17 +2,16 @@
 
 import dataclasses
 from collections.abc import Mapping
-from typing import Literal, Protocol
 
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import Blocker, Driver
+from hitless.orchestrator.hooks import HookKind, Hooks
 from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.recorder import Recorder
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi
 
-HookKind = Literal["before_host", "check_host", "after_host"]
 
 
 class RefusedError(Exception):
@@ -21,11 +20,6 @@ class RefusedError(Exception):
 
 class NotFoundError(RefusedError):
     pass
-
-
-class Hooks(Protocol):
-    async def run(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
-        """Run the operator's commands of `kind`. After a crash they run again."""
 
 
 @dataclasses.dataclass(frozen=True)

@@ -16,7 +16,7 @@ from hitless.orchestrator.actions import NodeActions
 from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.environment import HookKind
+from hitless.orchestrator.hooks import HookKind
 from hitless.orchestrator.plan import Strategy
 from hitless.protocol.bundle import Bundle
 

@@ -10,6 +10,7 @@ MAX_DURATION_S = 30 * 86400
 HostCount = Annotated[int, Meta(ge=1, le=100_000)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 Ratio = Annotated[float, Meta(ge=0, le=1)]
+ThrottleRatio = Annotated[float, Meta(ge=0, le=0.4)]
 
 
 class Policy(Strict, frozen=True):
@@ -26,4 +27,4 @@ class Policy(Strict, frozen=True):
     # The share of each pool's memory that drains leave free for tenant creates.
     create_reserve_ratio: Ratio = 0.02
     # Pools whose busy guests may be slowed during a migration, and by how much.
-    max_throttle_ratios: dict[str, Annotated[float, Meta(ge=0, le=0.4)]] = {}
+    max_throttle_ratios: dict[str, ThrottleRatio] = {}

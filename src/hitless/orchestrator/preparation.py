@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
 from hitless.orchestrator import records
@@ -17,7 +17,7 @@ from hitless.protocol.node_api import NodeRefusedError
 T = TypeVar("T")
 _BASELINE_AHEAD_COUNT = 3
 _MAX_BASELINE_AGE_S = 5.0
-_ANNOUNCED_COUNT = 8
+_ANNOUNCED_COUNT = 32
 
 
 @dataclasses.dataclass(frozen=True)
@@ -32,18 +32,17 @@ class Preparer:
         self._context = context
         self._role = role
         self._slots = asyncio.Semaphore(context.operation.policy.prepare_concurrency)
-        self._successors: dict[str, asyncio.Future[None | BlockedError]] = {}
+        self._successors: dict[str, asyncio.Future[BlockedError | None]] = {}
         self._baselines: dict[str, asyncio.Future[Baseline | BlockedError]] = {}
         self._announced: tuple[str, ...] = ()
 
-    def look_ahead(self, queue: Iterable[NodePlan], *, with_baselines: bool) -> None:
+    def look_ahead(self, queue: Collection[NodePlan], *, with_baselines: bool) -> None:
         ahead_count = self._context.operation.policy.prepare_ahead_count
-        upcoming = list(itertools.islice(queue, ahead_count))
-        for index, node in enumerate(upcoming):
+        for index, node in enumerate(itertools.islice(queue, ahead_count)):
             self._start_successors(node)
             if with_baselines and index < _BASELINE_AHEAD_COUNT:
                 self._start_baseline(node.name)
-        names = tuple(node.name for node in upcoming[:_ANNOUNCED_COUNT])
+        names = tuple(node.name for node in itertools.islice(queue, _ANNOUNCED_COUNT))
         if names != self._announced:
             self._announced = names
             self._context.recorder.publish(records.UpcomingNodes(self._role, names))

@@ -89,7 +89,7 @@ class Recorder:
             await self._changed.wait(timeout_s)
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
-        """Call `subscriber` with each committed entry and each notice, until the result is called."""
+        """Call `subscriber` with committed entries and notices. The result unsubscribes."""
         self._subscribers.append(subscriber)
         return lambda: self._subscribers.remove(subscriber)
 

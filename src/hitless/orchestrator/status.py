@@ -1,10 +1,11 @@
 """What the orchestrator reports to operators."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
 
-from hitless.orchestrator.driver import CloudVersion, PauseReason
+from hitless.orchestrator.driver import Blocker, CloudVersion, PauseReason
 from hitless.orchestrator.plan import Direction, Strategy
 from hitless.orchestrator.policy import Policy
 
@@ -14,11 +15,38 @@ State = Literal[
 HostState = Literal["idle", "pending", "in_maintenance", "completed", "deferred"]
 
 
+REMEDIES: dict[PauseReason, str] = {
+    "member_unreachable": "Restore the process or its network. To go on with the other hosts, run"
+    " `hitless host defer HOST`; for a host that will not return, `hitless host remove HOST`.",
+    "member_version_mismatch": "Run `hitless host defer --undo HOST` for a deferred host;"
+    " otherwise `hitless node switch NODE --to RELEASE`, or remove the member.",
+    "insufficient_capacity": "Add a host to the pool, uncordon one, or free memory in it.",
+    "migration_not_converging": "Wait until the guest writes less, or allow throttling for its"
+    " pool with `hitless resume --throttle POOL=0.4`.",
+    "guest_not_migratable": "Have the tenant delete the guest, or run `hitless host defer HOST`.",
+    "step_failed": "Read the node's log and fix the cause, then run `hitless resume`;"
+    " or run `hitless rollback`.",
+    "schema_lock_timeout": "End the database transaction that holds the lock.",
+    "api_unhealthy": "Restore the API and its database, or run `hitless rollback`.",
+    "guest_probe_failed": "Check the guests. If the release is at fault run `hitless rollback`;"
+    " otherwise `hitless resume`.",
+    "window_closing": "Run `hitless resume --window DURATION` in the next window.",
+    "operator_hold": "Run `hitless resume`.",
+}
+
+
 class BlockerStatus(msgspec.Struct, frozen=True):
     reason: PauseReason
     subject: str
     detail: str
     remedy: str
+
+
+def describe_blockers(blockers: Iterable[Blocker]) -> tuple[BlockerStatus, ...]:
+    return tuple(
+        BlockerStatus(item.reason, item.subject, item.detail, REMEDIES[item.reason])
+        for item in blockers
+    )
 
 
 class StepStatus(msgspec.Struct, frozen=True):

@@ -3,7 +3,9 @@
 from typing import Any, Literal
 
 from hitless.database.config import DatabaseConfig
+from hitless.orchestrator.hooks import HookKind
 from hitless.protocol.configuration import Strict
+from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig
 
 
@@ -11,6 +13,15 @@ class User(Strict, frozen=True):
     name: str
     role: Literal["viewer", "operator"]
     token_sha256: str
+
+
+class Hook(Strict, frozen=True):
+    """A command that the leader runs for each host, with HITLESS_HOST and HITLESS_RELEASE set."""
+
+    name: str
+    kind: HookKind
+    command: Command
+    timeout_s: Seconds = 60
 
 
 class ServerConfig(Strict, frozen=True):
@@ -23,6 +34,7 @@ class ServerConfig(Strict, frozen=True):
     bundle_directory: str  # Holds *.bundle files; the same ones on every server.
     users: tuple[User, ...]
     driver: dict[str, Any]  # `kind` selects the driver, which validates the other keys.
+    hooks: tuple[Hook, ...] = ()
 
 
 class ClientConfig(Strict, frozen=True):

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from hitless.orchestrator.driver import Blocker
-from hitless.orchestrator.policy import Duration, HostCount, Policy
+from hitless.orchestrator.policy import Duration, HostCount, Policy, ThrottleRatio
 from hitless.protocol.configuration import Strict
 from hitless.protocol.manifest import Name
 
@@ -60,6 +60,11 @@ class PolicyChange(Strict, frozen=True):
     max_hosts_in_maintenance_per_rack: HostCount | None = None
     soak_s: Duration | None = None
     window_s: Duration | None = None
+    max_throttle_ratios: dict[str, ThrottleRatio] | None = None
+
+    def get_changes(self) -> dict[str, object]:
+        fields = msgspec.structs.asdict(self)
+        return {name: value for name, value in fields.items() if value is not None}
 
 
 class RemoveHostRequest(Strict, frozen=True):

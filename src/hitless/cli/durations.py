@@ -1,0 +1,58 @@
+"""Parses durations such as 90s, 5m and 1h30m, and the end of a window."""
+
+import datetime
+import re
+
+import click
+
+from hitless.orchestrator.policy import MAX_DURATION_S
+
+_UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
+_TERM = r"(\d+(?:\.\d+)?)(ms|s|m|h|d)"
+
+
+def parse_duration(text: str) -> float:
+    if re.fullmatch(r"\d+(\.\d+)?", text):
+        text += "s"
+    if not re.fullmatch(f"(?:{_TERM})+", text):
+        raise ValueError(f"{text!r} is not a duration such as 90s, 5m or 1h30m")
+    seconds = sum(float(number) * _UNIT_SECONDS[unit] for number, unit in re.findall(_TERM, text))
+    if seconds > MAX_DURATION_S:
+        raise ValueError(f"{text!r} exceeds {MAX_DURATION_S // 86400}d")
+    return float(seconds)
+
+
+def parse_window(text: str, now: datetime.datetime) -> float:
+    """Accept a duration, the next HH:MM in local time, or an ISO 8601 date and time."""
+    if ":" not in text:
+        return parse_duration(text)
+    try:
+        if match := re.fullmatch(r"(\d{1,2}):(\d\d)", text):
+            end = datetime.datetime.combine(now.date(), datetime.time(int(match[1]), int(match[2])))
+            if end.timestamp() <= now.timestamp():
+                end += datetime.timedelta(days=1)
+        else:
+            end = datetime.datetime.fromisoformat(text)
+        seconds = end.timestamp() - now.timestamp()
+    except (ValueError, OverflowError):
+        raise ValueError(f"{text!r} is not a time such as 06:00 or 2030-01-31T06:00") from None
+    if not 0 < seconds <= MAX_DURATION_S:
+        raise ValueError(f"{text!r} is not within the next {MAX_DURATION_S // 86400} days")
+    return seconds
+
+
+class _SecondsType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
+    def __init__(self, name: str) -> None:
+        self.name = name
+
+    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        try:
+            if self.name == "window":
+                return parse_window(value, datetime.datetime.now())
+            return parse_duration(value)
+        except ValueError as error:
+            self.fail(str(error), param, ctx)
+
+
+DURATION = _SecondsType("duration")
+WINDOW = _SecondsType("window")

@@ -1,0 +1,144 @@
+"""`hitless host` and `hitless member`."""
+
+import click
+
+from hitless.cli.formatting import escape_controls, format_count, format_memory, format_table
+from hitless.cli.options import json_option, yes_option
+from hitless.cli.session import confirm, pass_client, print_json, print_lines
+from hitless.server.client import OperatorClient
+
+
+@click.group()
+def host() -> None:
+    """List, cordon, drain, defer and remove hosts."""
+
+
+@host.command("list")
+@json_option
+@pass_client
+async def list_hosts(client: OperatorClient, as_json: bool) -> None:
+    """Show every host."""
+    hosts = await client.list_hosts()
+    if as_json:
+        print_json(hosts)
+        return
+    header = ("HOST", "RACK", "POOL", "STATE", "RELEASE", "GUESTS", "CLAIMED", "MEMORY", "CORDON")
+    rows = [
+        (
+            item.name,
+            item.rack,
+            item.pool,
+            item.state if item.reachable else f"{item.state},unreachable",
+            ",".join(item.releases),
+            item.guest_count,
+            f"{item.claimed_mib / max(item.memory_mib, 1):.0%}",
+            format_memory(item.memory_mib),
+            ",".join(item.cordons),
+        )
+        for item in hosts
+    ]
+    print_lines(format_table(header, rows))
+
+
+@host.command("cordon")
+@click.argument("name")
+@pass_client
+async def cordon_host(client: OperatorClient, name: str) -> None:
+    """Keep new guests off a host."""
+    await client.run_host_action(name, "cordon")
+    click.echo(f"{name} is cordoned.")
+
+
+@host.command("uncordon")
+@click.argument("name")
+@pass_client
+async def uncordon_host(client: OperatorClient, name: str) -> None:
+    """Remove the cordon of `host cordon` or `host drain`."""
+    await client.run_host_action(name, "uncordon")
+    click.echo(f"{name} is uncordoned.")
+
+
+@host.command("drain")
+@click.argument("name")
+@pass_client
+async def drain_host(client: OperatorClient, name: str) -> None:
+    """Cordon a host and migrate its guests away."""
+    await client.run_host_action(name, "drain")
+    click.echo(f"{name} is empty and cordoned. Next: hitless host uncordon {name}")
+
+
+@host.command("defer")
+@click.argument("name")
+@click.option("--undo", is_flag=True, help="Return the host to the plan.")
+@pass_client
+async def defer_host(client: OperatorClient, name: str, undo: bool) -> None:
+    """Skip a host for now. It still blocks activation."""
+    await client.run_host_action(name, "undefer" if undo else "defer")
+    if undo:
+        click.echo(f"{name} is back in the plan.")
+    else:
+        click.echo(f"{name} is deferred. Activation needs: hitless host defer --undo {name}")
+
+
+@host.command("remove")
+@click.argument("name")
+@click.option("--powered-off", is_flag=True, help="Confirm it, to release the guests' volumes.")
+@yes_option
+@json_option
+@pass_client
+async def remove_host(
+    client: OperatorClient, name: str, powered_off: bool, yes: bool, as_json: bool
+) -> None:
+    """Fence a host that will not return, and list its guests."""
+    confirm(f"This fences every member of {name}.", yes=yes, expected_answer=name)
+    reply = await client.remove_host(name, powered_off=powered_off)
+    if as_json:
+        print_json(reply)
+        return
+    click.echo(f"{name} is removed. It had {format_count(len(reply.guest_ids), 'guest')}.")
+    print_lines(f"  {escape_controls(guest_id)}" for guest_id in reply.guest_ids)
+    if reply.guest_ids and not powered_off:
+        click.echo("They may still run. Once the host is off, release their volumes with:")
+        click.echo(f"  hitless host remove --powered-off {name}")
+
+
+@click.group()
+def member() -> None:
+    """List and remove the processes that hold the version cap."""
+
+
+@member.command("list")
+@click.option("--unreachable", is_flag=True, help="Only members that send no heartbeat.")
+@json_option
+@pass_client
+async def list_members(client: OperatorClient, unreachable: bool, as_json: bool) -> None:
+    """Show every registered member."""
+    members = [item for item in await client.list_members() if not (unreachable and item.reachable)]
+    members.sort(key=lambda item: (item.node, item.component))
+    if as_json:
+        print_json(members)
+        return
+    rows = [
+        (
+            f"{item.node}/{item.component}",
+            item.release,
+            "yes" if item.reachable else "no",
+            "yes" if item.acknowledged else "no",
+        )
+        for item in members
+    ]
+    print_lines(format_table(("MEMBER", "RELEASE", "REACHABLE", "ACKNOWLEDGED"), rows))
+
+
+@member.command("remove")
+@click.argument("name", metavar="NODE/COMPONENT")
+@yes_option
+@pass_client
+async def remove_member(client: OperatorClient, name: str, yes: bool) -> None:
+    """Deregister a member, and fence its process."""
+    node, _, component = name.partition("/")
+    if not (node and component):
+        raise click.UsageError(f"expected NODE/COMPONENT, got {name!r}")
+    confirm(f"{name} will no longer hold the version cap.", yes=yes, expected_answer=name)
+    await client.remove_member(node, component)
+    click.echo(f"{name} is removed.")

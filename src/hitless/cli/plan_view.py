@@ -1,0 +1,145 @@
+"""Renders a plan: what changes, how, in what order, for how long, and where rollback ends."""
+
+import collections
+import itertools
+
+from hitless.cli.formatting import (
+    format_blockers,
+    format_count,
+    format_duration,
+    format_memory,
+    format_names,
+    format_table,
+    style,
+    wrap_text,
+)
+from hitless.orchestrator.plan import Forecast, Plan, PlanStep, StepKind, Strategy
+from hitless.orchestrator.status import describe_blockers
+
+_STRATEGIES: dict[Strategy, tuple[str, str, str]] = {
+    "switch": ("~", "yellow", "switch in place"),
+    "partial_drain": ("~/>", "cyan", "migrate the guests without handoff, then switch in place"),
+    "reboot": ("-/+", "magenta", "empty, install, reboot, verify"),
+}
+_STEP_DESCRIPTIONS: dict[StepKind, str] = {
+    "preflight": "check every node, member and the API",
+    "stage": "copy and verify the bundle",
+    "expand": "add to the schema",
+    "migrate": "convert the rows",
+    "activate": "raise the version cap",
+    "hold": "wait for `hitless finalize`",
+    "last_node": "switch the role's last node",
+    "commit_contract": "commit the new release",
+    "contract": "drop the old schema",
+    "deactivate": "lower the version cap, convert stored data",
+    "verify": "check that nothing of the newer release runs",
+    "undo_schema": "undo the schema step",
+}
+
+
+def format_plan(plan: Plan, *, details: bool) -> list[str]:
+    title = f"{plan.direction.capitalize()} from release {plan.source_release} to {plan.target_release}"
+    lines = [style(title, bold=True) + f" (bundle {plan.bundle_digest[:12]})"]
+    lines += _format_section("Nodes", _format_nodes(plan, details=details))
+    lines += _format_section("Steps", _format_steps(plan))
+    lines += _format_section("Limits", _format_limits(plan))
+    if plan.features:
+        sign = "+" if plan.direction == "upgrade" else "-"
+        features = [f"{sign} {item.name} (starts at {item.gate})" for item in plan.features]
+        lines += _format_section("Features", features)
+    if plan.forecast:
+        lines += _format_section("Forecast", _format_forecast(plan, plan.forecast))
+        if expected := describe_blockers(plan.forecast.blockers):
+            lines += ["", *format_blockers(expected, title="Expected to pause")]
+    if plan.blockers:
+        title = "Blocked" if plan.direction == "upgrade" else "Already failing"
+        lines += ["", *format_blockers(describe_blockers(plan.blockers), title=title)]
+    counts = collections.Counter(node.strategy for node in plan.nodes)
+    summary = (
+        f"Plan: {counts['switch']} to switch in place, {counts['partial_drain']} to drain in part,"
+        f" {counts['reboot']} to reboot."
+    )
+    return [*lines, "", style(summary, bold=True)]
+
+
+def _format_section(title: str, lines: list[str]) -> list[str]:
+    return ["", style(title, bold=True), *(f"  {line}" for line in lines)]
+
+
+def _format_nodes(plan: Plan, *, details: bool) -> list[str]:
+    lines = []
+    for role in (step.subject for step in plan.steps if step.kind == "role"):
+        if not (nodes := [node for node in plan.nodes if node.role == role]):
+            continue
+        components = [f"{item.name} ({item.switch})" for item in plan.components if role in item.roles]
+        lines += wrap_text(f"{role}: {', '.join(components)}", "", "    ")
+        for strategy, (symbol, colour, description) in _STRATEGIES.items():
+            if not (group := [node for node in nodes if node.strategy == strategy]):
+                continue
+            size = format_count(len(group), "node")
+            if group[0].runs_guests:
+                size += f", {format_count(sum(node.guest_count for node in group), 'guest')}"
+            lines.append(f"  {style(symbol.rjust(3), colour)} {description}: {size}")
+            names = [node.name for node in group]
+            lines += wrap_text(format_names(names, len(names) if details else 5), " " * 6)
+    return lines or ["Every node runs the target release."]
+
+
+def _format_steps(plan: Plan) -> list[str]:
+    numbers = {step.name: index for index, step in enumerate(plan.steps, 1)}
+    rows = [
+        (numbers[s.name], s.name, ",".join(str(numbers[n]) for n in s.after), _describe_step(plan, s))
+        for s in plan.steps
+    ]
+    header, *table = format_table(("#", "STEP", "AFTER", "ACTION"), rows)
+    lines = [header]
+    for step, line in zip(plan.steps, table, strict=True):
+        if step.ends_rollback:
+            lines.append(style("--- rollback is possible until here ---", "red"))
+        lines.append(line)
+    return lines
+
+
+def _describe_step(plan: Plan, step: PlanStep) -> str:
+    if step.kind == "hold" and plan.policy.finalize:
+        return "go on at once (--finalize)"
+    if step.kind != "role":
+        return _STEP_DESCRIPTIONS[step.kind]
+    nodes = [node for node in plan.nodes if node.role == step.subject]
+    limit = plan.policy.max_hosts_in_maintenance if nodes and nodes[0].runs_guests else 1
+    return f"{format_count(len(nodes), 'node')}, {limit} at a time"
+
+
+def _format_limits(plan: Plan) -> list[str]:
+    policy = plan.policy
+    hosts = f"{format_count(policy.max_hosts_in_maintenance, 'host')} in maintenance"
+    if policy.max_hosts_in_maintenance_per_rack:
+        hosts += f", {policy.max_hosts_in_maintenance_per_rack} in each rack"
+    lines = [f"{hosts}; a window of {format_duration(policy.window_s)}"]
+    if len(plan.wave_sizes) > 1:
+        sizes = ", ".join(str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes)))
+        lines.append(f"waves of {sizes} hosts; a soak of {format_duration(policy.soak_s)} between them")
+    if policy.canary_hosts:
+        lines.append(f"canaries: {format_names(policy.canary_hosts)}")
+    return lines + [
+        f"guests of pool {pool} may be slowed by {ratio:.0%}"
+        for pool, ratio in policy.max_throttle_ratios.items()
+    ]
+
+
+def _format_forecast(plan: Plan, forecast: Forecast) -> list[str]:
+    duration = f"about {format_duration(forecast.duration_s)}"
+    if forecast.soak_s:
+        duration += f", of which {format_duration(forecast.soak_s)} is soak"
+    if forecast.migrated_mib:
+        duration += f"; {format_memory(forecast.migrated_mib)} of guest memory migrates"
+    lines = [duration]
+    if forecast.effective_host_limit < min(plan.policy.max_hosts_in_maintenance, len(plan.nodes)):
+        lines.append(f"spare capacity supports {forecast.effective_host_limit} hosts at a time")
+    if forecast.fits_window:
+        lines.append(style("fits the window", "green"))
+    else:
+        lines.append(style("exceeds the window, so it will pause with window_closing", "red"))
+    if forecast.smallest_host_limit is None:
+        return [*lines, "no host limit fits the window"]
+    return [*lines, f"smallest --max-hosts-in-maintenance that fits: {forecast.smallest_host_limit}"]

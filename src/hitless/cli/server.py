@@ -1,0 +1,28 @@
+"""`hitless server`."""
+
+import logging
+
+import click
+import uvloop
+
+from hitless.cli.options import config_option, get_config_path, report_errors
+from hitless.orchestrator.state import JournalError
+from hitless.protocol.configuration import ConfigurationError, load_toml
+from hitless.protocol.supervised import configure_process
+from hitless.server.app import serve
+from hitless.server.config import OperatorConfig
+from hitless.server.drivers import load_driver_factory
+
+
+@click.command("server")
+@config_option
+def run_server() -> None:
+    """Serve the operator API, and orchestrate while this server is the leader."""
+    path = get_config_path()
+    with report_errors(ConfigurationError, JournalError):
+        if (config := load_toml(path, OperatorConfig).server) is None:
+            raise ConfigurationError(f"{path} has no [server] table")
+        create_driver = load_driver_factory(config)
+        configure_process("server")
+        logging.getLogger("httpx").setLevel(logging.WARNING)
+        uvloop.run(serve(config, create_driver))

@@ -1,0 +1,281 @@
+"""The commands that plan, start and steer an upgrade."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from hitless.cli.durations import DURATION, WINDOW
+from hitless.cli.options import EXIT_BLOCKED, json_option, release_option, yes_option
+from hitless.cli.plan_view import format_plan
+from hitless.cli.progress import attach
+from hitless.cli.session import confirm, exit_blocked, pass_client, print_json, print_lines
+from hitless.cli.status_view import format_headline, format_status
+from hitless.orchestrator.plan import Direction, Plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.status import Status
+from hitless.server.client import OperatorClient
+from hitless.server.messages import ApplyRequest, PolicyChange, RollbackRequest
+
+Decorator = Callable[[Callable[..., None]], Callable[..., None]]
+
+
+def _combine_options(*options: Decorator) -> Decorator:
+    def decorate(command: Callable[..., None]) -> Callable[..., None]:
+        for option in reversed(options):
+            command = option(command)
+        return command
+
+    return decorate
+
+
+def _parse_throttles(
+    _context: click.Context, _option: click.Parameter, values: tuple[str, ...]
+) -> dict[str, float] | None:
+    try:
+        return {pool: float(ratio) for pool, ratio in (item.split("=") for item in values)} or None
+    except ValueError:
+        raise click.BadParameter(f"expected POOL=RATIO, got {list(values)}") from None
+
+
+# Each option's name is a field of Policy. None stands for "not given".
+_limit_options = _combine_options(
+    click.option("--max-hosts-in-maintenance", type=int, metavar="N", help="Default: 1."),
+    click.option("--max-hosts-in-maintenance-per-rack", type=int, metavar="N"),
+    click.option(
+        "--soak", "soak_s", type=DURATION, help="Between waves. Default: 5m; 0 in a rollback."
+    ),
+    click.option(
+        "--window", "window_s", type=WINDOW, help="A duration or an end time. Default: 8h."
+    ),
+    click.option(
+        "--throttle",
+        "max_throttle_ratios",
+        multiple=True,
+        metavar="POOL=RATIO",
+        callback=_parse_throttles,
+        help="Let migrations slow the pool's busy guests, by at most 0.4.",
+    ),
+)
+_upgrade_options = _combine_options(
+    click.option(
+        "--canary", "canary_hosts", multiple=True, metavar="HOST", help="A host of the first wave."
+    ),
+    click.option("--finalize", is_flag=True, help="Also contract, which ends rollback."),
+)
+_attach_options = _combine_options(
+    yes_option,
+    click.option("--detach", is_flag=True, help="Return once the operation has started."),
+    click.option(
+        "--wait-on-pause", is_flag=True, help="Stay attached in a pause that can end by itself."
+    ),
+)
+_saved_plan_option = click.option(
+    "--plan",
+    "plan_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Run a plan saved with `plan --out`, with no prompt.",
+)
+
+
+def _select_given(options: dict[str, Any]) -> dict[str, Any]:
+    return {
+        name: value
+        for name, value in options.items()
+        if value is not None and value is not False and value != ()
+    }
+
+
+def _build_policy(options: dict[str, Any], direction: Direction) -> Policy:
+    defaults = ApplyRequest("_").policy if direction == "upgrade" else RollbackRequest().policy
+    try:
+        return msgspec.convert(msgspec.structs.asdict(defaults) | _select_given(options), Policy)
+    except msgspec.ValidationError as error:
+        raise click.UsageError(str(error)) from None
+
+
+def _build_change(options: dict[str, Any]) -> PolicyChange:
+    try:
+        return msgspec.convert(_select_given(options), PolicyChange)
+    except msgspec.ValidationError as error:
+        raise click.UsageError(str(error)) from None
+
+
+def _load_plan(path: Path, direction: Direction, options: dict[str, Any]) -> Plan:
+    if given := sorted(_select_given(options)):
+        raise click.UsageError(f"a saved plan fixes its own options; remove {given}")
+    try:
+        plan = msgspec.json.decode(path.read_bytes(), type=Plan)
+    except (ValueError, RecursionError) as error:
+        raise click.ClickException(f"{path} is not a saved plan: {error}") from None
+    if plan.direction != direction:
+        raise click.UsageError(f"{path} has direction={plan.direction}, expected {direction}")
+    return plan
+
+
+async def _follow(client: OperatorClient, status: Status, detach: bool, wait: bool) -> None:
+    if detach:
+        print_lines([format_headline(status), f"Next: {status.next_command}"])
+    else:
+        await attach(client, status, wait_on_pause=wait)
+
+
+@click.command("check")
+@release_option
+@json_option
+@pass_client
+async def check_release(client: OperatorClient, release: str, as_json: bool) -> None:
+    """Run the preflight only."""
+    reply = await client.check(release)
+    if as_json:
+        print_json(reply)
+    if reply.blockers:
+        exit_blocked(reply.blockers)
+    if not as_json:
+        click.echo(f"The cloud is ready for release {release}.")
+
+
+@click.command("stage")
+@release_option
+@pass_client
+async def stage_release(client: OperatorClient, release: str) -> None:
+    """Distribute and verify the bundle ahead of the window."""
+    await client.stage(release)
+    click.echo(f"Release {release} is staged.")
+
+
+@click.command("plan")
+@click.option("--to", "release", metavar="RELEASE")
+@click.option("--rollback", is_flag=True, help="Plan the way back from the current upgrade.")
+@_limit_options
+@_upgrade_options
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Save the plan.")
+@click.option("--details", is_flag=True, help="List every node.")
+@json_option
+@pass_client
+async def show_plan(
+    client: OperatorClient,
+    release: str | None,
+    rollback: bool,
+    out: Path | None,
+    details: bool,
+    as_json: bool,
+    **options: Any,
+) -> None:
+    """Show steps, strategies, blockers and the forecast; change nothing."""
+    if rollback == (release is not None):
+        raise click.UsageError("pass either --to RELEASE or --rollback")
+    if release is None:
+        plan = await client.plan_rollback(RollbackRequest(_build_policy(options, "rollback")))
+    else:
+        plan = await client.plan(ApplyRequest(release, _build_policy(options, "upgrade")))
+    if as_json:
+        print_json(plan)
+    else:
+        print_lines(format_plan(plan, details=details))
+    if out:
+        out.write_bytes(msgspec.json.format(msgspec.json.encode(plan)) + b"\n")
+        command = "rollback" if rollback else "apply"
+        click.echo(f"Saved. To run it: hitless {command} --plan {out}", err=True)
+    if plan.blockers and not rollback:
+        raise click.exceptions.Exit(EXIT_BLOCKED)
+
+
+@click.command("apply")
+@click.option("--to", "release", metavar="RELEASE")
+@_saved_plan_option
+@_limit_options
+@_upgrade_options
+@_attach_options
+@pass_client
+async def apply_plan(
+    client: OperatorClient,
+    release: str | None,
+    plan_path: Path | None,
+    yes: bool,
+    detach: bool,
+    wait_on_pause: bool,
+    **options: Any,
+) -> None:
+    """Upgrade to ready_to_finalize, or with --finalize to the end."""
+    if plan_path:
+        plan = _load_plan(plan_path, "upgrade", {**options, "to": release})
+    elif release is None:
+        raise click.UsageError("pass --to RELEASE or --plan FILE")
+    else:
+        plan = await client.plan(ApplyRequest(release, _build_policy(options, "upgrade")))
+        print_lines([*format_plan(plan, details=False), ""])
+        if plan.blockers:
+            raise click.exceptions.Exit(EXIT_BLOCKED)
+        confirm("Start this upgrade?", yes=yes)
+    status = await client.apply(ApplyRequest(plan.target_release, plan.policy, plan.fingerprint))
+    await _follow(client, status, detach, wait_on_pause)
+
+
+@click.command("rollback")
+@_saved_plan_option
+@_limit_options
+@_attach_options
+@pass_client
+async def roll_back(
+    client: OperatorClient,
+    plan_path: Path | None,
+    yes: bool,
+    detach: bool,
+    wait_on_pause: bool,
+    **options: Any,
+) -> None:
+    """Return every layer to the previous release."""
+    if plan_path:
+        plan = _load_plan(plan_path, "rollback", options)
+        request = RollbackRequest(plan.policy, plan.fingerprint)
+    else:
+        request = RollbackRequest(_build_policy(options, "rollback"))
+        if not yes:
+            print_lines([*format_plan(await client.plan_rollback(request), details=False), ""])
+            confirm("Start this rollback?", yes=False)
+    await _follow(client, await client.roll_back(request), detach, wait_on_pause)
+
+
+@click.command("finalize")
+@_attach_options
+@pass_client
+async def finalize_upgrade(
+    client: OperatorClient, yes: bool, detach: bool, wait_on_pause: bool
+) -> None:
+    """Contract the schema. This ends the ability to roll back."""
+    status = await client.get_status()
+    if status.can_roll_back and any(s.name == "hold" and s.state != "pending" for s in status.steps):
+        question = f"After this, release {status.source_release} cannot be restored."
+        confirm(question, yes=yes, expected_answer=f"finalize {status.target_release}")
+    elif status.state != "finalized" and (status.can_roll_back or status.direction != "upgrade"):
+        raise click.ClickException(f"cannot finalize in the state {status.state}")
+    await _follow(client, await client.finalize(), detach, wait_on_pause)
+
+
+@click.command("pause")
+@click.option("--comment", default="", help="Shown in the status and the journal.")
+@pass_client
+async def pause_operation(client: OperatorClient, comment: str) -> None:
+    """Start nothing new; steps in flight reach a safe state."""
+    print_lines(format_status(await client.pause(comment)))
+
+
+@click.command("resume")
+@_limit_options
+@pass_client
+async def resume_operation(client: OperatorClient, **options: Any) -> None:
+    """Go on after a pause, in a new window."""
+    print_lines(format_status(await client.resume(_build_change(options))))
+
+
+@click.command("set")
+@_limit_options
+@pass_client
+async def change_limits(client: OperatorClient, **options: Any) -> None:
+    """Change the limits or the window of the running operation."""
+    if not _select_given(options):
+        raise click.UsageError("pass at least one limit to change")
+    print_lines(format_status(await client.change_policy(_build_change(options))))

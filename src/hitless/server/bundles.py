@@ -1,0 +1,57 @@
+"""The signed bundles in a directory, by release. Files can be added while the server runs."""
+
+import logging
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from hitless.orchestrator.environment import RefusedError
+from hitless.protocol.bundle import Bundle, BundleError, load_bundle
+
+_log = logging.getLogger(__name__)
+
+
+class BundleDirectory(Mapping[str, Bundle]):
+    def __init__(self, directory: str, release_key: str) -> None:
+        self._directory = Path(directory)
+        self._release_key = release_key
+        self._cache: dict[tuple[Path, int, int], Bundle | str] = {}  # The bundle, or its error.
+
+    def __getitem__(self, release: str) -> Bundle:
+        results = self._scan()
+        bundles = {
+            item.digest: item
+            for item in results
+            if isinstance(item, Bundle) and item.manifest.release == release
+        }
+        if len(bundles) > 1:
+            raise RefusedError(f"{self._directory} has {len(bundles)} bundles of release {release}")
+        if not bundles and (errors := [item for item in results if isinstance(item, str)]):
+            raise RefusedError(f"no valid bundle of release {release!r}: {'; '.join(errors)}")
+        if not bundles:
+            raise KeyError(release)
+        return bundles.popitem()[1]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(sorted({b.manifest.release for b in self._scan() if isinstance(b, Bundle)}))
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def _scan(self) -> list[Bundle | str]:
+        cache = {}
+        for path in sorted(self._directory.glob("*.bundle")):
+            try:
+                stat = path.stat()
+            except FileNotFoundError:
+                continue
+            key = (path, stat.st_mtime_ns, stat.st_size)
+            cache[key] = self._cache.get(key) or self._load(path)
+        self._cache = cache
+        return list(cache.values())
+
+    def _load(self, path: Path) -> Bundle | str:
+        try:
+            return load_bundle(path, self._release_key)
+        except (BundleError, OSError) as error:
+            _log.warning("ignoring a bundle: %s", error)
+            return str(error)

@@ -1,0 +1,101 @@
+"""The routes for single hosts, members and nodes."""
+
+from hitless.orchestrator.driver import Member
+from hitless.orchestrator.status import HostStatus
+from hitless.orchestrator.survey import list_hosts as list_inventory
+from hitless.placement.model import Host
+from hitless.protocol.node_api import NodeStatus
+from hitless.server.messages import ReleaseRequest, RemoveHostReply, RemoveHostRequest
+from hitless.server.routing import Call, Endpoint
+
+
+async def list_hosts(call: Call) -> list[HostStatus]:
+    """Every host, with its place in the operation."""
+    return await call.term.manual.list_hosts()
+
+
+async def get_inventory(call: Call) -> list[Host]:
+    """Every host with its guests and their measured dirty rates."""
+    return list((await list_inventory(call.term.orchestrator.environment)).values())
+
+
+async def cordon_host(call: Call) -> None:
+    """Keep new guests off the host."""
+    await call.term.manual.cordon_host(call.get_path_parameter("host"), actor=call.actor)
+
+
+async def uncordon_host(call: Call) -> None:
+    """Remove the operator's cordon."""
+    await call.term.manual.uncordon_host(call.get_path_parameter("host"), actor=call.actor)
+
+
+async def drain_host(call: Call) -> None:
+    """Cordon the host, and reply once its guests have migrated."""
+    await call.term.manual.drain_host(call.get_path_parameter("host"), actor=call.actor)
+
+
+async def defer_host(call: Call) -> None:
+    """Let the other hosts go on. The deferred host still blocks activation."""
+    host = call.get_path_parameter("host")
+    await call.term.manual.defer_host(host, deferred=True, actor=call.actor)
+
+
+async def undefer_host(call: Call) -> None:
+    """Return a deferred host to the plan."""
+    host = call.get_path_parameter("host")
+    await call.term.manual.defer_host(host, deferred=False, actor=call.actor)
+
+
+async def remove_host(call: Call) -> RemoveHostReply:
+    """Fence the host's members, and list its guests."""
+    guest_ids = await call.term.manual.remove_host(
+        call.get_path_parameter("host"), powered_off=call.body.powered_off, actor=call.actor
+    )
+    return RemoveHostReply(tuple(guest_ids))
+
+
+async def list_members(call: Call) -> list[Member]:
+    """Every registered member, reachable or not."""
+    return await call.term.driver.list_members()
+
+
+async def remove_member(call: Call) -> None:
+    """Deregister the member and fence its incarnations."""
+    node, component = call.get_path_parameter("node"), call.get_path_parameter("component")
+    await call.term.manual.remove_member(node, component, actor=call.actor)
+
+
+async def get_node_status(call: Call) -> NodeStatus:
+    """What the node agent has staged and runs."""
+    return await call.term.manual.get_node_status(call.get_path_parameter("node"))
+
+
+async def stage_node(call: Call) -> NodeStatus:
+    """Copy a bundle to the node."""
+    node = call.get_path_parameter("node")
+    return await call.term.manual.stage_node(node, call.body.release, actor=call.actor)
+
+
+async def switch_node(call: Call) -> NodeStatus:
+    """Switch the node's components, with no cordon and no gate."""
+    node = call.get_path_parameter("node")
+    return await call.term.manual.switch_node(node, call.body.release, actor=call.actor)
+
+
+ENDPOINTS = (
+    Endpoint("GET", "/v1/hosts", "viewer", list_hosts, list[HostStatus]),
+    Endpoint("GET", "/v1/inventory", "viewer", get_inventory, list[Host]),
+    Endpoint("POST", "/v1/hosts/{host}/cordon", "operator", cordon_host),
+    Endpoint("POST", "/v1/hosts/{host}/uncordon", "operator", uncordon_host),
+    Endpoint("POST", "/v1/hosts/{host}/drain", "operator", drain_host),
+    Endpoint("POST", "/v1/hosts/{host}/defer", "operator", defer_host),
+    Endpoint("POST", "/v1/hosts/{host}/undefer", "operator", undefer_host),
+    Endpoint(
+        "POST", "/v1/hosts/{host}/remove", "operator", remove_host, RemoveHostReply, RemoveHostRequest
+    ),
+    Endpoint("GET", "/v1/members", "viewer", list_members, list[Member]),
+    Endpoint("DELETE", "/v1/members/{node}/{component}", "operator", remove_member),
+    Endpoint("GET", "/v1/nodes/{node}", "viewer", get_node_status, NodeStatus),
+    Endpoint("POST", "/v1/nodes/{node}/stage", "operator", stage_node, NodeStatus, ReleaseRequest),
+    Endpoint("POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest),
+)

@@ -1,0 +1,135 @@
+"""Runs an orchestrator for as long as this server is the leader."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Coroutine
+from typing import Any, NoReturn, TypeVar
+
+from hitless.node.client import NodeClient
+from hitless.orchestrator.calls import run_concurrently
+from hitless.orchestrator.clock import SystemClock
+from hitless.orchestrator.core import Orchestrator
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.driver import Node
+from hitless.orchestrator.manual import ManualOperations
+from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
+from hitless.rpc.tls import create_context
+from hitless.server.bundles import BundleDirectory
+from hitless.server.config import ServerConfig
+from hitless.server.drivers import DriverFactory
+from hitless.server.election import LeaseKeeper, win_election
+from hitless.server.forecasts import Forecaster
+from hitless.server.hooks import CommandHooks
+from hitless.server.store import JournalStore, PostgresJournal
+
+T = TypeVar("T")
+_ADDRESS_CACHE_S = 2.0
+_log = logging.getLogger(__name__)
+
+
+class Term:
+    """Everything that lives for one epoch."""
+
+    def __init__(self, leadership: "Leadership", epoch: int) -> None:
+        config = leadership.config
+        self.epoch = epoch
+        self.lease = LeaseKeeper(leadership.store, epoch)
+        self.is_ready = False
+        self.has_ended = False
+        journal = PostgresJournal(leadership.store, epoch)
+        tls_context = create_context(config.tls, server_side=False)
+        self._nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
+        self.driver = leadership.create_driver(self._nodes)
+        self.orchestrator = Orchestrator(
+            clock=SystemClock(),
+            journal=journal,
+            driver=self.driver,
+            nodes=self._nodes,
+            bundles=leadership.bundles,
+            create_drain_planner=create_planner,
+            hooks=CommandHooks(config.hooks) if config.hooks else None,
+        )
+        self.manual = ManualOperations(self.orchestrator)
+        self.forecaster = Forecaster(self.orchestrator)
+        self._commands: set[asyncio.Task[Any]] = set()
+        self._known_nodes: dict[str, Node] = {}
+        self._nodes_listed_at = -float("inf")
+        self._listing_lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        try:
+            await run_concurrently(self.lease.run(), self.orchestrator.run(), self._mark_ready())
+        finally:
+            self.has_ended = True
+            for task in self._commands:
+                task.cancel()
+            await asyncio.gather(*self._commands, return_exceptions=True)
+            await self.forecaster.close()
+            self._nodes.close()
+            await self.driver.close()
+
+    async def run_command(self, command: Coroutine[Any, Any, T]) -> T:
+        """A command outlives its HTTP connection, and never the term."""
+        task = asyncio.create_task(command)
+        self._commands.add(task)
+        task.add_done_callback(self._commands.discard)
+        if self.has_ended:
+            task.cancel()
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise StaleEpochError(f"the term of epoch {self.epoch} has ended")
+        return task.result()
+
+    async def _mark_ready(self) -> None:
+        await self.orchestrator.wait_until_ready()
+        self.is_ready = True
+
+    async def _resolve_address(self, node: str) -> str:
+        """Known addresses keep working while the cloud's database is down."""
+        loop = asyncio.get_running_loop()
+        async with self._listing_lock:
+            is_known = node in self._known_nodes
+            if not is_known or loop.time() - self._nodes_listed_at > _ADDRESS_CACHE_S:
+                with contextlib.suppress(*[ConnectionError] * is_known):
+                    self._known_nodes = {item.name: item for item in await self.driver.list_nodes()}
+                self._nodes_listed_at = loop.time()
+        if node not in self._known_nodes:
+            raise NodeUnreachableError(f"{node} is not a node of the cloud")
+        return self._known_nodes[node].agent_address
+
+
+class Leadership:
+    def __init__(
+        self, config: ServerConfig, store: JournalStore, create_driver: DriverFactory
+    ) -> None:
+        self.config = config
+        self.store = store
+        self.create_driver = create_driver
+        self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
+        self._term: Term | None = None
+
+    def get_term(self) -> Term | None:
+        term = self._term
+        is_leading = term and term.is_ready and term.lease.is_current and not term.has_ended
+        return term if is_leading else None
+
+    async def run(self) -> NoReturn:
+        await self._create_tables()
+        while True:
+            epoch = await win_election(self.store, self.config.name)
+            _log.info("%s is the leader of epoch %d", self.config.name, epoch)
+            self._term = Term(self, epoch)
+            try:
+                await self._term.run()
+            except StaleEpochError as error:
+                _log.warning("%s is no longer the leader: %s", self.config.name, error)
+            await asyncio.sleep(0.1)
+
+    async def _create_tables(self) -> None:
+        while True:
+            try:
+                return await self.store.create_tables()
+            except ConnectionError as error:
+                _log.warning("waiting for the journal database: %s", error)
+                await asyncio.sleep(0.5)

@@ -1,0 +1,138 @@
+"""What every route shares: authentication, the leader check, body limits and error replies."""
+
+import dataclasses
+import hashlib
+import hmac
+from collections.abc import Callable, Coroutine
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.routing import Route
+
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import NotFoundError, RefusedError
+from hitless.protocol.node_api import StaleEpochError
+from hitless.server.config import User
+from hitless.server.leadership import Leadership, Term
+from hitless.server.messages import ErrorCode, ErrorReply
+
+T = TypeVar("T")
+MAX_BODY_BYTES = 1 << 20
+_PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
+_SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+STATUS_CODES: dict[ErrorCode, int] = {
+    "invalid_request": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "refused": 409,
+    "blocked": 409,
+    "not_leader": 503,
+    "unavailable": 503,
+}
+
+
+class RequestError(Exception):
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(message)
+        self.code: ErrorCode = code
+
+
+@dataclasses.dataclass(frozen=True)
+class Call:
+    request: Request
+    leadership: Leadership
+    term: Term
+    actor: str
+    body: Any  # Of the endpoint's `request_type`.
+
+    def get_path_parameter(self, name: str) -> str:
+        return str(_convert(name, self.request.path_params[name], _PathName))
+
+    def get_after_sequence(self) -> int:
+        return int(_convert("after", self.request.query_params.get("after", "0"), _SequenceNumber))
+
+
+@dataclasses.dataclass(frozen=True)
+class Endpoint:
+    method: str
+    path: str
+    role: Literal["viewer", "operator"]
+    # Returns a Response, a value of `reply_type`, or None for an empty object.
+    handler: Callable[[Call], Coroutine[Any, Any, object]]
+    reply_type: Any = dict
+    request_type: Any = None
+
+
+def create_route(endpoint: Endpoint, leadership: Leadership) -> Route:
+    async def respond(request: Request) -> Response:
+        try:
+            result = await _call_endpoint(endpoint, leadership, request)
+        except RequestError as error:
+            return create_error_response(error.code, str(error))
+        except NotFoundError as error:
+            return create_error_response("not_found", str(error))
+        except RefusedError as error:
+            return create_error_response("refused", str(error))
+        except BlockedError as error:
+            return create_error_response("blocked", str(error), error.blockers)
+        except StaleEpochError as error:
+            return create_error_response("not_leader", str(error))
+        except (ConnectionError, ClientDisconnect) as error:
+            return create_error_response("unavailable", str(error))
+        if isinstance(result, Response):
+            return result
+        content = msgspec.json.encode({} if result is None else result)
+        return Response(content, media_type="application/json")
+
+    return Route(endpoint.path, respond, methods=[endpoint.method])
+
+
+def create_error_response(
+    code: ErrorCode, message: str, blockers: tuple[Blocker, ...] = ()
+) -> Response:
+    headers = {401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}
+    content = msgspec.json.encode(ErrorReply(code, message, blockers))
+    status_code = STATUS_CODES[code]
+    return Response(content, status_code, headers.get(status_code), "application/json")
+
+
+def authenticate(request: Request, users: tuple[User, ...]) -> User:
+    scheme, _, token = request.headers.get("authorization", "").partition(" ")
+    digest = hashlib.sha256(token.strip().encode()).hexdigest().encode()
+    if scheme.lower() == "bearer" and token.strip():
+        for user in users:
+            if hmac.compare_digest(digest, user.token_sha256.lower().encode()):
+                return user
+    raise RequestError("unauthenticated", "the Authorization header has no valid bearer token")
+
+
+async def _call_endpoint(endpoint: Endpoint, leadership: Leadership, request: Request) -> object:
+    user = authenticate(request, leadership.config.users)
+    if endpoint.role == "operator" and user.role != "operator":
+        raise RequestError("forbidden", f"{user.name} is a {user.role}; this needs an operator")
+    body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
+    if (term := leadership.get_term()) is None:
+        raise RequestError("not_leader", f"{leadership.config.name} is not the leader")
+    return await term.run_command(endpoint.handler(Call(request, leadership, term, user.name, body)))
+
+
+async def _read_body(request: Request, body_type: type[T]) -> T:
+    content = bytearray()
+    async for chunk in request.stream():
+        content += chunk
+        if len(content) > MAX_BODY_BYTES:
+            raise RequestError("invalid_request", f"the body exceeds {MAX_BODY_BYTES} bytes")
+    try:
+        return msgspec.json.decode(content or b"{}", type=body_type)
+    except (ValueError, RecursionError) as error:
+        raise RequestError("invalid_request", f"invalid body: {error}") from None
+
+
+def _convert(name: str, text: str, value_type: Any) -> Any:
+    try:
+        return msgspec.convert(text, value_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise RequestError("invalid_request", f"{name}={text[:80]!r}: {error}") from None

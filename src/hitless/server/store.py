@@ -1,0 +1,126 @@
+"""The journal and the leader's lease, in PostgreSQL."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from hitless.database.client import Database
+from hitless.orchestrator.records import JOURNAL_FORMAT_VERSION, Entry
+from hitless.orchestrator.state import JournalError
+from hitless.protocol.node_api import StaleEpochError
+
+PAGE_SIZE = 2000
+_SCHEMA_SQL = """
+SELECT pg_advisory_xact_lock(hashtext('hitless journal schema'));
+CREATE TABLE IF NOT EXISTS leader_lease (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    -- Unique, so that FOR KEY SHARE excludes a takeover but not a renewal.
+    epoch bigint NOT NULL UNIQUE,
+    name text NOT NULL,
+    renewal_count bigint NOT NULL
+) WITH (fillfactor = 10);
+INSERT INTO leader_lease VALUES (true, 0, '', 0) ON CONFLICT DO NOTHING;
+CREATE TABLE IF NOT EXISTS journal (
+    sequence bigint PRIMARY KEY,
+    format_version integer NOT NULL,
+    entry text NOT NULL
+);
+"""
+_APPEND_SQL = """
+WITH lease AS (SELECT FROM leader_lease WHERE epoch = $1 FOR KEY SHARE),
+inserted AS (
+    INSERT INTO journal (sequence, format_version, entry)
+    SELECT sequence, $2, entry FROM lease, unnest($3::bigint[], $4::text[]) AS new (sequence, entry)
+    ON CONFLICT (sequence) DO NOTHING
+)
+SELECT count(*) FROM lease
+"""
+
+
+class Lease(NamedTuple):
+    epoch: int
+    name: str
+    renewal_count: int
+
+
+class JournalStore:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._decoder = msgspec.json.Decoder(Entry)
+
+    async def create_tables(self) -> None:
+        async with self._database.transaction() as connection:
+            await connection.execute(_SCHEMA_SQL)
+
+    async def get_lease(self) -> Lease:
+        rows = await self._database.fetch("SELECT epoch, name, renewal_count FROM leader_lease")
+        return Lease(*rows[0].values())
+
+    async def take_lease(self, observed: Lease, name: str) -> int | None:
+        """Return the new epoch, or None if the lease has changed since it was `observed`."""
+        rows = await self._database.execute(
+            "UPDATE leader_lease SET epoch = epoch + 1, name = $1"
+            " WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch",
+            name,
+            observed.epoch,
+            observed.renewal_count,
+        )
+        return int(rows[0]["epoch"]) if rows else None
+
+    async def renew_lease(self, epoch: int) -> None:
+        if not await self._database.execute(
+            "UPDATE leader_lease SET renewal_count = renewal_count + 1"
+            " WHERE epoch = $1 RETURNING epoch",
+            epoch,
+        ):
+            raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
+
+    async def read_page(self, after_sequence: int) -> list[Entry]:
+        rows = await self._database.fetch(
+            "SELECT sequence, format_version, entry FROM journal"
+            " WHERE sequence > $1 ORDER BY sequence LIMIT $2",
+            after_sequence,
+            PAGE_SIZE,
+        )
+        for row in rows:
+            if row["format_version"] != JOURNAL_FORMAT_VERSION:
+                raise JournalError(
+                    f"entry {row['sequence']} has format version {row['format_version']},"
+                    f" and this server reads version {JOURNAL_FORMAT_VERSION}"
+                )
+        return [self._decoder.decode(row["entry"]) for row in rows]
+
+    async def append(self, epoch: int, entries: Sequence[Entry]) -> None:
+        async with self._database.transaction() as connection:
+            is_leader = await connection.fetchval(
+                _APPEND_SQL,
+                epoch,
+                JOURNAL_FORMAT_VERSION,
+                [entry.sequence for entry in entries],
+                [msgspec.json.encode(entry).decode() for entry in entries],
+            )
+        if not is_leader:
+            raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
+
+
+class PostgresJournal:
+    def __init__(self, store: JournalStore, epoch: int) -> None:
+        self.epoch = epoch
+        self._store = store
+
+    async def read(self, after_sequence: int = 0) -> list[Entry]:
+        entries: list[Entry] = []
+        while page := await self._store.read_page(after_sequence):
+            entries += page
+            after_sequence = page[-1].sequence
+        return entries
+
+    async def append(self, entries: Sequence[Entry]) -> None:
+        await self._store.append(self.epoch, entries)
+
+    async def confirm_epoch(self) -> int:
+        """Reads pass the quorum barrier, so this proves leadership at some time during the call."""
+        if (lease := await self._store.get_lease()).epoch != self.epoch:
+            raise StaleEpochError(f"epoch {self.epoch} is superseded by {lease.epoch}")
+        return self.epoch

@@ -1,0 +1,133 @@
+"""The routes that plan, run and report an upgrade."""
+
+import asyncio
+import contextlib
+
+from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.records import Entry, Event
+from hitless.orchestrator.status import ReleaseStatus, Status
+from hitless.server.events import stream_events
+from hitless.server.messages import (
+    ApplyRequest,
+    CheckReply,
+    LeaderReply,
+    PauseRequest,
+    PolicyChange,
+    ReleaseRequest,
+    RollbackRequest,
+)
+from hitless.server.routing import Call, Endpoint
+
+_VERSION_TIMEOUT_S = 0.5
+
+
+async def get_leader(call: Call) -> LeaderReply:
+    """Succeeds only on the leader."""
+    return LeaderReply(call.leadership.config.name, call.leadership.config.url, call.term.epoch)
+
+
+async def get_status(call: Call) -> Status:
+    """The state of the latest operation. `version` is null while the cloud is unreachable."""
+    version = None
+    with contextlib.suppress(ConnectionError, TimeoutError):
+        async with asyncio.timeout(_VERSION_TIMEOUT_S):
+            version = await call.term.driver.get_version()
+    return call.term.forecaster.add_to_status(call.term.orchestrator.get_status(version))
+
+
+async def get_history(call: Call) -> list[Entry]:
+    """One page of the journal, after the sequence `after`."""
+    return await call.leadership.store.read_page(call.get_after_sequence())
+
+
+async def list_releases(call: Call) -> list[ReleaseStatus]:
+    """The bundles that this server has."""
+    statuses = []
+    for release, bundle in call.leadership.bundles.items():
+        manifest = bundle.manifest
+        reboot_nodes = manifest.reboot.nodes if manifest.reboot else ()
+        statuses.append(ReleaseStatus(release, bundle.digest, manifest.upgrades_from, reboot_nodes))
+    return statuses
+
+
+async def check_release(call: Call) -> CheckReply:
+    """Run the preflight."""
+    plan = await call.term.orchestrator.create_plan(call.body.release, Policy())
+    return CheckReply(plan.blockers)
+
+
+async def stage_release(call: Call) -> None:
+    """Copy the bundle to every node."""
+    await call.term.orchestrator.stage(call.body.release, actor=call.actor)
+
+
+async def plan_upgrade(call: Call) -> Plan:
+    """Plan an upgrade, and change nothing."""
+    plan = await call.term.orchestrator.create_plan(call.body.release, call.body.policy)
+    return await call.term.forecaster.add_to_plan(plan)
+
+
+async def plan_rollback(call: Call) -> Plan:
+    """Plan a rollback, and change nothing."""
+    plan = await call.term.orchestrator.create_rollback_plan(call.body.policy)
+    return await call.term.forecaster.add_to_plan(plan)
+
+
+async def apply_upgrade(call: Call) -> Status:
+    """Start an upgrade."""
+    body: ApplyRequest = call.body
+    await call.term.orchestrator.apply(
+        body.release, body.policy, actor=call.actor, fingerprint=body.fingerprint
+    )
+    return await get_status(call)
+
+
+async def roll_back(call: Call) -> Status:
+    """Start a rollback."""
+    body: RollbackRequest = call.body
+    await call.term.orchestrator.roll_back(body.policy, actor=call.actor, fingerprint=body.fingerprint)
+    return await get_status(call)
+
+
+async def pause_operation(call: Call) -> Status:
+    """Start nothing new until a resume."""
+    await call.term.orchestrator.pause(actor=call.actor, comment=call.body.comment)
+    return await get_status(call)
+
+
+async def resume_operation(call: Call) -> Status:
+    """End the pause, in a new window."""
+    await call.term.orchestrator.resume(actor=call.actor, changes=call.body.get_changes())
+    return await get_status(call)
+
+
+async def change_policy(call: Call) -> Status:
+    """Change the limits of the running operation."""
+    await call.term.orchestrator.change_policy(call.body.get_changes(), actor=call.actor)
+    return await get_status(call)
+
+
+async def finalize_upgrade(call: Call) -> Status:
+    """Repeat the preflight and commit the contract, which ends the ability to roll back."""
+    await call.term.orchestrator.finalize(actor=call.actor)
+    return await get_status(call)
+
+
+ENDPOINTS = (
+    Endpoint("GET", "/v1/leader", "viewer", get_leader, LeaderReply),
+    Endpoint("GET", "/v1/status", "viewer", get_status, Status),
+    Endpoint("GET", "/v1/history", "viewer", get_history, list[Entry]),
+    Endpoint("GET", "/v1/events", "viewer", stream_events, Event),
+    Endpoint("GET", "/v1/releases", "viewer", list_releases, list[ReleaseStatus]),
+    Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, ReleaseRequest),
+    Endpoint("POST", "/v1/plan", "viewer", plan_upgrade, Plan, ApplyRequest),
+    Endpoint("POST", "/v1/rollback/plan", "viewer", plan_rollback, Plan, RollbackRequest),
+    Endpoint("POST", "/v1/stage", "operator", stage_release, dict, ReleaseRequest),
+    Endpoint("POST", "/v1/apply", "operator", apply_upgrade, Status, ApplyRequest),
+    Endpoint("POST", "/v1/rollback", "operator", roll_back, Status, RollbackRequest),
+    Endpoint("POST", "/v1/pause", "operator", pause_operation, Status, PauseRequest),
+    Endpoint("POST", "/v1/resume", "operator", resume_operation, Status, PolicyChange),
+    Endpoint("PATCH", "/v1/policy", "operator", change_policy, Status, PolicyChange),
+    Endpoint("POST", "/v1/finalize", "operator", finalize_upgrade, Status),
+)
