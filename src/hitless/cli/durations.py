@@ -45,7 +45,9 @@ class _SecondsType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
     def __init__(self, name: str) -> None:
         self.name = name
 
-    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> float:
+    def convert(
+        self, value: str, param: click.Parameter | None, ctx: click.Context | None
+    ) -> float:
         try:
             if self.name == "window":
                 return parse_window(value, datetime.datetime.now())

@@ -39,9 +39,10 @@ def get_config_path() -> str:
 @contextlib.contextmanager
 def report_errors(*error_types: type[Exception]) -> Iterator[None]:
     """Turn OSError and `error_types` into a message and exit code 1."""
+    reported_types: tuple[type[Exception], ...] = (OSError, *error_types)
     try:
         yield
     except BrokenPipeError:
         raise  # click exits quietly.
-    except (OSError, *error_types) as error:
+    except reported_types as error:
         raise click.ClickException(str(error)) from None

@@ -38,7 +38,9 @@ _STEP_DESCRIPTIONS: dict[StepKind, str] = {
 
 
 def format_plan(plan: Plan, *, details: bool) -> list[str]:
-    title = f"{plan.direction.capitalize()} from release {plan.source_release} to {plan.target_release}"
+    title = (
+        f"{plan.direction.capitalize()} from release {plan.source_release} to {plan.target_release}"
+    )
     lines = [style(title, bold=True) + f" (bundle {plan.bundle_digest[:12]})"]
     lines += _format_section("Nodes", _format_nodes(plan, details=details))
     lines += _format_section("Steps", _format_steps(plan))
@@ -71,7 +73,9 @@ def _format_nodes(plan: Plan, *, details: bool) -> list[str]:
     for role in (step.subject for step in plan.steps if step.kind == "role"):
         if not (nodes := [node for node in plan.nodes if node.role == role]):
             continue
-        components = [f"{item.name} ({item.switch})" for item in plan.components if role in item.roles]
+        components = [
+            f"{item.name} ({item.switch})" for item in plan.components if role in item.roles
+        ]
         lines += wrap_text(f"{role}: {', '.join(components)}", "", "    ")
         for strategy, (symbol, colour, description) in _STRATEGIES.items():
             if not (group := [node for node in nodes if node.strategy == strategy]):
@@ -88,7 +92,12 @@ def _format_nodes(plan: Plan, *, details: bool) -> list[str]:
 def _format_steps(plan: Plan) -> list[str]:
     numbers = {step.name: index for index, step in enumerate(plan.steps, 1)}
     rows = [
-        (numbers[s.name], s.name, ",".join(str(numbers[n]) for n in s.after), _describe_step(plan, s))
+        (
+            numbers[s.name],
+            s.name,
+            ",".join(str(numbers[n]) for n in s.after),
+            _describe_step(plan, s),
+        )
         for s in plan.steps
     ]
     header, *table = format_table(("#", "STEP", "AFTER", "ACTION"), rows)
@@ -117,8 +126,12 @@ def _format_limits(plan: Plan) -> list[str]:
         hosts += f", {policy.max_hosts_in_maintenance_per_rack} in each rack"
     lines = [f"{hosts}; a window of {format_duration(policy.window_s)}"]
     if len(plan.wave_sizes) > 1:
-        sizes = ", ".join(str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes)))
-        lines.append(f"waves of {sizes} hosts; a soak of {format_duration(policy.soak_s)} between them")
+        sizes = ", ".join(
+            str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes))
+        )
+        lines.append(
+            f"waves of {sizes} hosts; a soak of {format_duration(policy.soak_s)} between them"
+        )
     if policy.canary_hosts:
         lines.append(f"canaries: {format_names(policy.canary_hosts)}")
     return lines + [
@@ -142,4 +155,7 @@ def _format_forecast(plan: Plan, forecast: Forecast) -> list[str]:
         lines.append(style("exceeds the window, so it will pause with window_closing", "red"))
     if forecast.smallest_host_limit is None:
         return [*lines, "no host limit fits the window"]
-    return [*lines, f"smallest --max-hosts-in-maintenance that fits: {forecast.smallest_host_limit}"]
+    return [
+        *lines,
+        f"smallest --max-hosts-in-maintenance that fits: {forecast.smallest_host_limit}",
+    ]

@@ -51,10 +51,14 @@ class LogView:
         sections = {}
         for phase in group_phases(status.steps):
             if phase.state != "pending":
-                counts = f" {phase.completed_count}/{phase.total_count}" if phase.total_count else ""
+                counts = (
+                    f" {phase.completed_count}/{phase.total_count}" if phase.total_count else ""
+                )
                 sections[phase.name] = [f"{phase.name} {phase.state}{counts}"]
         soak_end = status.soak_end
-        sections["soak"] = [f"soaking until {format_time(soak_end, status.time)}"] if soak_end else []
+        sections["soak"] = (
+            [f"soaking until {format_time(soak_end, status.time)}"] if soak_end else []
+        )
         headline = {"state": [format_headline(status), *format_blockers(status.blockers)]}
         is_first = not self._shown and status.state in ("running", "rolling_back")
         sections = headline | sections if is_first else sections | headline

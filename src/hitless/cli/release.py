@@ -8,12 +8,17 @@ from hitless.cli.formatting import format_table
 from hitless.cli.options import json_option, report_errors
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.linux.files import write_file
+from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Reboot
-from hitless.releases.build import build_release
+from hitless.releases.build import build_release, get_initial_schema, list_release_numbers
 from hitless.server.client import OperatorClient
 
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+_key_option = click.option(
+    "--key", type=_INPUT_FILE, required=True, help="The Ed25519 private key, as PEM."
+)
 
 
 @click.group()
@@ -23,16 +28,43 @@ def release() -> None:
 
 @release.command("build")
 @click.argument("number", type=int)
-@click.option("--key", type=_INPUT_FILE, required=True, help="The Ed25519 private key, as PEM.")
+@_key_option
 @click.option("--reboot", type=_INPUT_FILE, help="A TOML file with the manifest's reboot keys.")
-@click.option("--output", type=click.Path(dir_okay=False, path_type=Path), help="[NUMBER.bundle]")
+@click.option("--output", type=_OUTPUT_FILE, help="Default: NUMBER.bundle.")
 def build_bundle(number: int, key: Path, reboot: Path | None, output: Path | None) -> None:
     """Pack and sign a release of the built-in cloud."""
     output = output or Path(f"{number}.bundle")
     with report_errors(ValueError):
-        content = build_release(number, key.read_bytes(), load_toml(reboot, Reboot) if reboot else None)
-        write_file(output.absolute(), content)
+        content = build_release(
+            number, key.read_bytes(), load_toml(reboot, Reboot) if reboot else None
+        )
+        write_file(output.absolute(), content, mode=0o644)
     click.echo(output)
+
+
+@release.command("pack")
+@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@_key_option
+@click.option("--output", type=_OUTPUT_FILE, required=True)
+def pack_directory(directory: Path, key: Path, output: Path) -> None:
+    """Pack and sign a directory that has a manifest.toml."""
+    with report_errors(ValueError, TypeError):
+        # Neither the signing key nor an earlier bundle may end up in the bundle.
+        excluded = {key.resolve(), output.resolve()}
+        files = {
+            path.relative_to(directory).as_posix(): path.read_bytes()
+            for path in directory.rglob("*")
+            if path.is_file() and path.resolve() not in excluded
+        }
+        write_file(output.absolute(), pack_bundle(files, key.read_bytes()), mode=0o644)
+    click.echo(output)
+
+
+@release.command("schema")
+@click.argument("number", type=click.Choice([str(item) for item in list_release_numbers()]))
+def show_schema(number: str) -> None:
+    """Print the SQL that creates a new cloud's database."""
+    click.echo(get_initial_schema(int(number)))
 
 
 @release.command("list")

@@ -28,7 +28,8 @@ def format_headline(status: Status) -> str:
     state = style(status.state, _STATE_COLOURS.get(status.state), bold=True)
     if status.direction is None:
         return state
-    return f"{state}: {status.direction} from release {status.source_release} to {status.target_release}"
+    releases = f"release {status.source_release} to {status.target_release}"
+    return f"{state}: {status.direction} from {releases}"
 
 
 def format_status(status: Status) -> list[str]:
@@ -138,4 +139,6 @@ def _format_window(status: Status) -> str:
         if margin_s >= 0
         else style(f"{format_duration(-margin_s)} too late", "red")
     )
-    return f"{text}; expected to finish {format_time(status.expected_finish, status.time)}, {margin}"
+    return (
+        f"{text}; expected to finish {format_time(status.expected_finish, status.time)}, {margin}"
+    )

@@ -247,7 +247,9 @@ async def finalize_upgrade(
 ) -> None:
     """Contract the schema. This ends the ability to roll back."""
     status = await client.get_status()
-    if status.can_roll_back and any(s.name == "hold" and s.state != "pending" for s in status.steps):
+    if status.can_roll_back and any(
+        s.name == "hold" and s.state != "pending" for s in status.steps
+    ):
         question = f"After this, release {status.source_release} cannot be restored."
         confirm(question, yes=yes, expected_answer=f"finalize {status.target_release}")
     elif status.state != "finalized" and (status.can_roll_back or status.direction != "upgrade"):

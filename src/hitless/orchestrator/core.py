@@ -85,7 +85,10 @@ class Orchestrator:
     def list_current_notices(self) -> list[records.Notice]:
         """What a new subscriber has missed."""
         upcoming = self._progress.upcoming.items()
-        return [*(records.UpcomingNodes(*item) for item in upcoming), *self._progress.steps.values()]
+        return [
+            *(records.UpcomingNodes(*item) for item in upcoming),
+            *self._progress.steps.values(),
+        ]
 
     def get_status(self, version: CloudVersion | None = None) -> Status:
         return build_status(

@@ -13,7 +13,6 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi
 
 
-
 class RefusedError(Exception):
     """The command does not fit the current state, and had no effect."""
 

@@ -10,5 +10,3 @@ HookKind = Literal["before_host", "check_host", "after_host"]
 class Hooks(Protocol):
     async def run(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
         """Run the operator's commands of `kind`. After a crash they run again."""
-
-

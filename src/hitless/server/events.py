@@ -38,7 +38,10 @@ async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
             while page := await call.leadership.store.read_page(sequence):
                 sequence = page[-1].sequence
                 yield encoder.encode_lines(page)
-            while call.leadership.get_term() is call.term and len(buffered) < _MAX_BUFFERED_EVENT_COUNT:
+            while (
+                call.leadership.get_term() is call.term
+                and len(buffered) < _MAX_BUFFERED_EVENT_COUNT
+            ):
                 events = [e for e in buffered if not isinstance(e, Entry) or e.sequence > sequence]
                 buffered.clear()
                 has_events.clear()

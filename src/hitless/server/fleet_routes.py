@@ -91,11 +91,18 @@ ENDPOINTS = (
     Endpoint("POST", "/v1/hosts/{host}/defer", "operator", defer_host),
     Endpoint("POST", "/v1/hosts/{host}/undefer", "operator", undefer_host),
     Endpoint(
-        "POST", "/v1/hosts/{host}/remove", "operator", remove_host, RemoveHostReply, RemoveHostRequest
+        "POST",
+        "/v1/hosts/{host}/remove",
+        "operator",
+        remove_host,
+        RemoveHostReply,
+        RemoveHostRequest,
     ),
     Endpoint("GET", "/v1/members", "viewer", list_members, list[Member]),
     Endpoint("DELETE", "/v1/members/{node}/{component}", "operator", remove_member),
     Endpoint("GET", "/v1/nodes/{node}", "viewer", get_node_status, NodeStatus),
     Endpoint("POST", "/v1/nodes/{node}/stage", "operator", stage_node, NodeStatus, ReleaseRequest),
-    Endpoint("POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest),
+    Endpoint(
+        "POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest
+    ),
 )

@@ -116,7 +116,9 @@ async def _call_endpoint(endpoint: Endpoint, leadership: Leadership, request: Re
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
     if (term := leadership.get_term()) is None:
         raise RequestError("not_leader", f"{leadership.config.name} is not the leader")
-    return await term.run_command(endpoint.handler(Call(request, leadership, term, user.name, body)))
+    return await term.run_command(
+        endpoint.handler(Call(request, leadership, term, user.name, body))
+    )
 
 
 async def _read_body(request: Request, body_type: type[T]) -> T:

@@ -86,7 +86,9 @@ async def apply_upgrade(call: Call) -> Status:
 async def roll_back(call: Call) -> Status:
     """Start a rollback."""
     body: RollbackRequest = call.body
-    await call.term.orchestrator.roll_back(body.policy, actor=call.actor, fingerprint=body.fingerprint)
+    await call.term.orchestrator.roll_back(
+        body.policy, actor=call.actor, fingerprint=body.fingerprint
+    )
     return await get_status(call)
 
 
