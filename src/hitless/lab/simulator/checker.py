@@ -114,6 +114,7 @@ class OrderChecker:
         self._require = findings.require
         self._capacity = capacity
         self._in_maintenance: dict[str, tuple[str, str]] = {}  # Node to (role, rack).
+        self._changing_nodes: dict[str, str] = {}  # By role; hosts have their own limit.
         self._roles: dict[str, str] = {}
         self._releases: dict[str, int] = {}
         self._release_counts: collections.Counter[tuple[str, int]] = collections.Counter()
@@ -154,15 +155,24 @@ class OrderChecker:
 
     def observe_node_effect(self, node: str, effect: str, release: int) -> None:
         """`effect` is "switch", "reboot", "install" or "undo", at its start."""
-        self._require((node, effect, release) not in self._effects, "O1", f"second {effect}: {node}")
+        self._require(
+            (node, effect, release) not in self._effects, "O1", f"second {effect}: {node}"
+        )
         self._effects.add((node, effect, release))
-        self._require(node in self._in_maintenance, "O2", f"{effect} of {node} out of maintenance")
+        role = self._roles[node]
+        if role == "host" or effect != "switch":
+            detail = f"{effect} of {node} out of maintenance"
+            self._require(node in self._in_maintenance, "O2", detail)
+        if role != "host" and effect in ("switch", "reboot"):
+            other = self._changing_nodes.setdefault(role, node)
+            self._require(other == node, "O2", f"{node} and {other} change at the same time")
         guests = self._capacity.claims[node].values()
         for guest in (item for item in guests if effect != "switch" or not item.handoff):
             self._require(False, "G1", f"{guest.name} is on {node} during its {effect}")
 
     def observe_release(self, node: str, release: int) -> None:
         role, previous = self._roles[node], self._releases[node]
+        self._changing_nodes.pop(role, None)
         self._require(release >= self._cap, "V1", f"{node} runs {release} at cap {self._cap}")
         if release > previous:
             self._require_schema(release, "expand", f"{node} runs release {release}")

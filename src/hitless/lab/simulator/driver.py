@@ -50,8 +50,8 @@ class SimulatedDriver:
         nodes = self._world.nodes.values()
         return await self._read(lambda: [Node(n.name, n.role, n.name, n.rack) for n in nodes])
 
-    async def list_members(self) -> list[Member]:
-        return await self._read(self._world.list_members)
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        return await self._read(lambda: self._world.list_members(unreachable_only))
 
     async def get_version(self) -> CloudVersion:
         return await self._read(lambda: self._world.version)
@@ -70,7 +70,7 @@ class SimulatedDriver:
             world.version = replace(world.version, cap=release, floor=floor)
 
         def lower_floor() -> None:
-            if silent := [item for item in world.list_members() if not item.reachable]:
+            if silent := world.list_members(unreachable_only=True):
                 subject = f"{silent[0].node}/{silent[0].component}"
                 raise BlockedError(Blocker("member_unreachable", subject, "no acknowledgement"))
             world.version = replace(world.version, floor=world.version.cap)
@@ -231,9 +231,11 @@ class SimulatedDriver:
 
     async def _write(self, label: str, apply_effect: Callable[[], T], latency_s: float = 0) -> T:
         latency_s = latency_s or timings.DATABASE_CALL_S
-        return await self._session.write(
-            f"driver {label}", lambda: self._execute(apply_effect), latency_s
-        )
+
+        async def execute() -> T:
+            return self._execute(apply_effect)
+
+        return await self._session.write(f"driver {label}", execute, latency_s)
 
     def _execute(self, transaction: Callable[[], T]) -> T:
         if self._world.database_outage_count:

@@ -27,7 +27,7 @@ class SimulatedJournal:
     async def append(self, entries: Sequence[Entry]) -> None:
         entries = list(entries)
 
-        def commit() -> None:
+        async def commit() -> None:
             self.confirm_epoch()
             stored = self._world.journal
             for entry in entries:

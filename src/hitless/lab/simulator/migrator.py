@@ -111,7 +111,9 @@ class Migrator:
         working_set_mib = round_mib * guest.plan.working_set_ratio
         for speed in (1, 1 - max_throttle_ratio):
             dirty_mib_per_s = guest.dirty_mib_per_s * speed
-            if predict_precopy(round_mib, dirty_mib_per_s, working_set_mib, link_mib_per_s).converges:
+            if predict_precopy(
+                round_mib, dirty_mib_per_s, working_set_mib, link_mib_per_s
+            ).converges:
                 break
         else:
             return False
@@ -134,7 +136,9 @@ class Migrator:
         for index in range(step_count):
             if is_first:
                 self._report_progress(move, index / step_count)
-            await self._network.transfer(plans[move.source], plans[move.destination], mib / step_count)
+            await self._network.transfer(
+                plans[move.source], plans[move.destination], mib / step_count
+            )
             self._copied_mib[move.migration_id] += mib / step_count
         if is_first:
             self._report_progress(move, 1)

@@ -98,7 +98,7 @@ class SimulatedNode:
         if release == self.unstartable_release != self.release:
             raise NodeRefusedError(f"release {release} does not start on {self.name}")
 
-    def observe(self, step_id: str) -> StepOutcome:
+    async def observe(self, step_id: str) -> StepOutcome:
         return self._outcomes.get(step_id, StepOutcome("unknown"))
 
     async def cancel(self, step_id: str) -> StepOutcome:

@@ -38,7 +38,7 @@ class SimulatedNodeApi:
         await self._command(node, "prepare", lambda target: target.prepare(release))
 
     async def discard_successors(self, node: str) -> None:
-        def discard(target: SimulatedNode) -> None:
+        async def discard(target: SimulatedNode) -> None:
             target.successor_release = ""
 
         await self._command(node, "discard_successors", discard)
@@ -75,7 +75,7 @@ class SimulatedNodeApi:
         raise NodeRefusedError(f"the simulated {component} answers no query")
 
     async def _command(
-        self, name: str, method: str, apply_effect: Callable[[SimulatedNode], T | Awaitable[T]]
+        self, name: str, method: str, apply_effect: Callable[[SimulatedNode], Awaitable[T]]
     ) -> T:
         session = self._session
         boot_id = (await self._wait_for_connection(name)).boot_id
@@ -84,14 +84,14 @@ class SimulatedNodeApi:
             await session.read(SimulatedJournal(session).confirm_epoch, timings.DATABASE_CALL_S)
             self._confirmed_boot_ids[name] = boot_id
 
-        def deliver() -> T | Awaitable[T]:
+        async def deliver() -> T:
             node = self._reach(name)
             if node.boot_id != boot_id:
                 raise NodeUnreachableError(f"the node agent of {name} has restarted")
             if session.epoch < node.epoch:
                 raise StaleEpochError(f"epoch {session.epoch} is older than {node.epoch} on {name}")
             node.epoch = session.epoch
-            return apply_effect(node)
+            return await apply_effect(node)
 
         label = f"node {method} {name}"
         return await session.write(label, deliver, timings.NODE_CALL_S, NodeUnreachableError)

@@ -1,9 +1,8 @@
 """One orchestrator process's connections to the world, where crashes and lost messages occur."""
 
 import asyncio
-import inspect
 from collections.abc import Awaitable, Callable
-from typing import Literal, TypeVar, cast
+from typing import Literal, TypeVar
 
 from hitless.lab.simulator import timings
 from hitless.lab.simulator.world import World
@@ -33,16 +32,15 @@ class Session:
         """A call without an effect, which is answered halfway through its round trip."""
         await self._wait_until_running()
         await asyncio.sleep(latency_s / 2)
-        try:
-            return get_reply()
-        finally:
-            await asyncio.sleep(latency_s / 2)
-            await self._wait_until_running()
+        reply = get_reply()
+        await asyncio.sleep(latency_s / 2)
+        await self._wait_until_running()
+        return reply
 
     async def write(
         self,
         label: str,
-        apply_effect: Callable[[], T | Awaitable[T]],
+        apply_effect: Callable[[], Awaitable[T]],
         latency_s: float,
         error_type: type[ConnectionError] = ConnectionError,
     ) -> T:
@@ -89,7 +87,6 @@ class Session:
         await self.running.wait()
 
 
-async def _deliver(apply_effect: Callable[[], T | Awaitable[T]], delay_s: float) -> T:
+async def _deliver(apply_effect: Callable[[], Awaitable[T]], delay_s: float) -> T:
     await asyncio.sleep(delay_s)
-    result = apply_effect()
-    return cast(T, await result if inspect.isawaitable(result) else result)
+    return await apply_effect()

@@ -56,7 +56,7 @@ class World:
         self.leader_epoch = self.fenced_epoch = 0
         self.database_outage_count = self.schema_lock_count = 0
         self._members: dict[str, list[Member]] = {}
-        self._member_list: list[Member] | None = None
+        self._unreachable_members: dict[str, list[Member]] = {}
         self._build_cloud(first)
 
     def emit(self, event: str, node: str = "", ratio: float = 0) -> None:
@@ -72,13 +72,15 @@ class World:
         node.unstartable_release = new_release if defect == "fails_to_start" else ""
         node.defective_release = new_release if defect == "drops_packets" else ""
 
-    def list_members(self) -> list[Member]:
-        if self._member_list is None:
-            self._member_list = list(itertools.chain.from_iterable(self._members.values()))
-        return self._member_list
+    def list_members(self, unreachable_only: bool = False) -> list[Member]:
+        by_node = self._unreachable_members if unreachable_only else self._members
+        return list(itertools.chain.from_iterable(by_node.values()))
 
     def update_members(self, node: SimulatedNode) -> None:
-        self._members[node.name], self._member_list = node.list_members(), None
+        members = self._members[node.name] = node.list_members()
+        self._unreachable_members[node.name] = [item for item in members if not item.reachable]
+        if not self._unreachable_members[node.name]:
+            del self._unreachable_members[node.name]
 
     def _build_cloud(self, release: str) -> None:
         fleet = self.scenario.fleet
@@ -112,7 +114,8 @@ class World:
     def _create_bundle(self, number: int) -> Bundle:
         """The built-in cloud's roles and components, with commands that are never run."""
         components = importlib.resources.files("hitless.releases") / "components.toml"
-        document = tomllib.loads(components.read_text()) | {"release": str(number)}
+        document = tomllib.loads(components.read_text())
+        document["release"] = str(number)
         for component in document["components"]:
             component["command"] = ["true"]
         if number > self.scenario.upgrade.releases[0]:

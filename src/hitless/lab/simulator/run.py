@@ -1,0 +1,129 @@
+"""`hitless lab simulate`: one scenario from its first apply to its report."""
+
+import asyncio
+import contextlib
+
+from hitless.lab.layout import Layout, expand_scenario
+from hitless.lab.report import Report, decide_result, summarize_values
+from hitless.lab.scenario import Scenario
+from hitless.lab.simulator.bound import compute_drained_mib, compute_lower_bound_s
+from hitless.lab.simulator.leaders import Leaders
+from hitless.lab.simulator.loop import get_time, run_virtual
+from hitless.lab.simulator.operator import Operator
+from hitless.lab.simulator.session import Interceptor
+from hitless.lab.simulator.tenants import Tenants
+from hitless.lab.simulator.world import World
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.plan import Forecast
+from hitless.orchestrator.policy import Policy
+
+_SETTLE_S = 60.0  # After the last state, for delayed requests and stale leaders to show.
+
+
+def simulate_scenario(
+    scenario: Scenario, create_drain_planner: DrainPlannerFactory = create_planner
+) -> Report:
+    """Raises ScenarioError if the scenario's guests do not fit its hosts."""
+    layout = expand_scenario(scenario)
+
+    async def simulate() -> Report:
+        return await Simulation(scenario, layout, create_drain_planner).run()
+
+    return run_virtual(simulate())
+
+
+class Simulation:
+    """Create it on a virtual loop."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        layout: Layout,
+        create_drain_planner: DrainPlannerFactory = create_planner,
+        intercept: Interceptor | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.world = World(scenario, layout)
+        self.leaders = Leaders(self.world, create_drain_planner, intercept)
+        upgrade = scenario.upgrade
+        self.policy = Policy(upgrade.max_hosts_in_maintenance, upgrade.max_hosts_in_maintenance_per_rack, upgrade.soak_s, upgrade.window_s, max_throttle_ratios=upgrade.max_throttle_ratios)
+        self.operator = Operator(self.world, self.leaders, self.policy)
+        self.tenants = Tenants(self.world)
+
+    async def run(self) -> Report:
+        self.tenants.start()
+        await asyncio.sleep(self.scenario.warmup_s)
+        forecast = await self._compute_forecast()
+        start_time = get_time()
+        try:
+            async with asyncio.timeout(self.scenario.deadline_s):
+                await self.operator.run()
+        except TimeoutError:
+            status = self.leaders.current.orchestrator.get_status()
+            detail = f"not done after deadline_s={self.scenario.deadline_s:g}: {status.blockers}"
+            self.world.findings.require(False, "S2", detail)
+        makespan_s = get_time() - start_time
+        await self.tenants.tasks.cancel()
+        await asyncio.sleep(_SETTLE_S)
+        await self.leaders.stop()
+        self._check_end()
+        return self._build_report(makespan_s, forecast)
+
+    async def _compute_forecast(self) -> Forecast | None:
+        release = str(self.scenario.upgrade.releases[1])
+        with contextlib.suppress(BlockedError):
+            plan = await self.leaders.call(lambda leader: leader.create_plan(release, self.policy))
+            return compute_forecast(plan, self.world.ledger.hosts)
+        return None
+
+    def _check_end(self) -> None:
+        world, state = self.world, self.operator.get_state()
+        if state not in ("finalized", "rolled_back", "ready_to_finalize"):
+            return
+        release = str(self.operator.operations[-1].release)
+        unbooted_nodes = [
+            node.name
+            for node in map(world.nodes.__getitem__, sorted(world.reboot_nodes))
+            if (node.booted_release, node.installed_release) != (release, release)
+        ]
+        world.capacity_checker.check_end()
+        world.order_checker.check_end(int(release), unbooted_nodes, state == "finalized")
+        unfinished = [*self.operator.state.maintenances, *self.operator.state.migrations]
+        world.findings.require(not unfinished, "O1", f"the journal leaves {unfinished} unfinished")
+
+    def _build_report(self, makespan_s: float, forecast: Forecast | None) -> Report:
+        world, migrator = self.world, self.world.migrator
+        drained_mib = sum(compute_drained_mib(world.layout).values())
+        extra: dict[str, float] = {
+            "migration_count": len(migrator.pauses_ms),
+            "aborted_migration_count": len(migrator.finished) - len(migrator.pauses_ms),
+            "peak_hosts_in_maintenance": world.order_checker.peak_host_count,
+            "create_count": self.tenants.create_count,
+            "refused_create_count": self.tenants.refused_count,
+            "leader_count": world.leader_epoch,
+        }
+        if forecast:
+            extra["forecast_s"] = round(forecast.duration_s, 1)
+        return Report(
+            result=decide_result(world.findings.violations, []),
+            final_state=self.operator.get_state(),
+            host_count=len(world.layout.hosts),
+            guest_count=len(world.layout.guests),
+            makespan_s=round(makespan_s, 3),
+            soak_s=self.operator.state.operation.soak_s,
+            paused_s=self.operator.state.operation.paused_s,
+            lower_bound_s=compute_lower_bound_s(self.scenario, world.layout),
+            violations=world.findings.violations,
+            operations=self.operator.operations,
+            migration_pause_ms=summarize_values(migrator.pauses_ms),
+            migrated_to_drained_memory_ratio=(
+                round(migrator.migrated_mib / drained_mib, 4) if drained_mib else None
+            ),
+            extra=extra,
+            scenario=self.scenario.name,
+            seed=self.scenario.seed,
+            simulated=True,
+        )
