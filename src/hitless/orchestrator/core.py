@@ -94,7 +94,7 @@ class Orchestrator:
         return build_status(
             self.state,
             self._progress,
-            sequence=self._recorder.committed_sequence,
+            sequence=self.state.sequence,
             epoch=self._recorder.epoch,
             now=self.environment.clock.get_time(),
             version=version,

@@ -186,7 +186,9 @@ class Executor:
             names = {node.name for node in remaining} | (survey.nodes.keys() & state.maintenances)
             if unreachable := {n: survey.unreachable[n] for n in names & survey.unreachable.keys()}:
                 raise BlockedError(*flatten_blockers(unreachable))
-            detail = f"is deferred, and not on release {self._operation.plan.target_release}"
+            if not self._operation.is_rollback:
+                names = set(survey.nodes)  # Nothing confirms what a deferred host runs.
+            detail = f"is deferred, so release {self._operation.plan.target_release} is unconfirmed"
             self._deferred[step.name] = [
                 Blocker("member_version_mismatch", name, detail)
                 for name in sorted(names & state.deferred_hosts)

@@ -59,7 +59,7 @@ class HealthMonitor:
             self._set_healthy(not self.blockers)
             if not self.blockers:
                 self._failing_since = None
-            elif self._is_confirmed(loop.time()) and context.operation.state != "ready_to_finalize":
+            elif self._is_confirmed(loop.time()) and not context.operation.is_holding:
                 context.pause(self.blockers)
             if context.operation.pause and not context.operation.pause.needs_resume:
                 await self._end_transient_pause(context.operation.pause)
@@ -143,7 +143,7 @@ class HealthMonitor:
                 context.recorder.submit(records.Paused(tuple(unique.values()), needs_resume=False))
         elif operation.automatic_resume_count >= MAX_AUTOMATIC_RESUME_COUNT:
             context.pause((), needs_resume=True)
-        elif context.clock.get_time() > operation.window_end:
+        elif context.clock.get_time() > operation.window_end and not operation.is_holding:
             closed = Blocker("window_closing", "window", "the window ended during the pause")
             context.recorder.submit(records.Paused((closed,), needs_resume=True))
         else:

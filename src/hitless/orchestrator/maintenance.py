@@ -158,7 +158,7 @@ class NodeMaintenance:
         checks: list[gates.Check] = [lambda: gates.check_versions(context, node, bundle.manifest)]
         if not versions_only:
             checks.append(lambda: context.driver.check_node(node, self._maintenance.baseline))
-            checks.append(self._check_cloud)
+            checks.append(context.driver.check_cloud)
             if context.environment.hooks:
                 checks.append(lambda: self._run_hooks("check_host", bundle))
             if has_rebooted:
@@ -166,14 +166,17 @@ class NodeMaintenance:
         timeout_s = gates.BOOT_GATE_TIMEOUT_S if has_rebooted else gates.SWITCH_GATE_TIMEOUT_S
         known_blockers = self._start.known_blockers
         if blockers := await gates.run_gate(context, node, checks, timeout_s, known_blockers):
-            # A silent member proves nothing about the release, and a host cannot break the API.
-            external = ["member_unreachable", *["api_unhealthy"] * self._start.runs_guests]
-            if causes := [blocker for blocker in blockers if blocker.reason in external]:
+            # A process that runs and is silent proves nothing about the release, and a host cannot
+            # break the API. Such a gate is repeated once the cause is gone.
+            causes = [
+                item
+                for item in blockers
+                if item.reason == "member_unreachable"
+                or (item.reason == "api_unhealthy" and self._start.runs_guests)
+            ]
+            if causes and not await self.actions.call(checks[0]):
                 raise BlockedError(*causes)
-            raise _NodeFailedError(*blockers)
-
-    async def _check_cloud(self) -> list[Blocker]:
-        return await self._context.driver.check_cloud()
+            raise _NodeFailedError(*[item for item in blockers if item not in causes] or blockers)
 
     async def _run_hooks(self, kind: HookKind, bundle: Bundle | None = None) -> list[Blocker]:
         if not self._start.runs_guests:

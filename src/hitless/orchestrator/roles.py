@@ -173,7 +173,8 @@ class RoleRunner:
     async def _admit(self, node: NodePlan) -> bool:
         context = self._context
         try:
-            context.check_window(node.name, self._estimate_duration_s(node))
+            if not context.operation.is_holding:  # A reverted host is repaired at any time.
+                context.check_window(node.name, self._estimate_duration_s(node))
         except BlockedError:
             if self._list_maintenances(active=True):
                 return False

@@ -63,6 +63,10 @@ class Operation:
         return self.is_finalize_requested or self.policy.finalize
 
     @property
+    def is_holding(self) -> bool:
+        return self.is_ready and not self.may_finalize
+
+    @property
     def is_activated(self) -> bool:
         return "activate" in self.finished_steps
 
@@ -72,7 +76,7 @@ class Operation:
             return self.result
         if self.pause:
             return "paused"
-        if self.is_ready and not self.may_finalize:
+        if self.is_holding:
             return "ready_to_finalize"
         return "rolling_back" if self.is_rollback else "running"
 

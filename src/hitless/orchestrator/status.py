@@ -67,7 +67,7 @@ class MaintenanceStatus(msgspec.Struct, frozen=True):
 
 class Status(msgspec.Struct, frozen=True):
     state: State
-    sequence: int  # Of the last committed journal entry.
+    sequence: int  # Of the last journal entry.
     epoch: int
     time: float
     version: CloudVersion | None = None  # As last observed.

@@ -33,7 +33,9 @@ async def get_status(call: Call) -> Status:
     with contextlib.suppress(ConnectionError, TimeoutError):
         async with asyncio.timeout(_VERSION_TIMEOUT_S):
             version = await call.term.driver.get_version()
-    return call.term.forecaster.add_to_status(call.term.orchestrator.get_status(version))
+    status = call.term.orchestrator.get_status(version)
+    await call.term.orchestrator.environment.recorder.commit()  # Report only what is durable.
+    return call.term.forecaster.add_to_status(status)
 
 
 async def get_history(call: Call) -> list[Entry]:
