@@ -123,8 +123,8 @@ class ComputeAgent(AgentBase):
 
     async def _watch_storage(self) -> None:
         """Compare the attachments with each new storage agent, whose state may be old or empty."""
-        self._host.attachments = await retry_until_answered(self._host.fetch_attachments)
-        peer = await self._host.storage.get_peer()
+        peer = await retry_until_answered(self._host.storage.get_peer)
+        self._host.attachments = await self._host.fetch_attachments()
         for controller in self._controllers.values():
             controller.schedule()
         self._cleanup_due.set()

@@ -1,0 +1,222 @@
+"""The compute agent with a real storage agent, and scripted network agent and hypervisor."""
+
+import asyncio
+import shutil
+
+import msgspec
+import pytest
+
+from hitless.cloud.checks import GUESTS_QUERY
+from hitless.cloud.compute.agent import ComputeAgent
+from hitless.cloud.hypervisor import messages as hypervisor
+from hitless.cloud.local import serve_locally
+from hitless.cloud.messages import (
+    Acknowledgement,
+    GuestReport,
+    GuestSpec,
+    HostState,
+    MigrationReport,
+    MigrationSpec,
+    VolumeSpec,
+)
+from hitless.cloud.network import messages as network
+from hitless.rpc.peer import RemoteError
+from tests.agents.support import (
+    Conductor,
+    NodeFiles,
+    connect_agent,
+    import_release,
+    query_problems,
+    start_agent,
+    start_storage_agent,
+)
+from tests.support.waiting import wait_until
+
+
+class Host:
+    def __init__(self, directory, nbd_address):
+        self.files, self.nbd_address = NodeFiles(directory, "host", "host"), nbd_address
+        self.conductor = Conductor()
+        self.conductor.state = HostState(0, ())
+        self.guests, self.connected_guest_ids, self.requests = {}, set(), []
+        self.discovery_complete = True
+        self.refusal = None
+
+    async def start(self):
+        self.storage = await start_storage_agent(self.files, 1)
+        hypervisor_handlers = dict.fromkeys(hypervisor.HYPERVISOR_REQUESTS, self._answer)
+        network_handlers = dict.fromkeys(network.NETWORK_REQUESTS, self._answer)
+        stand_in = self._create_agent("stand_in", 1)
+        self.listeners = [
+            await serve_locally(stand_in, {}, hypervisor.SOCKET_NAME, hypervisor_handlers),
+            await serve_locally(stand_in, {}, network.SOCKET_NAME, network_handlers),
+        ]
+        await self.start_compute_agent(1)
+
+    def _create_agent(self, component, release):
+        context = self.files.create_context(component, release)
+        return ComputeAgent(context, import_release(release, "messages").CODEC)
+
+    async def start_compute_agent(self, release):
+        self.compute = self._create_agent("compute_agent", release)
+        await connect_agent(self.compute, self.conductor).prepare()
+        await start_agent(self.compute)
+
+    async def _answer(self, peer, request):
+        match request:
+            case hypervisor.WatchGuests(revision):
+                await wait_until(
+                    lambda: self.discovery_complete and revision != self._hash_guests()
+                )
+                return hypervisor.GuestList(self._hash_guests(), tuple(self.guests.values()))
+            case network.ListPorts():
+                return network.PortList(tuple(self.connected_guest_ids))
+            case network.ConnectPort(guest_id):
+                self.connected_guest_ids.add(guest_id)
+            case hypervisor.StartGuest(guest):
+                self.guests[guest.guest_id] = GuestReport(guest.guest_id, "running")
+            case hypervisor.DeleteGuest(guest_id):
+                self.guests.pop(guest_id, None)
+            case hypervisor.AdvanceMigration() if self.refusal:
+                raise self.refusal
+        self.requests.append(type(request).__name__)
+        return Acknowledgement()
+
+    def _hash_guests(self):
+        return abs(hash(tuple(self.guests.values())))
+
+    def build_guest(self, state, phase=None, *, incoming=False, guest_id="guest"):
+        ends = ("other", "host") if incoming else ("host", "other")
+        migration = MigrationSpec("m", phase, *ends, "127.0.0.1:1", 100) if phase else None
+        volume = VolumeSpec(f"{guest_id}-volume", 1, self.nbd_address, guest_id)
+        return GuestSpec(guest_id, 8, "10.128.0.2", volume, "", state, migration)
+
+    def set_desired(self, *arguments, **keywords):
+        self.conductor.update_state(guests=(self.build_guest(*arguments, **keywords),))
+
+    def list_reports(self):
+        return [report for request in self.conductor.reports for report in request.guests]
+
+    def list_modes(self):
+        return [attachment.mode for attachment in self.storage._attachments.values()]
+
+    async def wait_for_report(self, state, status=None):
+        await wait_until(lambda: self.list_reports()[-1:] == [build_report(state, status)])
+
+    async def create_guest(self):
+        self.set_desired("starting")
+        await self.wait_for_report("running")
+        self.set_desired("running")
+
+
+def build_report(state, status=None):
+    return GuestReport("guest", state, migration=MigrationReport("m", status) if status else None)
+
+
+@pytest.fixture
+async def host(tmp_path, nbd_address):
+    created = Host(tmp_path, nbd_address)
+    await created.start()
+    yield created
+    await created.compute.stop()
+    await created.storage.stop()
+    for listener in created.listeners:
+        listener.close()
+
+
+async def test_create_delete_and_erase(host):
+    await host.create_guest()
+    assert (host.requests, host.list_modes()) == (["StartGuest", "ConnectPort"], ["writer"])
+    assert await query_problems(host.compute, GUESTS_QUERY) == ()
+    host.set_desired("deleted")
+    await host.wait_for_report("deleted")
+    assert (host.guests, host.list_modes()) == ({}, [])
+    host.conductor.update_state(guests=(), erased_volumes=(host.build_guest("deleted").volume,))
+    await wait_until(lambda: host.conductor.reports[-1].erased_volume_ids == ("guest-volume",))
+
+
+async def test_unusable_volume_blocks_only_its_own_guest(host):
+    blocked = host.build_guest("starting", guest_id="blocked")
+    volume = msgspec.structs.replace(blocked.volume, size_gb=1000)
+    blocked = msgspec.structs.replace(blocked, volume=volume)
+    host.conductor.update_state(guests=(blocked, host.build_guest("starting")))
+    await host.wait_for_report("running")
+    assert list(host.guests) == ["guest"]
+
+
+async def test_absence_deletes_nothing(host):
+    await host.create_guest()
+    host.conductor.update_state(guests=())
+    await host.compute.stop()
+    await host.start_compute_agent(2)
+    await asyncio.sleep(0.3)
+    assert (list(host.guests), host.list_modes()) == (["guest"], ["writer"])
+
+
+async def test_lost_guest_is_reported_and_not_launched_again(host):
+    host.set_desired("running")
+    await host.wait_for_report("exited")
+    assert host.requests == []
+    assert "guest guest is absent in the hypervisor" in await query_problems(
+        host.compute, GUESTS_QUERY
+    )
+
+
+async def test_old_storage_state_is_resynchronized(host, tmp_path):
+    state_directory = host.files.directory / "storage_agent"
+    host.set_desired("starting", guest_id="gone")
+    await wait_until(host.list_reports)
+    shutil.copytree(state_directory, tmp_path / "backup")
+    host.set_desired("deleted", guest_id="gone")
+    await wait_until(lambda: not host.list_modes())
+    await host.create_guest()
+
+    await host.storage.stop()
+    shutil.copytree(tmp_path / "backup", state_directory, dirs_exist_ok=True)
+    host.storage = await start_storage_agent(host.files, 1)
+    await wait_until(lambda: list(host.storage._attachments) == ["guest-volume"])
+    assert host.requests.count("DeleteGuest") == 1
+
+
+async def test_destination_restarted_after_cutover_adopts_the_guest(host):
+    """kubevirt/kubevirt#18763: discovery is delayed, so the new agent knows of no guest."""
+    host.guests["guest"] = build_report("incoming", "listening")
+    host.set_desired("running", "preparing", incoming=True)
+    await host.wait_for_report("incoming", "listening")
+    assert (host.list_modes(), host.connected_guest_ids) == (["standby"], {"guest"})
+
+    await host.compute.stop()
+    host.conductor.reports.clear()
+    host.guests["guest"], host.discovery_complete = build_report("running", "finished"), False
+    host.set_desired("running")
+    await host.start_compute_agent(1)
+    await asyncio.sleep(0.3)
+    assert (host.list_reports(), host.list_modes()) == ([], ["standby"])
+    host.discovery_complete = True
+    await host.wait_for_report("running")
+    await wait_until(lambda: host.list_modes() == ["writer"])
+    assert set(host.requests) == {"AdvanceMigration", "ConnectPort"}
+
+
+async def test_source_detaches_only_after_the_hypervisor_has_finished(host):
+    await host.create_guest()
+    host.set_desired("running", "copying")
+    host.guests["guest"] = build_report("departed", "switched")
+    await host.wait_for_report("departed", "switched")
+    host.set_desired("running", "completed")
+    await asyncio.sleep(0.3)
+    assert host.list_modes() == ["standby"]
+    del host.guests["guest"]
+    await host.wait_for_report("departed", "finished")
+    assert host.list_modes() == []
+
+
+async def test_destination_that_cannot_prepare_aborts_and_cleans_up(host):
+    host.refusal = RemoteError("launch_failed", "out of memory")
+    host.set_desired("running", "preparing", incoming=True)
+    (report,) = await wait_until(host.list_reports)
+    assert (report.migration.status, report.migration.detail) == ("aborted", "out of memory")
+    host.refusal = None
+    host.set_desired("running", "aborted", incoming=True)
+    await host.wait_for_report("departed", "finished")
+    assert host.list_modes() == []

@@ -1,0 +1,255 @@
+import contextlib
+import socket
+import time
+
+import msgspec
+import pytest
+
+from hitless.cloud.messages import ReportPorts, ReportRoutes, Route, RouteState, SecurityRule
+from hitless.cloud.network import agent as network_agent
+from tests.agents.overlay import (
+    ALLOW_ECHO,
+    CLIENT_ADDRESS,
+    DENIED_PORT,
+    ECHO_PORT,
+    Overlay,
+    assert_no_loss,
+    wait_until,
+)
+from tests.agents.support import Conductor
+
+EVERY_RELEASE = pytest.mark.parametrize("overlay", [1, 2, 3], indirect=True)
+ALLOW_DENIED_PORT = (SecurityRule("udp", DENIED_PORT, DENIED_PORT, "0.0.0.0/0"),)
+
+
+@pytest.fixture
+def overlay(request, tmp_path):
+    with contextlib.closing(Overlay(tmp_path, getattr(request, "param", 1))) as created:
+        created.wait_until_applied()
+        yield created
+
+
+def list_paths(overlay):
+    first, second, third = overlay.guests
+    outside_paths = [(overlay.client, guest.floating_address) for guest in overlay.guests]
+    return [*outside_paths, (first, second.address), (first, third.floating_address)]
+
+
+def is_received(server, timeout_s=0.2):
+    server.settimeout(timeout_s)
+    with contextlib.suppress(TimeoutError):
+        return bool(server.recv(100))
+    return False
+
+
+@EVERY_RELEASE
+def test_only_permitted_traffic_passes(overlay):
+    for source, address in list_paths(overlay):
+        assert source.is_answered(address, timeout_s=5, payload=bytes(4000))  # In fragments.
+        assert not source.is_answered(address, DENIED_PORT, timeout_s=0.05)
+    assert all(node.query_problems() == () for node in overlay.nodes)
+    assert ReportRoutes(5) in overlay.gateways[0].conductor.reports
+    assert ReportPorts({"guest4": 1}) in overlay.hosts[1].conductor.reports
+
+
+@EVERY_RELEASE
+def test_overlapping_and_invalid_rules(overlay):
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    rules = (
+        SecurityRule("udp", 1, 8, "192.0.2.77/24"),
+        SecurityRule("udp", 8, 9, "192.0.0.0/8"),
+        SecurityRule("udp", 8, 9, "192.0.0.0/8"),
+        SecurityRule("icmp", 0, 0, "0.0.0.0/0"),
+        SecurityRule("udp", 7, 7, "0.0.0.0/0 accept; flush ruleset"),
+        SecurityRule("udp", 7, 70000, "0.0.0.0/0"),
+    )
+    host.conductor.update_state(ports=(guest.build_port(rules, 2),))
+    wait_until(lambda: ReportPorts({guest.guest_id: 2}) in host.conductor.reports)
+    assert overlay.client.is_answered(guest.floating_address, DENIED_PORT, timeout_s=5)
+    assert not overlay.guests[0].is_answered(guest.address)
+    assert host.query_problems() == ()
+
+
+@EVERY_RELEASE
+def test_guest_cannot_spoof_or_reach_nodes(overlay):
+    guest, neighbour, _ = overlay.guests
+    outside_server = overlay.client.open_socket(address=("", 9000))
+    guest.open_socket().sendto(b"genuine", (CLIENT_ADDRESS, 9000))
+    assert outside_server.recvfrom(100)[1][0] == guest.floating_address
+
+    guest.configure(f"address add {neighbour.address}/32 dev lo")
+    guest.open_socket(address=(neighbour.address, 0)).sendto(b"spoofed", (CLIENT_ADDRESS, 9000))
+    assert not is_received(outside_server)
+
+    servers = [node.open_socket(address=("", 9000)) for node in overlay.nodes]
+    for address in [*(node.tunnel_address for node in overlay.nodes), "192.0.2.11", "192.0.2.12"]:
+        guest.open_socket().sendto(b"probe", (address, 9000))
+    overlay.client.open_socket().sendto(b"probe", ("192.0.2.11", 9000))
+    assert not any(is_received(server, 0.05) for server in servers)
+
+    overlay.client.configure(f"route add {guest.address} via 192.0.2.11")
+    inside_server = guest.open_socket(address=("", 9000))
+    overlay.hosts[0].conductor.update_state(
+        ports=(guest.build_port((SecurityRule("udp", 9000, 9000, "0.0.0.0/0"),)),)
+    )
+    overlay.wait_until_applied()
+    overlay.client.open_socket().sendto(b"untranslated", (guest.address, 9000))
+    overlay.client.open_socket().sendto(b"translated", (guest.floating_address, 9000))
+    assert inside_server.recv(100) == b"translated"
+
+
+def test_upgrade_and_rollback_lose_nothing(overlay):
+    with assert_no_loss(*list_paths(overlay)):
+        for release in (2, 3, 2, 1):
+            for node in overlay.nodes:
+                node.switch_agent(node.prepare_agent(release))
+                assert node.query_problems() == ()
+            for node in overlay.nodes:
+                wait_until(lambda node=node: len(node.list_generations()) == 1)
+                assert node.list_generations()[0].startswith(f"r{release}_")
+            assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT, timeout_s=0.05)
+
+
+def test_rule_changes_around_a_switch_are_kept(overlay):
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    successor = host.prepare_agent(2)
+    host.conductor.update_state(ports=(guest.build_port(ALLOW_ECHO + ALLOW_DENIED_PORT, 2),))
+    wait_until(lambda: overlay.client.is_answered(guest.floating_address, DENIED_PORT))
+    time.sleep(0.2)  # The predecessor's audit must spare the idle successor's generation.
+    assert len(host.list_generations()) == 2
+
+    host.stop_agent()
+    host.conductor.update_state(ports=(guest.build_port(ALLOW_DENIED_PORT, 3),))
+    host.switch_agent(successor)
+    wait_until(lambda: ReportPorts({guest.guest_id: 3}) in host.conductor.reports)
+    assert overlay.client.is_answered(guest.floating_address, DENIED_PORT, timeout_s=5)
+    assert not overlay.client.is_answered(guest.floating_address)
+
+
+def test_old_rules_forward_until_the_state_arrives(overlay):
+    """ovn-org/ovn#252: computing the rules after a restart outlasts every timeout."""
+    with assert_no_loss(*list_paths(overlay)):
+        for node in overlay.gateways[0], overlay.hosts[0]:
+            generations, delayed = node.list_generations(), Conductor()
+            node.switch_agent(node.prepare_agent(2, delayed))
+            assert node.query_problems() == ("no conductor has sent the desired state",)
+            assert node.list_generations() == generations
+            delayed.state = node.conductor.state
+            wait_until(lambda node=node: node.query_problems() == ())
+
+
+@pytest.mark.parametrize("defect", ["omits", "older"])
+def test_incomplete_or_stale_view_is_not_activated(overlay, defect):
+    """cilium/cilium#5290: a restarted agent receives half of the ports."""
+    with assert_no_loss(*list_paths(overlay)):
+        for node, field in (overlay.gateways[0], "routes"), (overlay.hosts[0], "ports"):
+            state, defective = node.conductor.state, Conductor()
+            revision = state.revision - (defect == "older")
+            changes = {"revision": revision, field: getattr(state, field)[:1]}
+            defective.state = msgspec.structs.replace(state, **changes)
+            node.switch_agent(node.prepare_agent(2, defective))
+            (problem,) = node.query_problems()
+            assert defect in problem
+            defective.update_state(**{field: getattr(state, field)})
+            wait_until(lambda node=node: node.query_problems() == ())
+
+
+def test_only_explicit_deletion_removes_a_guest(overlay):
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    host.conductor.update_state(ports=())
+    overlay.wait_until_applied()
+    assert overlay.client.is_answered(guest.floating_address, timeout_s=5)
+
+    host.conductor.update_state(ports=(guest.build_port(deleted=True),))
+    overlay.update_routes(Route(guest.address, guest.floating_address, ""))
+    overlay.wait_until_applied()
+    assert not overlay.client.is_answered(guest.floating_address)
+    for node in overlay.nodes:
+        installed = node.execute("nft", "list ruleset") + node.execute("ip", "r", "l", "t", "all")
+        assert guest.address not in installed
+
+
+@EVERY_RELEASE
+def test_outbound_flows_follow_a_migration(overlay):
+    """The peer sends first afterwards, so the destination has seen nothing of either flow."""
+    guest, (source, destination) = overlay.guests[0], overlay.hosts
+    listener = overlay.client.open_socket(socket.SOCK_STREAM, ("", 9000))
+    listener.listen()
+    stream = guest.open_socket(socket.SOCK_STREAM)
+    stream.connect((CLIENT_ADDRESS, 9000))
+    server, datagram = overlay.client.open_socket(address=("", 9000)), guest.open_socket()
+    datagram.sendto(b"request", (CLIENT_ADDRESS, 9000))
+    reply_address = server.recvfrom(100)[1]
+    overlay.client.open_socket().sendto(b"unsolicited", reply_address)
+    assert not is_received(datagram)
+
+    source.configure(f"link delete {guest.interface}")
+    guest.attach(destination)
+    ports = (*destination.conductor.state.ports, guest.build_port(incoming=True))
+    destination.conductor.update_state(ports=ports)
+    overlay.update_routes(Route(guest.address, guest.floating_address, destination.tunnel_address))
+    overlay.wait_until_applied()
+    with listener.accept()[0] as accepted:
+        accepted.sendall(b"pushed")
+        assert stream.recv(100) == b"pushed"
+    server.sendto(b"reply", reply_address)
+    assert is_received(datagram, 5)
+
+
+def list_uplinks(host):
+    words = host.execute("ip", "route", "list", "table", "101").split()
+    return [words[index + 1] for index, word in enumerate(words) if word == "dst"]
+
+
+def test_traffic_leaves_a_draining_or_dead_network_node(overlay):
+    first, second = overlay.gateways
+    both = [first.tunnel_address, second.tunnel_address]
+    with assert_no_loss(*list_paths(overlay)):
+        first.conductor.update_state(draining=True)
+        wait_until(lambda: all(list_uplinks(host) == both[1:] for host in overlay.hosts))
+        assert "192.0.2.111" not in first.execute("ip", "address")
+        first.conductor.update_state(draining=False)
+        wait_until(lambda: all(list_uplinks(host) == both for host in overlay.hosts))
+
+    # A restarted agent knows the network nodes even without a conductor.
+    overlay.hosts[0].switch_agent(overlay.hosts[0].prepare_agent(1, Conductor()))
+    second.configure("link set tunnel down")
+    overlay.route_through(11)
+    wait_until(lambda: all(list_uplinks(host) == both[:1] for host in overlay.hosts))
+    assert all(source.is_answered(address, timeout_s=5) for source, address in list_paths(overlay))
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        ("nft", "flush ruleset"),
+        ("nft", "insert rule inet hitless dispatch accept"),
+        ("nft", "flush set inet hitless {prefix}senders"),
+        ("ip", "route", "flush", "table", "100"),
+        ("ip", "route", "flush", "table", "101"),
+    ],
+)
+def test_query_detects_damage_and_audit_repairs_it(overlay, damage, monkeypatch):
+    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
+    host = overlay.hosts[0]
+    host.switch_agent(host.prepare_agent(1))
+    wait_until(lambda: len(host.list_generations()) == 1)
+    host.execute(*(word.format(prefix=host.list_generations()[0]) for word in damage))
+    assert host.query_problems() != ()
+
+    host.conductor.update_state()  # Any change schedules an audit.
+    wait_until(lambda: host.query_problems() == ())
+    assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
+    assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT)
+
+
+def test_network_node_switches_9000_guests(overlay):
+    gateway = overlay.gateways[0]
+    suffixes = [f"{index // 256}.{index % 256}" for index in range(256, 9256)]
+    routes = [Route(f"10.128.{suffix}", f"100.64.{suffix}", "172.16.0.22") for suffix in suffixes]
+    gateway.conductor.state = RouteState(6, (*gateway.conductor.state.routes, *routes))
+    overlay.route_through(11)
+    with assert_no_loss(*list_paths(overlay)):
+        gateway.switch_agent(gateway.prepare_agent(2))
+        wait_until(lambda: gateway.query_problems() == ())
+    assert gateway.execute("ip", "route", "list", "table", "100").count("encap") == 9003

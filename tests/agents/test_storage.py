@@ -1,0 +1,113 @@
+import os
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hitless.cloud.checks import ATTACHMENTS_QUERY
+from hitless.cloud.local import LocalClient
+from hitless.cloud.messages import VolumeSpec
+from hitless.cloud.storage.messages import (
+    SOCKET_NAME,
+    Attachment,
+    AttachmentList,
+    AttachVolume,
+    DetachVolume,
+    EraseVolume,
+    ListAttachments,
+)
+from hitless.compat.codec import UnreadableFormatError
+from hitless.rpc.peer import RemoteError
+from tests.agents.support import NodeFiles, import_release, query_problems, start_storage_agent
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def files(tmp_path):
+    return NodeFiles(tmp_path, "host", "host")
+
+
+def build_attachment(address, name, guest_id="guest", size_gb=3):
+    return Attachment(guest_id, VolumeSpec(name, size_gb, address, name), "writer")
+
+
+async def call_agent(agent, request):
+    return await LocalClient(agent, SOCKET_NAME).call(request)
+
+
+async def list_volume_ids(agent):
+    listing = await call_agent(agent, ListAttachments())
+    return sorted(attachment.volume.volume_id for attachment in listing.attachments)
+
+
+def list_state_files(files):
+    return sorted(path.name for path in (files.directory / "storage_agent").glob("attachments*"))
+
+
+async def test_volume_has_one_guest_and_is_erased_only_when_detached(files, nbd_address, tmp_path):
+    agent = await start_storage_agent(files, 1)
+    attachment = build_attachment(nbd_address, "a")
+    for _ in range(2):
+        await call_agent(agent, AttachVolume(attachment))
+    with open(tmp_path / "exports/a", "r+b", buffering=0) as export:
+        offsets = (0, 3 * 10**9 - 4)
+        for offset in offsets:
+            os.pwrite(export.fileno(), b"data", offset)
+        await call_agent(agent, DetachVolume("other", "a"))
+        second_writer = AttachVolume(build_attachment(nbd_address, "a", "other"))
+        for request in second_writer, EraseVolume(attachment.volume):
+            with pytest.raises(RemoteError, match="volume a is attached to guest guest"):
+                await call_agent(agent, request)
+        await call_agent(agent, DetachVolume("guest", "a"))
+        assert [os.pread(export.fileno(), 4, offset) for offset in offsets] == [b"data"] * 2
+        await call_agent(agent, EraseVolume(attachment.volume))
+        assert [os.pread(export.fileno(), 4, offset) for offset in offsets] == [bytes(4)] * 2
+    await agent.stop()
+
+
+async def test_unusable_export_is_not_attached(files, nbd_address):
+    agent = await start_storage_agent(files, 1)
+    with pytest.raises(RemoteError, match="less than size_gb=6"):
+        await call_agent(agent, AttachVolume(build_attachment(nbd_address, "a", size_gb=6)))
+    assert await list_volume_ids(agent) == []
+    await agent.stop()
+
+
+@pytest.mark.parametrize("old", [1, 2])
+async def test_previous_release_starts_on_the_state_of_an_activated_one(files, nbd_address, old):
+    """etcd-io/etcd#11716. `stop` converts nothing, so each switch is also a crash."""
+    new, expected = old + 1, []
+    for release, name in (old, "a"), (new, "b"), (old, "c"), (new, "d"):
+        agent = await start_storage_agent(files, release, cap=release, contracted=old)
+        assert await list_volume_ids(agent) == expected
+        await call_agent(agent, AttachVolume(build_attachment(nbd_address, name)))
+        expected.append(name)
+        assert list_state_files(files) == [f"attachments.v{v}" for v in range(old, release + 1)]
+        assert await query_problems(agent, ATTACHMENTS_QUERY) == ()
+        await agent.stop()
+
+    agent = await start_storage_agent(files, new, cap=new, contracted=new)
+    await wait_until(lambda: list_state_files(files) == [f"attachments.v{new}"])
+    assert await list_volume_ids(agent) == expected
+    (files.directory / f"storage_agent/attachments.v{new}").write_bytes(b"corrupt")
+    assert len(await query_problems(agent, ATTACHMENTS_QUERY)) == len(expected)
+    await agent.stop()
+
+
+VOLUMES = st.builds(
+    VolumeSpec, st.text(), st.integers(1, 10**6), st.sampled_from(["a:1", "b:2"]), st.text()
+)
+
+
+@settings(derandomize=True, max_examples=50, deadline=None)
+@given(
+    st.lists(st.builds(Attachment, volume=VOLUMES), unique_by=lambda item: item.volume.volume_id),
+    st.sampled_from([(2, 1, 2), (2, 2, 1), (3, 2, 3), (3, 3, 2)]),
+)
+def test_state_formats_are_lossless_and_incompatible(attachments, versions):
+    release, version, other_version = versions
+    codec = import_release(release, "attachments").STATE_CODEC
+    content = codec.encode(AttachmentList(tuple(attachments)), version)
+    assert set(codec.decode(content, AttachmentList, version).attachments) == set(attachments)
+    with pytest.raises(UnreadableFormatError):
+        codec.decode(content, AttachmentList, other_version)
