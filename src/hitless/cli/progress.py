@@ -16,6 +16,7 @@ from hitless.cli.options import EXIT_BLOCKED, EXIT_TIMEOUT, json_option
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.cli.status_view import format_headline, format_status, group_phases
 from hitless.orchestrator import records
+from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import State, Status
 from hitless.server.client import OperatorClient
 
@@ -189,23 +190,6 @@ async def show_history(
 
 
 def format_entry(entry: records.Entry) -> str:
-    record = entry.record
-    fields = msgspec.to_builtins(record)
-    kind = fields.pop("type")
-    if isinstance(record, records.OperationStarted):
-        plan = record.plan
-        text = f"{plan.direction} {plan.source_release} -> {plan.target_release}"
-        text += f" plan={plan.fingerprint[:12]}"
-    elif isinstance(record, records.Paused | records.NodeFailed):
-        text = "; ".join(f"{b.reason} {b.subject}: {b.detail}" for b in record.blockers)
-    else:
-        fields |= fields.pop("move", {}) | fields.pop("policy", {})
-        if "window_end" in fields:
-            fields["window_end"] = format_time(fields["window_end"], entry.time)
-        text = " ".join(
-            f"{name}={round(value, 1) if isinstance(value, float) else value}"
-            for name, value in fields.items()
-            if name != "baseline" and value not in ("", None, (), [], {})
-        )
     actor = f" (by {entry.actor})" if entry.actor else ""
-    return escape_controls(f"{entry.sequence:>6} {format_time(entry.time)} {kind} {text}{actor}")
+    description = describe_record(entry.record)
+    return escape_controls(f"{entry.sequence:>6} {format_time(entry.time)} {description}{actor}")
