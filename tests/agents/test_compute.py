@@ -220,3 +220,9 @@ async def test_destination_that_cannot_prepare_aborts_and_cleans_up(host):
     host.set_desired("running", "aborted", incoming=True)
     await host.wait_for_report("departed", "finished")
     assert host.list_modes() == []
+
+
+async def test_destination_that_runs_the_guest_contradicts_an_abort(host):
+    host.guests["guest"] = build_report("running")
+    host.set_desired("running", "aborted", incoming=True)
+    await host.wait_for_report("running", "switched")

@@ -76,13 +76,18 @@ class GuestController:
         if spec.migration is not None:
             await self._migrate(spec, spec.migration)
         elif spec.state == "deleted":
-            await self._host.hypervisor.call(DeleteGuest(spec.guest_id))
-            await self._host.detach_volume(spec.guest_id, spec.volume.volume_id)
-            self._publish(GuestReport(spec.guest_id, "deleted"))
+            await self._delete(spec)
         elif spec.state == "starting":
             await self._start(spec)
         else:
             await self._adopt(spec)
+
+    async def _delete(self, spec: GuestSpec) -> None:
+        if self._executed_spec != spec:
+            await self._host.hypervisor.call(DeleteGuest(spec.guest_id))
+            self._executed_spec = spec
+        await self._host.detach_volume(spec.guest_id, spec.volume.volume_id)
+        self._publish(GuestReport(spec.guest_id, "deleted"))
 
     async def _start(self, spec: GuestSpec) -> None:
         await self._host.attach_volume(spec, "writer")
@@ -140,6 +145,12 @@ class GuestController:
         observed = (await self._host.fetch_guests()).get(spec.guest_id)
         observed = observed or GuestReport(spec.guest_id, "departed")
         progress = observed.migration
+        aborted_here = migration.phase == "aborted" and migration.destination == self._node
+        if aborted_here and observed.state == "running":
+            # The source switched and was then removed, before either end had reported it.
+            switched = MigrationReport(migration.migration_id, "switched")
+            self._publish(msgspec.structs.replace(observed, migration=switched))
+            return
         finished = MigrationReport(migration.migration_id, "finished")
         if progress and progress.migration_id == migration.migration_id:
             if progress.status != "finished":

@@ -6,10 +6,10 @@ import os
 import struct
 from collections.abc import AsyncIterator
 
+from hitless.cloud.hypervisor.nbd import BYTES_PER_GB
 from hitless.cloud.messages import VolumeSpec
 from hitless.rpc.peer import split_address
 
-BYTES_PER_GB = 10**9
 _TIMEOUT_S = 10.0  # For the handshake, and for each command.
 _GREETING_MAGIC = b"NBDMAGICIHAVEOPT"
 _HANDSHAKE_FLAGS = 0x3  # Fixed newstyle, no zeroes.
