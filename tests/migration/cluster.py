@@ -188,8 +188,8 @@ class Migration:
         await wait_until(is_removed)
         report = await kept.get_report(self.spec)
         assert (report.state, report.migration) == ("running", None)
-        assert self.spec.guest_id in kept.find_guest_pids()
-        assert self.spec.guest_id not in removed.find_guest_pids()
+        assert self.spec.guest_id in await asyncio.to_thread(kept.find_guest_pids)
+        assert self.spec.guest_id not in await asyncio.to_thread(removed.find_guest_pids)
         assert not list(
             self.source.directory.glob(f"state/**/*{self.row.migration_id.encode().hex()}")
         )

@@ -8,6 +8,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -18,6 +19,9 @@ static uint16_t active_opcode;
 static uint64_t block[PAGE_WORDS] __attribute__((aligned(PAGE_BYTES)));
 
 void initialize_disk(void) {
+    /* Asynchronous I/O on FUSE ends at the size that the kernel has cached, which starts as 0. */
+    struct stat volume;
+    if (fstat(VOLUME_FD, &volume)) exit_with_error("fstat of the volume");
     if (syscall(SYS_io_setup, 1, &context)) exit_with_error("io_setup");
     if (fcntl(VOLUME_FD, F_SETFL, O_DIRECT)) exit_with_error("O_DIRECT on the volume");
     int event = eventfd(0, EFD_NONBLOCK);

@@ -60,7 +60,7 @@ class Switchover:
         deadline = self.pause_start_time + PAUSE_TIMEOUT_S
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                await self._guest.volume.wait_until_idle()
+                await self._guest.volume.disconnect()  # The storage may admit one writer.
                 await self._stream.run(lambda: self._send_checkpoint(deadline))
         except TimeoutError:
             raise TimeoutError(f"the switchover took over {PAUSE_TIMEOUT_S} s") from None
