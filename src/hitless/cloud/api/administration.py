@@ -3,6 +3,7 @@
 import asyncpg
 
 from hitless.cloud.api.access import hash_token
+from hitless.cloud.api.draining import DrainMonitor
 from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
 from hitless.cloud.api.resources import (
     GuestPlacement,
@@ -22,11 +23,6 @@ _GUEST_JSON = render_json("""
     id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
     host(address) AS address, host(floating_address) AS floating_address""")
 _GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
-
-
-async def get_health(call: Call) -> str:
-    """Check that this process serves requests."""
-    return _HEALTHY
 
 
 async def get_database_health(call: Call) -> str:
@@ -56,26 +52,33 @@ async def list_guests(call: Call) -> str:
     return await call.read_page(f"{_GUESTS_SQL} AND id > $2 ORDER BY id LIMIT $3")
 
 
-OPERATIONS = [
-    Operation("GET", "/health", get_health, Health, access="public"),
-    Operation("GET", "/health/database", get_database_health, Health, access="public"),
-    Operation(
-        "PUT",
-        "/admin/tenants/{id}",
-        put_tenant,
-        Tenant,
-        200,
-        TenantUpdate,
-        id_type=Name,
-        access="admin",
-    ),
-    Operation(
-        "GET",
-        "/admin/guests",
-        list_guests,
-        Page[GuestPlacement],
-        query_type=PageQuery,
-        access="admin",
-    ),
-    Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
-]
+def list_operations(drain: DrainMonitor) -> list[Operation]:
+    async def get_health(call: Call) -> str:
+        """Check that a load balancer should send requests to this process."""
+        if drain.is_draining:
+            raise ApiError("unavailable", "this control node is cordoned")
+        return _HEALTHY
+
+    return [
+        Operation("GET", "/health", get_health, Health, access="public"),
+        Operation("GET", "/health/database", get_database_health, Health, access="public"),
+        Operation(
+            "PUT",
+            "/admin/tenants/{id}",
+            put_tenant,
+            Tenant,
+            200,
+            TenantUpdate,
+            id_type=Name,
+            access="admin",
+        ),
+        Operation(
+            "GET",
+            "/admin/guests",
+            list_guests,
+            Page[GuestPlacement],
+            query_type=PageQuery,
+            access="admin",
+        ),
+        Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
+    ]

@@ -5,6 +5,7 @@ import collections
 import hashlib
 import logging
 import os
+import time
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -15,6 +16,7 @@ from starlette.routing import Route, Router
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hitless.cloud.api.access import AccessControl
+from hitless.cloud.api.draining import DrainMonitor
 from hitless.cloud.api.openapi import build_document
 from hitless.cloud.api.operation import ERROR_STATUSES, ApiError, Call, Gate, Operation
 from hitless.cloud.api.resources import Error, ErrorDetail, IdempotencyKey
@@ -89,11 +91,12 @@ class Application:
         database: Database,
         membership: Membership,
         admin_token: str,
+        drain: DrainMonitor,
     ) -> None:
         self._database = database
         self._membership = membership
         self._access = AccessControl(database, admin_token)
-        self._request_count = 0
+        self._drain = drain
         operations_by_path: dict[str, dict[str, Operation]] = collections.defaultdict(dict)
         for operation in operations:
             operations_by_path[operation.path][operation.method] = operation
@@ -108,10 +111,10 @@ class Application:
         )
 
     async def answer_request(self, operation: Operation, request: Request) -> Response:
-        if self._request_count >= MAX_CONCURRENT_REQUESTS:
+        if self._drain.request_count >= MAX_CONCURRENT_REQUESTS:
             message = f"{MAX_CONCURRENT_REQUESTS} requests are in progress"
             return _build_error_response("overloaded", message)
-        self._request_count += 1
+        self._drain.request_count += 1
         try:
             body = await self._run_operation(operation, request)
             return Response(body, operation.status, media_type=_JSON if body else None)
@@ -128,7 +131,9 @@ class Application:
             _log.exception("%s %s failed", operation.method, operation.path)
             return _build_error_response("internal", "the request failed; see the API's log")
         finally:
-            self._request_count -= 1
+            self._drain.request_count -= 1
+            if operation.access != "public":
+                self._drain.last_request_time = time.monotonic()
 
     async def _run_operation(self, operation: Operation, request: Request) -> str:
         tenant, is_admin = "", False

@@ -68,6 +68,8 @@ class HttpServer:
         self._recently_accepted: set[_Protocol] = set()
 
     async def start(self, listener: socket.socket) -> None:
+        # Connections inherit this. uvicorn writes the headers and the body separately.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._server = await asyncio.get_running_loop().create_server(
             self._create_protocol,
             sock=listener,

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from hitless.cloud.api import administration, groups, volumes
 from hitless.cloud.api.application import Application
+from hitless.cloud.api.draining import DrainMonitor
 from hitless.cloud.api.http_server import HttpServer
 from hitless.cloud.api.operation import Operation
 from hitless.cloud.api.rows import RowFormat
@@ -28,14 +29,17 @@ class Api(ControlBase):
         if not admin_token:
             raise ConfigurationError(f"{self.control.admin_token_file}: the token is empty")
         self._servers = Servers(row_formats, self.config.network, self.control.storage_addresses)
+        self._drain = DrainMonitor(self.database, self.config.node.name)
         operations = [
             *self._servers.list_operations(),
             *volumes.list_operations(self.control.storage_addresses),
             *groups.OPERATIONS,
-            *administration.OPERATIONS,
+            *administration.list_operations(self._drain),
             *features,
         ]
-        application = Application(operations, self.database, self.membership, admin_token)
+        application = Application(
+            operations, self.database, self.membership, admin_token, self._drain
+        )
         tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls_context.load_cert_chain(self.config.tls.certificate, self.config.tls.key)
         self._server = HttpServer(application.router, tls_context)
@@ -43,6 +47,7 @@ class Api(ControlBase):
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.
         self.tasks.spawn(self._servers.notify_schedulers(self.database))
+        self.tasks.spawn(self._drain.follow_cordon())
         await self._server.start(adopt_listener(self.context, stored, self.control.api_listen))
 
     async def stop(self) -> None:

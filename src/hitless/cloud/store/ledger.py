@@ -70,8 +70,8 @@ detached AS (
     UPDATE volumes SET server_id = NULL, deleted = delete_with_server
     FROM gone WHERE volumes.id = volume_id AND server_id = gone.id
 ), cancelled AS (
-    UPDATE migrations SET phase = 'aborted', reason = 'cancelled', finished = true,
-                          detail = 'the guest was deleted'
+    UPDATE migrations SET phase = 'aborted', reason = 'cancelled', detail = 'the guest was deleted',
+                          source_finished = true, destination_finished = true, finished = true
     FROM gone WHERE guest_id = gone.id AND NOT finished
 )
 SELECT host, spare_host FROM gone"""

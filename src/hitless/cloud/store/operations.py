@@ -35,18 +35,20 @@ class GuestAddress(NamedTuple):
     host: str
 
 
-# A network node learns of its drain through a new route revision, and reports that revision.
+# A network or control node learns of its drain through a new route revision, and reports that
+# revision once its traffic has left.
 _SET_CORDONS_SQL = """
 WITH new AS (
-    SELECT name, role = 'network' AS is_network,
+    SELECT name, role <> 'host' AS carries_traffic,
            array_remove(cordons, $2) || CASE WHEN $3 THEN ARRAY[$2] END AS cordons
     FROM node_state JOIN nodes USING (name) WHERE name = $1 AND ($2 = ANY (cordons)) <> $3
 ), clock AS (
-    UPDATE route_clock SET revision = revision + 1 FROM new WHERE is_network RETURNING revision
+    UPDATE route_clock SET revision = revision + 1 FROM new WHERE carries_traffic
+    RETURNING revision
 )
 UPDATE node_state s SET cordons = new.cordons, drain_route_revision = CASE
     WHEN new.cordons <> '{}' THEN coalesce(drain_route_revision, (SELECT revision FROM clock)) END
-FROM new WHERE s.name = new.name RETURNING is_network"""
+FROM new WHERE s.name = new.name RETURNING carries_traffic"""
 
 _MOVABLE_GUESTS_SQL = f"""
 SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
@@ -230,13 +232,13 @@ async def find_guest_addresses(
 
 
 async def is_drained(connection: Connection, node: str) -> bool:
-    """Return whether `node` is cordoned, holds no claim and has withdrawn from forwarding."""
+    """Return whether `node` is cordoned, holds no claim and carries no traffic."""
     return bool(await connection.fetchval(_IS_DRAINED_SQL, node))
 
 
 async def _set_cordon(change: LedgerChange, node: str, owner: str, *, cordoned: bool) -> None:
     if row := await change.connection.fetchrow(_SET_CORDONS_SQL, node, owner, cordoned):
-        (change.notified_hosts if row["is_network"] else change.changed_hosts).add(node)
+        (change.notified_hosts if row["carries_traffic"] else change.changed_hosts).add(node)
 
 
 async def _has_incoming_guests(connection: Connection, host: str, moves: Sequence[Move]) -> bool:

@@ -117,7 +117,7 @@ CREATE TABLE node_state (
     desired_revision bigint NOT NULL DEFAULT 0,  -- Of what the node's agents watch.
     ledger_revision bigint NOT NULL DEFAULT 1,  -- Of what the drain planner reads.
     applied_route_revision bigint NOT NULL DEFAULT -1,
-    drain_route_revision bigint  -- A network node's: the route revision that announced its drain.
+    drain_route_revision bigint  -- The route revision that announced a network or control node's drain.
 ) WITH (fillfactor = 30);
 
 -- The body is the response of API version 1, which no release changes.

@@ -1,0 +1,171 @@
+import asyncio
+
+import pytest
+
+from hitless.cloud import messages
+from hitless.cloud.messages import (
+    GuestReport,
+    ReportGuests,
+    ReportPorts,
+    ReportRoutes,
+    Route,
+    SecurityRule,
+    WatchHost,
+    WatchPorts,
+    WatchRoutes,
+)
+from hitless.cloud.store import operations
+from hitless.rpc.peer import RemoteError
+from tests.support.control_plane import get_guests, report_guest
+
+
+async def test_guest_lifecycle_releases_everything(cloud):
+    host = await cloud.add_node("host-0")
+    network = await cloud.add_node("network-0", "network")
+    watch = asyncio.create_task(host.call(WatchHost((await host.call(WatchHost(-1))).revision)))
+    server = await cloud.create_server(user_data="seed=1", volume_size_gb=7)
+    await cloud.schedule_guests()
+    [guest] = (await watch).guests
+    assert (guest.state, guest.user_data, guest.volume.size_gb) == ("starting", "seed=1", 7)
+    routes = await network.call(WatchRoutes(-1))
+    assert routes.routes == (Route(server["address"], server["floating_address"], "10.2.0.1"),)
+
+    path = f"/v1/servers/{server['id']}"
+    for state in ("running", "exited"):
+        await report_guest(host, server["id"], state)
+        assert (await cloud.client.get(path)).json()["status"] == state
+        assert (await get_guests(host))[server["id"]].state == "running"  # Never relaunched.
+
+    await report_guest(host, server["id"], "deleted")  # Only the tenant can start a deletion.
+    await cloud.client.delete(path)
+    assert (await get_guests(host))[server["id"]].state == "deleted"
+    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 10
+    await report_guest(host, server["id"], "deleted")
+    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 0
+    [route] = (await network.call(WatchRoutes(routes.revision))).routes
+    assert route.tunnel_address == ""
+
+    await cloud.schedule_guests()
+    state = await host.call(WatchHost(-1))
+    assert (state.guests, state.erased_volumes) == ((), (guest.volume,))
+    await host.call(ReportGuests((), (guest.volume.volume_id,)))
+    assert await cloud.database.fetch("SELECT FROM volumes") == []
+
+
+async def test_rules_are_applied_once_the_host_reports_their_revision(cloud):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host, rules=[{"protocol": "icmp"}])
+    path = f"/v1/servers/{guest_id}/rules"
+    revision = (await host.call(WatchPorts(-1))).revision
+    rule = {"protocol": "tcp", "port_min": 1, "port_max": 9, "source_network": "10.0.0.0/8"}
+    await cloud.client.put(path, json={"rules": [rule]})
+    [port] = (await host.call(WatchPorts(revision))).ports
+    assert (port.rules, port.rules_revision) == ((SecurityRule(**rule),), 2)
+    for reported_revision, is_applied in ((1, False), (3, False), (2, True), (1, True)):
+        await host.call(ReportPorts({guest_id: reported_revision}))
+        expected = {"rules": [rule], "rules_revision": 2, "rules_applied": is_applied}
+        assert (await cloud.client.get(path)).json() == expected
+
+
+async def test_node_sees_and_changes_only_its_own_guests(cloud):
+    host, other = await cloud.add_node("host-0"), await cloud.add_node("host-1")
+    network = await cloud.add_node("network-0", "network")
+    guest_id = await cloud.run_server(host)
+    assert await get_guests(other) == {}
+    assert (await other.call(WatchPorts(-1))).ports == ()
+    await report_guest(other, guest_id, "exited")
+    await other.call(ReportPorts({guest_id: 1}))
+    server = (await cloud.client.get(f"/v1/servers/{guest_id}")).json()
+    assert (server["status"], server["rules_applied"]) == ("running", False)
+    await cloud.client.delete(f"/v1/servers/{guest_id}")
+    await report_guest(other, guest_id, "deleted")
+    assert guest_id in await get_guests(host)
+    for link, request in (
+        (other, WatchRoutes(-1)),
+        (other, ReportRoutes(1)),
+        (network, WatchHost(-1)),
+    ):
+        with pytest.raises(RemoteError, match="needs the role"):
+            await link.call(request)
+
+
+async def test_invalid_report_does_not_fail_its_batch(cloud):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host)
+    reports = [
+        GuestReport(guest_id, "running", 2.5, 4),
+        GuestReport("not-an-id", "running"),
+        GuestReport(guest_id, "running", float("nan"), 1),
+    ]
+    results = await asyncio.gather(
+        *(host.call(ReportGuests((report,))) for report in reports), return_exceptions=True
+    )
+    assert [isinstance(result, RemoteError) for result in results] == [False, True, True]
+    [guest] = (await cloud.run_operation(operations.get_host, "host-0")).guests
+    assert (guest.dirty_mib_per_s, guest.working_set_mib) == (2.5, 4)
+
+
+async def test_watch_times_out_with_the_same_revision(cloud, monkeypatch):
+    host = await cloud.add_node("host-0")
+    await cloud.run_server(host)
+    state = await host.call(WatchHost(-1))
+    monkeypatch.setattr(messages, "WATCH_TIMEOUT_S", 0.05)
+    assert await host.call(WatchHost(state.revision)) == messages.HostState(state.revision, ())
+
+
+async def test_network_node_is_drained_once_it_confirms(cloud):
+    host = await cloud.add_node("host-0")
+    revision = (await host.call(WatchPorts(-1))).revision
+    network = await cloud.add_node("network-0", "network")
+    ports = await host.call(WatchPorts(revision))
+    assert [gateway.node for gateway in ports.gateways] == ["network-0"]
+
+    routes = await network.call(WatchRoutes(-1))
+    await network.call(ReportRoutes(routes.revision))
+    await cloud.run_operation(operations.cordon, "network-0", "upgrade")
+    routes = await network.call(WatchRoutes(routes.revision))
+    assert routes.draining
+    assert not await cloud.run_operation(operations.is_drained, "network-0")
+    await network.call(ReportRoutes(routes.revision))
+    assert await cloud.run_operation(operations.is_drained, "network-0")
+    await cloud.run_operation(operations.uncordon, "network-0", "upgrade")
+    assert not (await network.call(WatchRoutes(routes.revision))).draining
+
+    await cloud.run_operation(operations.remove_host, "network-0", powered_off=False)
+    assert (await host.call(WatchPorts(ports.revision))).gateways == ()
+
+
+async def test_list_hosts_returns_only_changes(cloud):
+    host = await cloud.add_node("host-0")
+    await cloud.add_node("host-1")
+    hosts = await cloud.run_operation(operations.list_hosts, {})
+    revisions = {name: item.revision for name, item in hosts.items()}
+    assert await cloud.run_operation(operations.list_hosts, revisions) == {}
+    guest_id = await cloud.run_server(host)
+    await cloud.run_operation(operations.remove_host, "host-1", powered_off=False)
+    hosts = await cloud.run_operation(operations.list_hosts, revisions)
+    assert hosts["host-1"] is None
+    assert [guest.guest_id for guest in hosts["host-0"].guests] == [guest_id]
+    expected = [(guest_id, "100.64.0.2", "host-0")]
+    assert await cloud.run_operation(operations.list_guest_addresses, "host-0") == expected
+    assert await cloud.run_operation(operations.sample_guest_addresses, 5) == expected
+    assert await cloud.run_operation(operations.find_guest_addresses, [guest_id]) == expected
+
+
+async def test_removed_host_keeps_volumes_until_it_is_powered_off(cloud):
+    host = await cloud.add_node("host-0")
+    await cloud.add_node("host-1")
+    running_id = await cloud.run_server(host)
+    starting_id = (await cloud.create_server(host="host-0"))["id"]
+    await cloud.schedule_guests()
+    server = (await cloud.client.get(f"/v1/servers/{running_id}")).json()
+    volume_path = f"/v1/volumes/{server['volume_id']}"
+    for powered_off, expected_server_id in ((False, running_id), (True, None)):
+        ids = await cloud.run_operation(operations.remove_host, "host-0", powered_off=powered_off)
+        assert ids == sorted([running_id, starting_id])
+        assert (await cloud.client.get(volume_path)).json()["server_id"] == expected_server_id
+    assert (await cloud.get_placement(running_id))["status"] == "lost"
+    await cloud.client.delete(f"/v1/servers/{running_id}")
+    await cloud.schedule_guests()
+    assert (await cloud.get_placement(starting_id))["host"] == "host-1"
+    assert (await cloud.client.get(volume_path)).status_code == 200

@@ -1,0 +1,90 @@
+import asyncio
+import collections
+
+from hitless.cloud.scheduler import Scheduler
+from hitless.cloud.store import operations, scheduling
+from tests.support.control_plane import get_guests
+from tests.support.waiting import wait_until
+
+
+async def place_server(cloud, **fields):
+    server = await cloud.create_server(**fields)
+    await cloud.schedule_guests()
+    return (await cloud.get_placement(server["id"]))["host"]
+
+
+async def test_concurrent_schedulers_never_overcommit(cloud):
+    for index in range(3):
+        await cloud.add_node(f"host-{index}")
+    await cloud.create_server(memory_mib=101)  # Must not hold up the later ones.
+    await asyncio.gather(*(cloud.create_server(memory_mib=30) for _ in range(12)))
+    await asyncio.gather(*(cloud.schedule_guests() for _ in range(3)))
+    guests = (await cloud.admin.get("/admin/guests")).json()["items"]
+    counts = collections.Counter(guest["host"] for guest in guests)
+    assert counts == {"host-0": 3, "host-1": 3, "host-2": 3, None: 4}
+
+
+async def test_full_batch_of_unplaceable_guests_starves_no_other(cloud):
+    await cloud.add_node("host-0")
+    for _ in range(scheduling.BATCH_SIZE):
+        await cloud.create_server(pool="missing")
+    assert await place_server(cloud) == "host-0"
+
+
+async def test_create_waits_for_capacity(cloud):
+    await cloud.start_service("scheduler", 1, Scheduler)
+    server = await cloud.create_server()
+    await cloud.schedule_guests()
+    assert (await cloud.get_placement(server["id"]))["status"] == "pending"
+    link = await cloud.add_node("host-0")
+    guests = await wait_until(lambda: get_guests(link))
+    assert guests[server["id"]].state == "starting"
+
+
+async def test_placement_follows_pool_preference_and_cordon(cloud):
+    await cloud.add_node("large", pool="large")
+    await cloud.add_node("small", memory_mib=50)
+    await cloud.add_node("upgraded")
+    assert await place_server(cloud, pool="large") == "large"
+    assert await place_server(cloud) == "small"
+    await cloud.run_operation(operations.set_preferred, ["upgraded"])
+    assert await place_server(cloud) == "upgraded"
+    for owner in ("upgrade", "operator", "operator"):
+        await cloud.run_operation(operations.cordon, "upgraded", owner)
+    await cloud.run_operation(operations.uncordon, "upgraded", "upgrade")
+    assert await place_server(cloud) == "small"
+    assert await place_server(cloud, host="upgraded") is None
+    await cloud.run_operation(operations.uncordon, "upgraded", "operator", preferred=False)
+    assert await place_server(cloud) == "small"
+
+
+async def test_placement_waits_for_an_uncommitted_cordon(cloud):
+    await cloud.add_node("host-0")
+    server = await cloud.create_server()
+    async with cloud.database.transaction() as connection:
+        await operations.cordon(connection, "host-0", "upgrade")
+        scheduler = asyncio.create_task(cloud.schedule_guests())
+        await wait_until(lambda: cloud.database.fetch("SELECT FROM pg_locks WHERE NOT granted"))
+    await scheduler
+    assert (await cloud.get_placement(server["id"]))["host"] is None
+
+
+async def test_anti_affinity_holds_within_one_batch(cloud):
+    for name in ("a-0", "a-1", "b-0"):
+        await cloud.add_node(name, rack=name[0])
+    for scope, expected in (("host", ["a", "a", "b"]), ("rack", ["a", "b"])):
+        group = (await cloud.client.post("/v1/groups", json={"scope": scope})).json()
+        servers = [await cloud.create_server(group_id=group["id"]) for _ in range(4)]
+        for _ in range(2):
+            await cloud.schedule_guests()
+        hosts = [(await cloud.get_placement(server["id"]))["host"] for server in servers]
+        placed = sorted(filter(None, hosts))
+        assert [host[0] for host in placed] == expected
+        assert len(set(placed)) == len(placed)
+
+
+async def test_unreachable_host_gets_no_new_guest(cloud):
+    await cloud.add_node("silent", memory_mib=50)
+    await cloud.add_node("healthy")
+    await cloud.database.execute("UPDATE members SET exited = true WHERE node = 'silent'")
+    assert await place_server(cloud) == "healthy"
