@@ -1,0 +1,49 @@
+"""Clients of a lab's two APIs. They work in the client's network namespace."""
+
+import os
+import ssl
+import sys
+from pathlib import Path
+
+import httpx
+
+from hitless.lab.description import LabDescription, LabError
+from hitless.protocol.configuration import load_toml
+from hitless.server.client import OperatorClient
+from hitless.server.config import OperatorConfig
+
+
+def create_api_client(description: LabDescription) -> httpx.AsyncClient:
+    """Return a client of the cloud's API, with the administrator's token."""
+    return httpx.AsyncClient(
+        base_url=description.api_url,
+        headers={"Authorization": f"Bearer {description.admin_token}"},
+        verify=ssl.create_default_context(cafile=description.authority),
+        timeout=10,
+        trust_env=False,
+    )
+
+
+def create_operator_client(
+    description: LabDescription, *, retry_timeout_s: float = 45
+) -> OperatorClient:
+    config = load_toml(description.operator_config, OperatorConfig).client
+    if config is None:
+        raise LabError(f"{description.operator_config} has no [client] table")
+    return OperatorClient(config, retry_timeout_s=retry_timeout_s)
+
+
+def get_client_environment(description: LabDescription) -> dict[str, str]:
+    """Return the caller's environment with what programs need to reach the lab."""
+    inherited = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
+    return inherited | {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ.get('PATH', os.defpath)}",
+        "HITLESS_CONFIG": description.operator_config,
+        "HITLESS_LAB_DIRECTORY": description.directory,
+        "CLOUD_API_URL": description.api_url,
+        "CLOUD_API_TOKEN": description.tenants[0].token,
+        "CLOUD_ADMIN_TOKEN": description.admin_token,
+        **dict.fromkeys(
+            ("CURL_CA_BUNDLE", "SSL_CERT_FILE", "REQUESTS_CA_BUNDLE"), description.authority
+        ),
+    }

@@ -1,0 +1,1 @@
+"""Starts and stops a lab: its namespaces, links, configuration files and processes."""

@@ -1,0 +1,60 @@
+"""The lab's signed bundles, and the stand-in for a kernel that their reboot commands manage."""
+
+from pathlib import Path
+
+from hitless.lab.description import LabDescription
+from hitless.lab.launcher.node_init import NODE_MOUNT
+from hitless.protocol.bundle import pack_bundle
+from hitless.protocol.manifest import Reboot
+from hitless.releases.build import collect_bundle_files, list_release_numbers
+
+KERNEL_TOOL_VARIABLE = "kernel_tool"
+KERNEL_TOOL_PATH = f"{NODE_MOUNT}/config/kernel-tool"
+KERNEL_TOOL = f"""#!/bin/sh
+# A node's kernel is a version number: installed on its disk, and loaded when it boots.
+set -e
+installed={NODE_MOUNT}/disk/kernel
+case $1 in
+install) echo "$2" >$installed.new; sync $installed.new; mv $installed.new $installed ;;
+load) if [ -e $installed ]; then cat $installed; else echo "$2"; fi >/run/kernel ;;
+verify) [ "$(cat /run/kernel)" = "$2" ] || {{ echo "kernel $(cat /run/kernel), expected $2"; exit 1; }} ;;
+reboot) kill -INT 1 ;;
+*) exit 2 ;;
+esac
+"""
+_BOOT_ALLOWANCE_S = 2  # Between the end of reboot_duration_s and the services being ready.
+_REBOOT_TIMEOUT_MARGIN_S = 60
+
+
+def get_bundle_path(description: LabDescription, release: int) -> Path:
+    return Path(description.bundle_directory, f"{release}.bundle")
+
+
+def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
+    Path(description.bundle_directory).mkdir()
+    for release in list_release_numbers():
+        files = collect_bundle_files(release, _plan_reboot(description, release))
+        get_bundle_path(description, release).write_bytes(pack_bundle(files, private_key_pem))
+
+
+def _plan_reboot(description: LabDescription, release: int) -> Reboot | None:
+    fleet = description.scenario.fleet
+    nodes = [
+        node
+        for node in description.nodes
+        if node.role in fleet.reboot_required_roles or (node.host and node.host.reboot_required)
+    ]
+    if not nodes or release <= description.scenario.upgrade.releases[0]:
+        return None
+    durations_s = [(node.host or fleet).reboot_duration_s for node in nodes]
+    tool = f"{{{KERNEL_TOOL_VARIABLE}}}"
+    return Reboot(
+        nodes=tuple(node.name for node in nodes),
+        install=(tool, "install", str(release)),
+        reboot=(tool, "reboot"),
+        verify=(tool, "verify", str(release)),
+        undo=(tool, "install", str(release - 1)),
+        verify_undo=(tool, "verify", str(release - 1)),
+        expected_duration_s=min(86400, sum(durations_s) / len(nodes) + _BOOT_ALLOWANCE_S),
+        timeout_s=min(86400, 2 * max(durations_s) + _REBOOT_TIMEOUT_MARGIN_S),
+    )

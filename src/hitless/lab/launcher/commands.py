@@ -1,0 +1,69 @@
+"""Runs the programs that the lab is built from."""
+
+import asyncio
+import contextlib
+import os
+import shlex
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+from hitless.lab.description import LabError
+from hitless.linux import libc
+from hitless.linux.namespaces import enter_network_namespace
+
+
+async def run_program(*command: str | Path, lines: Iterable[str] = (), **options: Any) -> str:
+    """Run `command` with `lines` as its input, and return its output. Raises LabError."""
+    process = await asyncio.create_subprocess_exec(
+        *command,
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.STDOUT,
+        **options,
+    )
+    try:
+        output, _ = await process.communicate("".join(f"{line}\n" for line in lines).encode())
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.wait()
+    if process.returncode:
+        raise LabError(
+            f"`{shlex.join(map(str, command))}` exited with {process.returncode}: "
+            f"{output.decode(errors='replace').strip()[-2000:]}"
+        )
+    return output.decode(errors="replace")
+
+
+@contextlib.contextmanager
+def open_descriptor(path: str | Path) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def create_namespaces() -> Iterator[None]:
+    """The one process that the block starts is PID 1 of new PID and network namespaces."""
+    with (
+        open_descriptor("/proc/thread-self/ns/pid") as pid_namespace,
+        open_descriptor("/proc/thread-self/ns/net") as network_namespace,
+        enter_network_namespace(network_namespace),
+    ):
+        libc.unshare(libc.CLONE_NEWPID | libc.CLONE_NEWNET)
+        try:
+            yield
+        finally:
+            libc.setns(pid_namespace, libc.CLONE_NEWPID)
+
+
+async def wait_for_exit(pidfd: int) -> None:
+    exited = asyncio.Event()
+    asyncio.get_running_loop().add_reader(pidfd, exited.set)
+    try:
+        await exited.wait()
+    finally:
+        asyncio.get_running_loop().remove_reader(pidfd)

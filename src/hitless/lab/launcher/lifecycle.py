@@ -1,0 +1,194 @@
+"""`lab up` and `lab down`."""
+
+import asyncio
+import contextlib
+import dataclasses
+import fcntl
+import os
+import resource
+import shutil
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from hitless.lab.description import LabDescription, LabError, save_description
+from hitless.lab.guest.build import build_guest
+from hitless.lab.guests import create_initial_guests
+from hitless.lab.launcher import configuration, control, readiness
+from hitless.lab.launcher.bundles import build_bundles
+from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
+from hitless.lab.launcher.control import ControlRequest, send_request
+from hitless.lab.launcher.credentials import LabCredentials, create_credentials, save_credentials
+from hitless.lab.launcher.database import seed_databases
+from hitless.lab.launcher.logs import summarize_logs
+from hitless.lab.launcher.network import create_trunk
+from hitless.lab.launcher.preflight import check_machine
+from hitless.lab.layout import Layout, expand_scenario
+from hitless.lab.scenario import Scenario
+from hitless.linux import libc
+
+CREDENTIALS_FILE = "credentials.json"
+_SYSTEM_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+
+@dataclasses.dataclass(frozen=True)
+class LaunchOptions:
+    directory: Path
+    report_progress: Callable[[str], None] = print
+    detach: bool = False  # The lab outlives the `open_lab` block.
+    keep_on_failure: bool = False  # A lab that fails stays up, for inspection.
+    timeout_s: float | None = None  # For each phase of the start. Default: from the lab's size.
+    machines: tuple[str, ...] = ()
+    machine: int = 0
+    credentials: LabCredentials | None = None
+
+
+@contextlib.asynccontextmanager
+async def open_lab(scenario: Scenario, options: LaunchOptions) -> AsyncIterator[LabDescription]:
+    """Start a lab, and run the block with the calling thread in the client's network namespace.
+
+    Afterwards the lab's processes are gone and its directory remains.
+    """
+    layout, directory = expand_scenario(scenario), options.directory.resolve()
+    credentials = options.credentials or create_credentials()
+    description = configuration.describe_lab(
+        scenario, layout, directory, credentials, options.machines, options.machine
+    )
+    check_machine(description, layout)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    os.umask(0o022)
+    process, supervisor_link = _start_supervisor(description)
+    keeps_running = False
+    try:
+        if description.machines:
+            await create_trunk(description, process.pid)
+        supervisor_link.send(b"s")
+        await _boot_nodes(description, credentials, options)
+        with _enter_client_namespace(description):
+            description = await _populate_cloud(description, layout, options)
+            yield description
+        keeps_running = options.detach
+    except LabError as error:
+        keeps_running = options.keep_on_failure
+        raise LabError(f"{error}\n{summarize_logs(directory)}") from None
+    finally:
+        with supervisor_link, contextlib.suppress(OSError):
+            supervisor_link.send(b"d" if keeps_running else b"")
+        if not keeps_running:
+            process.wait()
+
+
+@contextlib.contextmanager
+def _enter_client_namespace(description: LabDescription) -> Iterator[None]:
+    """Tasks that are left from the block keep their sockets, but open new ones outside it."""
+    with (
+        open_descriptor("/proc/thread-self/ns/net") as original,
+        open_descriptor(description.client.network_namespace) as client,
+    ):
+        libc.setns(client, libc.CLONE_NEWNET)
+        try:
+            yield
+        finally:
+            libc.setns(original, libc.CLONE_NEWNET)
+
+
+def _start_supervisor(description: LabDescription) -> tuple[subprocess.Popen[bytes], socket.socket]:
+    """Claim the directory, and return the supervisor and the other end of its standard input."""
+    directory = Path(description.directory)
+    if control.get_supervisor_pid(directory):
+        raise LabError(f"a lab already runs in {directory}; stop it with `hitless lab down`")
+    remove_directory(directory)
+    directory.mkdir(mode=0o700, parents=True)
+    environment = {"PATH": _SYSTEM_PATH, "LANG": "C.UTF-8", "MALLOC_ARENA_MAX": "2"}
+    environment |= {name: os.environ[name] for name in ("PYTHONPATH",) if name in os.environ}
+    supervisor_link, supervisor_input = socket.socketpair()
+    with (
+        supervisor_input,
+        open(directory / control.LOCK_FILE, "x") as lock,
+        open(directory / control.LOG_FILE, "ab") as log,
+        socket.socket(socket.AF_UNIX) as listener,
+        control.open_socket_path(directory) as socket_path,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        save_description(description)
+        listener.bind(socket_path)
+        listener.listen()
+        module = "hitless.lab.launcher.supervisor"
+        with create_namespaces():
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-m", module, directory, str(listener.fileno())],
+                stdin=supervisor_input.fileno(),
+                stdout=log,
+                stderr=log,
+                pass_fds=(lock.fileno(), listener.fileno()),
+                cwd="/",
+                env=environment,
+                start_new_session=True,
+            )
+        lock.write(str(process.pid))
+    return process, supervisor_link
+
+
+async def _boot_nodes(
+    description: LabDescription, credentials: LabCredentials, options: LaunchOptions
+) -> None:
+    """Control nodes come first, because the database takes longest to be ready."""
+    directory, nodes = Path(description.directory), description.get_local_nodes()
+    options.report_progress(f"Booting {len(nodes)} nodes")
+    save_credentials(credentials, directory / CREDENTIALS_FILE)
+    configuration.configure_clients(description, credentials)
+    await asyncio.gather(
+        seed_databases(description, credentials),
+        asyncio.to_thread(build_guest, directory),
+        asyncio.to_thread(build_bundles, description, credentials.release_keys.private),
+    )
+    for is_host in (False, True):
+        group = [node for node in nodes if (node.role == "host") == is_host]
+        for node in group:
+            release = description.scenario.upgrade.releases[0]
+            configuration.configure_node(description, credentials, node, release)
+        await send_request(directory, ControlRequest("power_on", tuple(n.name for n in group)))
+
+
+async def _populate_cloud(
+    description: LabDescription, layout: Layout, options: LaunchOptions
+) -> LabDescription:
+    timeout_s = options.timeout_s or 90 + len(layout.hosts) / 2 + len(layout.guests) / 30
+    options.report_progress("Waiting for the database, the services and the orchestrator")
+    await readiness.wait_for_services(description, timeout_s)
+    if description.machine == 0:
+        options.report_progress(f"Creating {len(layout.guests)} guests")
+        guests = await create_initial_guests(description, layout)
+        description = msgspec.structs.replace(description, guests=guests)
+        save_description(description)
+        await readiness.wait_for_guests(description, timeout_s)
+    await readiness.wait_for_orchestrator(description, timeout_s)
+    return description
+
+
+async def stop_lab(directory: Path) -> None:
+    """Return once no process of the lab in `directory` is left."""
+    if (pid := control.get_supervisor_pid(directory)) is None:
+        return
+    pidfd = os.pidfd_open(pid)
+    try:
+        await send_request(directory, ControlRequest("stop"))
+        await wait_for_exit(pidfd)
+    finally:
+        os.close(pidfd)
+
+
+def remove_directory(directory: Path) -> None:
+    """Remove `directory` if it is empty or a lab's. Raises LabError for any other."""
+    if not directory.exists():
+        return
+    if not directory.is_dir() or (
+        any(directory.iterdir()) and not (directory / control.LOCK_FILE).exists()
+    ):
+        raise LabError(f"{directory} is neither empty nor a lab's directory; choose another")
+    shutil.rmtree(directory)

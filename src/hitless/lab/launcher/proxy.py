@@ -1,0 +1,93 @@
+"""HAProxy: on each control node in front of the APIs, and on the client in front of those."""
+
+import json
+import signal
+from pathlib import Path
+
+from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
+from hitless.lab.launcher.node_init import NODE_MOUNT
+from hitless.lab.launcher.topology import BALANCER_ADDRESS
+from hitless.lab.launcher.units import Unit
+from hitless.linux.files import write_file
+from hitless.rpc.tls import TlsConfig
+
+_CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
+# HAProxy's status, and the API's error code that says the same.
+_ERRORS = {
+    502: ("outcome_unknown", "the API process failed before it answered"),
+    503: ("unavailable", "no API process accepts connections"),
+    504: ("outcome_unknown", "the API process did not answer in time"),
+}
+# Only a failed connection attempt is retried: nothing of the request was sent then.
+_COMMON_SETTINGS = """\
+global
+    nbthread 2
+    maxconn 8000
+    log stderr format iso local0 notice
+    hard-stop-after 2s
+
+defaults
+    log global
+    balance roundrobin
+    retries 3
+    option redispatch 1
+    timeout connect 500ms
+    timeout client 120s
+    default-server check inter 500ms fastinter 250ms fall 3 rise 1
+"""
+
+
+def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConfig) -> Unit:
+    pem = Path(tls.certificate).read_bytes() + Path(tls.key).read_bytes()
+    write_file(node.config_directory / "haproxy.pem", pem, sync=False)
+    lines = [
+        "listen api",
+        "mode http",
+        f"bind {node.addresses['public']}:{PROXY_PORT} ssl crt {_CONFIG_DIRECTORY}/haproxy.pem",
+        "option idle-close-on-response",
+        "option httpchk GET /health",
+        "retry-on conn-failure",
+        "timeout http-request 10s",
+        "timeout http-keep-alive 120s",
+        "timeout check 1s",
+        "timeout server 4s",
+    ]
+    for status, (code, message) in _ERRORS.items():
+        body = json.dumps({"error": {"code": code, "message": message}})
+        (node.config_directory / f"{status}.http").write_bytes(
+            "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"
+            f"Retry-After: 1\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+        )
+        lines.append(f"errorfile {status} {_CONFIG_DIRECTORY}/{status}.http")
+    lines += [
+        f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
+        f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
+        f"crt {_CONFIG_DIRECTORY}/haproxy.pem"
+        for peer in description.get_nodes("control")
+    ]
+    return _write_configuration(node, lines)
+
+
+def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
+    """It passes TCP through, and stands in for the customer's own layer 4 load balancer."""
+    lines = [
+        "listen proxies",
+        "mode tcp",
+        f"bind {BALANCER_ADDRESS}:{PROXY_PORT}",
+        "option httpchk GET /health",
+        "timeout check 1s",
+        "timeout server 120s",
+    ]
+    lines += [
+        f"server {peer.name} {peer.addresses['public']}:{PROXY_PORT} check-ssl verify required "
+        f"ca-file {_CONFIG_DIRECTORY}/authority.crt on-marked-down shutdown-sessions"
+        for peer in description.get_nodes("control")
+    ]
+    return _write_configuration(node, lines)
+
+
+def _write_configuration(node: LabNode, lines: list[str]) -> Unit:
+    content = _COMMON_SETTINGS + "\n" + "\n    ".join(lines) + "\n"
+    (node.config_directory / "haproxy.cfg").write_text(content)
+    command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
+    return Unit("haproxy", command, drain_signal=signal.SIGUSR1)

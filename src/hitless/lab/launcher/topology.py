@@ -1,0 +1,91 @@
+"""The lab's nodes, their addresses, and the machine that each one runs on."""
+
+import ipaddress
+import itertools
+import math
+from pathlib import Path
+
+from hitless.lab.description import FIRST_NBD_PORT, LabDescription, LabNode, Role
+from hitless.lab.layout import Layout, PlannedHost
+from hitless.lab.scenario import Network, Scenario
+
+NETWORKS: dict[Network, ipaddress.IPv4Network] = {
+    "management": ipaddress.IPv4Network("10.1.0.0/16"),
+    "tenant": ipaddress.IPv4Network("10.2.0.0/16"),
+    "migration": ipaddress.IPv4Network("10.3.0.0/16"),
+    "storage": ipaddress.IPv4Network("10.4.0.0/16"),
+    "public": ipaddress.IPv4Network("10.5.0.0/16"),
+}
+BALANCER_ADDRESS = "10.5.254.1"  # Local to each client node.
+_ROLE_NETWORKS: dict[Role, tuple[Network, ...]] = {
+    "control": ("management", "public"),
+    "network": ("management", "tenant", "public"),
+    "storage": ("storage",),
+    "client": ("management", "public"),
+    "host": ("management", "tenant", "migration", "storage"),
+}
+_ROLE_OFFSETS = {"control": 0, "network": 256, "storage": 512, "client": 1024, "host": 4096}
+_ROUTER_OFFSET = 2304
+_HEALTH_ADDRESS_OFFSET = 128
+_GUESTS_PER_NBD_SERVER = 1000
+
+
+def plan_nodes(
+    scenario: Scenario, layout: Layout, directory: Path, machine_count: int
+) -> tuple[LabNode, ...]:
+    """Each machine has a client. With several machines, the first one has nothing else."""
+    nodes = [create_node(directory, "client", index, index) for index in range(machine_count)]
+    fleet = scenario.fleet
+    server_counts: dict[Role, int] = {
+        "control": fleet.control_node_count,
+        "storage": 1,
+        "network": fleet.network_node_count,
+    }
+    available = list(range(1, machine_count)) or [0]
+    machines = itertools.cycle(available)
+    for role, count in server_counts.items():
+        nodes += [create_node(directory, role, index, next(machines)) for index in range(count)]
+    if remaining := available[sum(server_counts.values()) :]:
+        machines = itertools.cycle(remaining)
+    # One qdisc enforces a rack's uplink limit, so such a rack stays on one machine.
+    keeps_racks = bool(scenario.migration.rack_uplink_mib_per_s)
+    assignments: dict[str, int] = {}
+    for index, host in enumerate(layout.hosts):
+        if (key := host.rack if keeps_racks else host.name) not in assignments:
+            assignments[key] = next(machines)
+        nodes.append(create_node(directory, "host", index, assignments[key], host))
+    return tuple(nodes)
+
+
+def create_node(
+    directory: Path, role: Role, index: int, machine: int, host: PlannedHost | None = None
+) -> LabNode:
+    name, number = f"{role}-{index}", _ROLE_OFFSETS[role] + index + 1
+    addresses = {network: str(NETWORKS[network][number]) for network in _ROLE_NETWORKS[role]}
+    return LabNode(name, role, str(directory / "nodes" / name), addresses, machine, host)
+
+
+def get_node_number(node: LabNode) -> int:
+    """Return the host part of the node's addresses, which is unique and positive."""
+    return int(ipaddress.IPv4Address(next(iter(node.addresses.values())))) & 0xFFFF
+
+
+def get_gateway(network: Network) -> str:
+    return str(NETWORKS[network][-2])
+
+
+def get_router_address(machine: int) -> str:
+    """Return the source address of the health checks that the router of `machine` sends."""
+    return str(NETWORKS["public"][_ROUTER_OFFSET + machine])
+
+
+def get_health_address(node: LabNode, network: Network) -> str:
+    """Return the address that a network node holds on `network` while it can forward."""
+    if node.role != "network" or network == "management":
+        return ""
+    return str(ipaddress.IPv4Address(node.addresses[network]) + _HEALTH_ADDRESS_OFFSET)
+
+
+def list_nbd_ports(description: LabDescription) -> range:
+    count = max(2, math.ceil(description.scenario.guests.guest_count / _GUESTS_PER_NBD_SERVER))
+    return range(FIRST_NBD_PORT, FIRST_NBD_PORT + count)
