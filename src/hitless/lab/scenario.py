@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from hitless.orchestrator.driver import PauseReason
+from hitless.orchestrator.policy import Policy
 from hitless.protocol.configuration import ConfigurationError, Strict, load_toml
 from hitless.protocol.manifest import Name
 
@@ -110,12 +111,25 @@ class Upgrade(Strict, frozen=True):
     max_hosts_in_maintenance: PositiveCount = 1
     max_hosts_in_maintenance_per_rack: PositiveCount | None = None
     window_s: Positive = 8 * 3600
+    create_reserve_ratio: Ratio = Policy().create_reserve_ratio
+    max_throttle_ratios: dict[Name, Annotated[float, Meta(ge=0, le=0.4)]] = {}  # By pool.
     # Builds the second release with this defect in its host components.
     defect: Literal["fails_to_start", "drops_packets"] | None = None
 
     def __post_init__(self) -> None:
         if self.releases != tuple(range(self.releases[0], self.releases[0] + len(self.releases))):
             raise ValueError(f"releases={list(self.releases)} must be consecutive and ascending")
+
+    def create_policy(self, *, finalize: bool = False) -> Policy:
+        return Policy(
+            max_hosts_in_maintenance=self.max_hosts_in_maintenance,
+            max_hosts_in_maintenance_per_rack=self.max_hosts_in_maintenance_per_rack,
+            soak_s=self.soak_s,
+            window_s=self.window_s,
+            finalize=finalize,
+            create_reserve_ratio=self.create_reserve_ratio,
+            max_throttle_ratios=self.max_throttle_ratios,
+        )
 
 
 class RackClass(Strict, frozen=True):
@@ -379,7 +393,7 @@ class Scenario(Strict, frozen=True):
     seed: int = 1
     warmup_s: NonNegative = 10
     deadline_s: Positive = 8 * 3600
-    upgrade: Upgrade = Upgrade()
+    upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
     migration: MigrationLinks = MigrationLinks()
     api: ApiLoad = ApiLoad()
     churn: Churn = Churn()

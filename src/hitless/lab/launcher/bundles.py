@@ -17,7 +17,7 @@ installed={NODE_MOUNT}/disk/kernel
 case $1 in
 install) echo "$2" >$installed.new; sync $installed.new; mv $installed.new $installed ;;
 load) if [ -e $installed ]; then cat $installed; else echo "$2"; fi >/run/kernel ;;
-verify) [ "$(cat /run/kernel)" = "$2" ] || {{ echo "kernel $(cat /run/kernel), expected $2"; exit 1; }} ;;
+verify) echo "kernel $(cat /run/kernel), expected $2"; [ "$(cat /run/kernel)" = "$2" ] ;;
 reboot) kill -INT 1 ;;
 *) exit 2 ;;
 esac

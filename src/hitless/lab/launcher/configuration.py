@@ -184,7 +184,9 @@ def _configure_node_agent(
         tls=tls,
         release_key=str(directory / "release.pub"),
         initial_bundle=str(directory / "initial.bundle"),
-        service_config=_write_toml(directory / "cloud.toml", _describe_cloud(description, node, tls)),
+        service_config=_write_toml(
+            directory / "cloud.toml", _describe_cloud(description, node, tls)
+        ),
         state_directory=str(node.state_directory),
         boot_id_file=BOOT_ID_FILE,
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
@@ -195,7 +197,9 @@ def _configure_node_agent(
 
 
 def _describe_node(description: LabDescription, node: LabNode) -> NodeDescription:
-    result = NodeDescription(node.name, node.role, _format_endpoint(node, constants.NODE_AGENT_PORT))
+    result = NodeDescription(
+        node.name, node.role, _format_endpoint(node, constants.NODE_AGENT_PORT)
+    )
     if tunnel_address := node.addresses.get("tenant"):
         health_address = topology.get_health_address(node, "tenant")
         result = msgspec.structs.replace(
@@ -207,7 +211,7 @@ def _describe_node(description: LabDescription, node: LabNode) -> NodeDescriptio
             rack=node.host.rack,
             pool=node.host.pool,
             memory_mib=node.host.memory_mib,
-            migration_address=node.addresses["migration"],
+            migration_address=f"{node.addresses['migration']}:{constants.MIGRATION_PORT}",
             migration_mib_per_s=node.host.migration_mib_per_s,
             rack_uplink_mib_per_s=description.scenario.migration.rack_uplink_mib_per_s,
         )

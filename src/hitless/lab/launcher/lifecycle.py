@@ -32,6 +32,7 @@ from hitless.lab.scenario import Scenario
 from hitless.linux import libc
 
 CREDENTIALS_FILE = "credentials.json"
+MAX_MACHINE_COUNT = 1000
 _SYSTEM_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 
@@ -45,6 +46,21 @@ class LaunchOptions:
     machines: tuple[str, ...] = ()
     machine: int = 0
     credentials: LabCredentials | None = None
+
+
+def resolve_machines(names: str, machine: int) -> tuple[str, ...]:
+    """Return the IPv4 addresses of the comma-separated `names`, of which `machine` is an index."""
+    addresses = []
+    for name in filter(None, names.split(",")):
+        try:
+            addresses.append(socket.gethostbyname(name))
+        except OSError as error:
+            raise LabError(f"machine {name!r} has no address: {error}") from None
+    if not 0 <= machine < max(1, len(addresses)):
+        raise LabError(f"machine={machine} is not an index of the {len(addresses)} machines")
+    if len(addresses) > MAX_MACHINE_COUNT:
+        raise LabError(f"{len(addresses)} machines exceed the limit of {MAX_MACHINE_COUNT}")
+    return tuple(addresses)
 
 
 @contextlib.asynccontextmanager

@@ -208,7 +208,7 @@ class Fabric:
             lines = [_add_veth(rack, "uplink", self._switches[rack])]
             lines += _enable_link(rack, _UPLINK_GATEWAY, _NODE_MAC)
             await run_program("ip", "-batch", "-", lines=lines)
-            lines = _enable_link("uplink", _UPLINK_GATEWAY, _ROUTER_MAC)
+            lines = ["link set lo up", *_enable_link("uplink", _UPLINK_GATEWAY, _ROUTER_MAC)]
             lines.append(f"route add default via {_UPLINK_GATEWAY} dev uplink onlink")
             await self._run_on_switch(rack, "ip", lines)
             if mib_per_s := self._description.scenario.migration.rack_uplink_mib_per_s:

@@ -31,7 +31,7 @@ _FEATURE_TESTS = {
     "veth (CONFIG_VETH)": "ip link add test type veth",
     "VXLAN (CONFIG_VXLAN)": "ip link add overlay type vxlan external dstport 4789",
     "TUN (CONFIG_TUN, /dev/net/tun)": "ip tuntap add mode tun",
-    "the tbf qdisc (CONFIG_NET_SCH_TBF)": "tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k",
+    "tbf (CONFIG_NET_SCH_TBF)": "tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k",
     "nftables (CONFIG_NF_TABLES)": "nft add table inet test",
     "policy routing (CONFIG_IP_MULTIPLE_TABLES)": "ip rule add lookup 100",
     "ECMP (CONFIG_IP_ROUTE_MULTIPATH)": "test -e /proc/sys/net/ipv4/fib_multipath_hash_policy",

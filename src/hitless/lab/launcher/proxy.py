@@ -23,11 +23,9 @@ _COMMON_SETTINGS = """\
 global
     nbthread 2
     maxconn 8000
-    log stderr format iso local0 notice
     hard-stop-after 2s
 
 defaults
-    log global
     balance roundrobin
     retries 3
     option redispatch 1
@@ -47,8 +45,9 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         "option idle-close-on-response",
         "option httpchk GET /health",
         "retry-on conn-failure",
+        "http-reuse always",
         "timeout http-request 10s",
-        "timeout http-keep-alive 120s",
+        "timeout http-keep-alive 110s",
         "timeout check 1s",
         "timeout server 4s",
     ]
@@ -62,7 +61,8 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += [
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
-        f"crt {_CONFIG_DIRECTORY}/haproxy.pem"
+        # A stopping API waits until its idle connections are closed.
+        f"crt {_CONFIG_DIRECTORY}/haproxy.pem pool-purge-delay 200ms"
         for peer in description.get_nodes("control")
     ]
     return _write_configuration(node, lines)

@@ -54,13 +54,16 @@ def _format_routes(description: LabDescription, healthy: list[LabNode]) -> list[
         if node.machine == description.machine
     )
     remote = " ".join(
-        f"nexthop via {network.get_trunk_address(machine)} dev {network.TRUNK} onlink weight {count}"
+        f"nexthop via {network.get_trunk_address(machine)} dev {network.TRUNK} onlink "
+        f"weight {count}"
         for machine, count in collections.Counter(node.machine for node in healthy).items()
         if machine != description.machine
     )
     lines = [f"route replace {FLOATING_NETWORK} {local} {remote}"]
     if local:
-        lines.append(f"route replace {FLOATING_NETWORK} table {network.LOCAL_GATEWAY_TABLE} {local}")
+        lines.append(
+            f"route replace {FLOATING_NETWORK} table {network.LOCAL_GATEWAY_TABLE} {local}"
+        )
     return lines
 
 

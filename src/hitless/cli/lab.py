@@ -1,0 +1,162 @@
+"""`hitless lab`."""
+
+import asyncio
+import os
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from hitless.lab.clients import get_client_environment
+from hitless.lab.description import LabError, load_description
+from hitless.lab.inventory import get_inventory
+from hitless.lab.launcher import lifecycle
+from hitless.lab.launcher.control import get_supervisor_pid
+from hitless.lab.launcher.credentials import create_credentials, load_credentials, save_credentials
+from hitless.lab.launcher.lifecycle import LaunchOptions
+from hitless.lab.scenario import Scenario, load_scenario
+from hitless.protocol.configuration import ConfigurationError
+
+_DEFAULT_DIRECTORY = Path("/var/tmp/hitless-lab")
+_FILE = click.Path(dir_okay=False, path_type=Path)
+_DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+
+_directory_option = click.option(
+    "--directory",
+    type=_DIRECTORY,
+    default=_DEFAULT_DIRECTORY,
+    envvar="HITLESS_LAB_DIRECTORY",
+    show_default=True,
+    help="The lab's state. Labs in different directories run side by side.",
+)
+_scenario_argument = click.argument("scenario_path", metavar="SCENARIO", type=_FILE)
+_seed_option = click.option("--seed", type=int, help="Replaces the scenario's seed.")
+
+
+def _add_machine_options(command: Callable[..., None]) -> Callable[..., None]:
+    for option in (
+        click.option("--credentials", type=_FILE, help="A file from `hitless lab credentials`."),
+        click.option("--machine", type=int, default=0, help="This machine's index in --machines."),
+        click.option(
+            "--machines", default="", help="Spreads the lab over these comma-separated addresses."
+        ),
+    ):
+        command = option(command)
+    return command
+
+
+class _LabGroup(click.Group):
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except (LabError, ConfigurationError, OSError) as error:
+            raise click.ClickException(str(error)) from None
+
+
+@click.group(cls=_LabGroup)
+def lab() -> None:
+    """Run a whole cloud in namespaces, with load, faults and a promise check."""
+
+
+def _create_progress_printer() -> Callable[[str], None]:
+    started_at = time.monotonic()
+    return lambda message: click.echo(
+        f"{time.monotonic() - started_at:6.1f} s  {message}", err=True
+    )
+
+
+def _read_scenario(path: Path, seed: int | None) -> Scenario:
+    scenario = load_scenario(path)
+    return scenario if seed is None else msgspec.structs.replace(scenario, seed=seed)
+
+
+def _create_options(
+    directory: Path, machines: str, machine: int, credentials: Path | None, **options: Any
+) -> LaunchOptions:
+    if machines and credentials is None:
+        raise click.UsageError("--machines needs --credentials, with the same file on each machine")
+    return LaunchOptions(
+        directory=directory,
+        report_progress=_create_progress_printer(),
+        machines=lifecycle.resolve_machines(machines, machine),
+        machine=machine,
+        credentials=load_credentials(credentials) if credentials else None,
+        **options,
+    )
+
+
+@lab.command("up")
+@_scenario_argument
+@_directory_option
+@_seed_option
+@click.option("--keep-on-failure", is_flag=True, help="Leave a lab that fails to start running.")
+@click.option("--timeout", "timeout_s", type=float, help="Seconds to wait for each phase.")
+@_add_machine_options
+def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
+    """Start the cloud of SCENARIO on its first release, and return when it is ready."""
+    scenario = _read_scenario(scenario_path, seed)
+    options = _create_options(**arguments, detach=True)
+
+    async def launch_lab() -> None:
+        async with lifecycle.open_lab(scenario, options):
+            options.report_progress(
+                f"Ready. Try: hitless lab exec --directory {options.directory} -- hitless status"
+            )
+
+    asyncio.run(launch_lab())
+
+
+@lab.command("down")
+@_directory_option
+@click.option("--keep-files", is_flag=True, help="Keep the directory, with its logs.")
+def stop_lab(directory: Path, keep_files: bool) -> None:
+    """Stop the lab and remove its directory."""
+    asyncio.run(lifecycle.stop_lab(directory))
+    if not keep_files:
+        lifecycle.remove_directory(directory)
+
+
+def _check_running(directory: Path) -> None:
+    if get_supervisor_pid(directory) is None:
+        raise LabError(f"no lab runs in {directory}; start one with `hitless lab up`")
+
+
+@lab.command("exec", context_settings={"allow_interspersed_args": False})
+@_directory_option
+@click.option("--node", help="Use this node's network namespace instead of the client's.")
+@click.argument("command", nargs=-1, required=True)
+def execute_command(directory: Path, node: str | None, command: tuple[str, ...]) -> None:
+    """Run COMMAND as a client, with HITLESS_CONFIG, CLOUD_API_URL and CLOUD_API_TOKEN set."""
+    _check_running(directory)
+    description = load_description(directory)
+    prefix = (description.get_node(node) if node else description.client).command_prefix
+    os.execvpe(prefix[0], [*prefix, *command], get_client_environment(description))
+
+
+@lab.command("inventory")
+@_directory_option
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def print_inventory(directory: Path, as_json: bool) -> None:
+    """List the lab's guests and components, from the process table."""
+    _check_running(directory)
+    inventory = get_inventory(load_description(directory))
+    if as_json:
+        sys.stdout.buffer.write(msgspec.json.encode(inventory) + b"\n")
+        return
+    click.echo(f"{'NODE':<12}{'PID':>8}  PROCESS")
+    for process in inventory.processes:
+        release = f" (release {process.release})" if process.release else ""
+        click.echo(f"{process.node:<12}{process.pid:>8}  {process.component}{release}")
+    for guest in inventory.guests:
+        click.echo(f"{guest.host:<12}{guest.pid:>8}  guest {guest.id} at {guest.address}")
+
+
+@lab.command("credentials")
+@click.argument("output_path", metavar="FILE", type=_FILE)
+def write_credentials(output_path: Path) -> None:
+    """Write new keys and tokens to FILE, for a lab that spans several machines."""
+    save_credentials(create_credentials(), output_path)
