@@ -10,7 +10,7 @@ import select
 import socket
 import struct
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -63,6 +63,24 @@ class Connection(msgspec.Struct, frozen=True, forbid_unknown_fields=True, array_
     window_scales: tuple[int, int] | None  # Send, receive.
     sack: bool
     timestamp: int | None
+
+
+class Options(NamedTuple):
+    window_scales: tuple[int, int] | None  # Send, receive.
+    sack: bool
+    timestamps: bool
+
+
+def parse_options(information: bytes) -> Options:
+    """Return what the handshake negotiated, from a struct tcp_info."""
+    flags, scales = information[5:7]
+    window_scales = (scales & 0xF, scales >> 4) if flags & _INFO_WINDOW_SCALE else None
+    return Options(window_scales, bool(flags & _INFO_SACK), bool(flags & _INFO_TIMESTAMPS))
+
+
+def advance_timestamp(timestamp: int) -> int:
+    """Return a later value for a copy's clock. TCP_TIMESTAMP uses the lowest bit as a flag."""
+    return ((timestamp | 1) + 1) % 2**32
 
 
 def get_state(connection: socket.socket) -> TcpState:
@@ -150,7 +168,7 @@ def _build_peer_segment(state: Connection, local: Address, peer: Address) -> byt
 
 def _read_repair_state(connection: socket.socket) -> Connection:
     information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 8)
-    state, options, scales = TcpState(information[0]), information[5], information[6]
+    state, options = TcpState(information[0]), parse_options(information)
     peer_ending = _get_peer_ending(connection, state)
     peer_fin = peer_ending == "fin"
 
@@ -176,8 +194,7 @@ def _read_repair_state(connection: socket.socket) -> Connection:
     window_option = connection.getsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, _WINDOW.size)
     _, send_window, max_send_window, receive_window, window_start = _WINDOW.unpack(window_option)
     used_window = (receive_next - window_start) % 2**32
-    # Reading the clock clears its lowest bit, which is a flag; the copy's must not be behind.
-    timestamp = (_get_number(connection, _TCP_TIMESTAMP) + 2) % 2**32
+    timestamp = advance_timestamp(_get_number(connection, _TCP_TIMESTAMP))
     return Connection(
         send_sequence=(send_end - queued_size) % 2**32,
         unacknowledged=queued[: queued_size - unsent_size],
@@ -191,9 +208,9 @@ def _read_repair_state(connection: socket.socket) -> Connection:
         max_send_window=max(max_send_window, send_window),
         receive_window=max(receive_window - used_window, 0) + (peer_ending != "none"),
         mss=connection.getsockopt(socket.SOL_TCP, socket.TCP_MAXSEG),
-        window_scales=(scales & 0xF, scales >> 4) if options & _INFO_WINDOW_SCALE else None,
-        sack=bool(options & _INFO_SACK),
-        timestamp=timestamp if options & _INFO_TIMESTAMPS else None,
+        window_scales=options.window_scales,
+        sack=options.sack,
+        timestamp=timestamp if options.timestamps else None,
     )
 
 

@@ -50,7 +50,7 @@ class EndRound(Strict, frozen=True):
 
 
 class SocketState(Strict, frozen=True, array_like=True):
-    descriptor: int
+    descriptor: int | None  # None if the guest has closed it.
     protocol: Literal["tcp", "udp"]
     blocking: bool
     local: Address

@@ -6,12 +6,11 @@ import os
 import socket
 import time
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 from typing import Literal
 
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.migration.messages import MigrationError, SocketState
-from hitless.linux import libc, packets, tcp_repair
+from hitless.linux import libc, packets, tcp_diag, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.packets import Address
 from hitless.linux.tcp_repair import TcpState
@@ -61,25 +60,14 @@ class NotTransferableError(Exception):
     """The switchover must wait, but may succeed a moment later."""
 
 
-def check_connections(pid: int) -> int:
-    """Return the bytes in the guest's TCP queues; it may be running.
+def is_unreachable(entry: tcp_diag.TableEntry) -> bool:
+    """Return whether a connection that must move has no descriptor, which TCP_REPAIR needs.
 
-    Raises NotTransferableError for a connection without a descriptor, which TCP_REPAIR cannot
-    reach: half-open, not yet accepted, or closed with data or a FIN still unacknowledged.
+    It is half-open, not yet accepted, or closed with data or a FIN still unacknowledged.
     """
-    queued_size = 0
-    for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]:
-        _, local, _, state_number, queues, _, retries, _, _, inode, *_ = line.split()
-        state = TcpState(int(state_number, 16))
-        queued_size += sum(int(size, 16) for size in queues.split(":"))
-        if inode != "0" or state in (TcpState.TIME_WAIT, TcpState.FIN_WAIT2):
-            continue
-        if state is not TcpState.SYN_RECV or int(retries, 16) < _ABANDONED_HANDSHAKE_RETRIES:
-            port = int(local.partition(":")[2], 16)
-            raise NotTransferableError(
-                f"a connection of port {port} in state {state.name} has no descriptor"
-            )
-    return queued_size
+    if entry.has_descriptor or entry.state in (TcpState.TIME_WAIT, TcpState.FIN_WAIT2):
+        return False
+    return entry.state is not TcpState.SYN_RECV or entry.retry_count < _ABANDONED_HANDSHAKE_RETRIES
 
 
 def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
@@ -92,10 +80,8 @@ def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
         protocol = get_protocol(descriptor, connection)
         states.append(read_socket(descriptor, protocol, connection))
         open_count += protocol == "tcp" and tcp_repair.get_state(connection) is not TcpState.CLOSE
-    # The guest may have closed one since `check_connections`, which takes too long to repeat here:
-    # it walks the hash table of the whole machine.
-    statistics = Path(f"/proc/{guest.pid}/net/sockstat").read_text()
-    kernel_count = int(statistics.partition("TCP: inuse")[2].split()[0])
+    # The guest may have closed one since they were listed, which takes too long to repeat here.
+    kernel_count = tcp_diag.count_sockets(guest.pid)
     if kernel_count != open_count:
         raise NotTransferableError(f"{kernel_count} TCP sockets have {open_count} descriptors")
     return states
@@ -124,13 +110,21 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
         pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
         for state, connection in pairs:
             restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
-        for start in range(0, len(states), MAX_INSTALL_COUNT):
-            batch = slice(start, start + MAX_INSTALL_COUNT)
-            message = encode_control(ControlKind.INSTALL, [s.descriptor for s in states[batch]])
-            socket.send_fds(guest.control, [message], [c.fileno() for c in connections[batch]])
+        # The others are closed at the end of this block, and then deliver their data as orphans.
+        descriptors = [
+            (state.descriptor, connection.fileno())
+            for state, connection in zip(states, connections, strict=True)
+            if state.descriptor is not None
+        ]
+        for start in range(0, len(descriptors), MAX_INSTALL_COUNT):
+            targets, attached = zip(*descriptors[start : start + MAX_INSTALL_COUNT], strict=True)
+            socket.send_fds(guest.control, [encode_control(ControlKind.INSTALL, targets)], attached)
 
 
-def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
+def _iterate_sockets(guest: Guest) -> Iterator[tuple[int | None, socket.socket]]:
+    for orphan in guest.migration_descriptors:
+        with socket.socket(fileno=os.dup(orphan)) as connection:
+            yield None, connection
     directory = f"/proc/{guest.pid}/fd"
     for descriptor in sorted(map(int, os.listdir(directory))):
         if descriptor <= USERFAULT_DESCRIPTOR:
@@ -140,7 +134,7 @@ def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
                 yield descriptor, connection
 
 
-def get_protocol(descriptor: int, connection: socket.socket) -> Literal["tcp", "udp"]:
+def get_protocol(descriptor: int | None, connection: socket.socket) -> Literal["tcp", "udp"]:
     kind = (connection.family, connection.type, connection.proto)
     if kind == (socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP):
         return "tcp"
@@ -169,7 +163,7 @@ def _read_peer(connection: socket.socket) -> Address | None:
 
 
 def read_socket(
-    descriptor: int, protocol: Literal["tcp", "udp"], connection: socket.socket
+    descriptor: int | None, protocol: Literal["tcp", "udp"], connection: socket.socket
 ) -> SocketState:
     peer = _read_peer(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None

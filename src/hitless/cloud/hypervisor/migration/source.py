@@ -19,6 +19,7 @@ from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.hypervisor.migration.switchover import Switchover
 from hitless.cloud.messages import MigrationReport, MigrationSpec
 from hitless.placement.convergence import MAX_THROTTLE_RATIO, predict_precopy
+from hitless.rpc.channel import close_descriptors
 
 CONNECT_TIMEOUT_S = 3.0  # Covers a handoff or a restart of the destination's hypervisor.
 TRANSFERABLE_TIMEOUT_S = 15.0
@@ -77,7 +78,9 @@ class Source:
         self._guest.migration_report = MigrationReport(
             self._record.migration_id, "aborted", self._copied_mib, reason, detail
         )
+        orphans, self._guest.migration_descriptors = self._guest.migration_descriptors, []
         save_stage(self._table, self._guest, "aborted")
+        close_descriptors(orphans)
 
     def recover(self) -> None:
         """Settle a migration whose hypervisor died between its start and its saved outcome."""
@@ -147,7 +150,7 @@ class Source:
             await precopy.converge(max_ratio)
 
     async def _attempt_switch(self, stream: Stream, precopy: Precopy) -> None:
-        switchover = Switchover(self._guest, self._tracker, stream, precopy)
+        switchover = Switchover(self._table, self._guest, self._tracker, stream, precopy)
         try:
             await switchover.prepare()
             with self._link.reserve_bandwidth():

@@ -9,7 +9,7 @@ import contextlib
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -30,6 +30,22 @@ _MIN_SEND_BUFFER_BYTES = 128 << 10
 _MAX_QUEUE_DELAY_S = 0.004
 
 
+async def finish_despite_cancellation(
+    work: Awaitable[T], on_cancel: Callable[[], None] = lambda: None
+) -> T:
+    """Await `work`. A cancellation calls `on_cancel`, and is raised only once `work` has ended."""
+    future = asyncio.ensure_future(work)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        on_cancel()
+        while not future.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([future])
+        future.exception()
+        raise
+
+
 class Stream:
     def __init__(self, connection: socket.socket, codec: Codec) -> None:
         self.version = 0  # Of the messages to send. `receive` sets it to that of the request.
@@ -43,17 +59,8 @@ class Stream:
     async def run(self, function: Callable[[], T]) -> T:
         """Call `function` in the thread. Cancellation breaks the connection and waits for it."""
         future = asyncio.get_running_loop().run_in_executor(self._executor, function)
-        try:
-            return await asyncio.shield(future)
-        except asyncio.CancelledError:
-            with contextlib.suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
-            # The caller may close descriptors or resume a guest that `function` still uses.
-            while not future.done():
-                with contextlib.suppress(asyncio.CancelledError):
-                    await asyncio.wait([future])
-            future.exception()
-            raise
+        # The caller may close descriptors or resume a guest that `function` still uses.
+        return await finish_despite_cancellation(future, self._break_connection)
 
     def close(self) -> None:
         """Call when no `run` is in progress."""
@@ -119,6 +126,10 @@ class Stream:
         if not isinstance(reply, Accepted):
             detail = reply.detail if isinstance(reply, Refused) else type(reply).__name__
             raise ConnectionError(f"the destination refused {type(request).__name__}: {detail}")
+
+    def _break_connection(self) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
 
     def _receive_bytes(self, size: int) -> bytes:
         content = bytearray(size)

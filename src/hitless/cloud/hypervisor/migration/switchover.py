@@ -4,19 +4,23 @@ import asyncio
 import time
 
 from hitless.cloud.hypervisor.guest import Guest
+from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration import sockets
 from hitless.cloud.hypervisor.migration.dirty import MIB, WriteTracker
 from hitless.cloud.hypervisor.migration.messages import Checkpoint
+from hitless.cloud.hypervisor.migration.orphans import OrphanReader
 from hitless.cloud.hypervisor.migration.parking import park_guest, resume_guest
 from hitless.cloud.hypervisor.migration.precopy import Precopy
 from hitless.cloud.hypervisor.migration.sockets import NotTransferableError
-from hitless.cloud.hypervisor.migration.stream import Stream
+from hitless.cloud.hypervisor.migration.stream import Stream, finish_despite_cancellation
 from hitless.cloud.hypervisor.relay import QUEUE_LENGTH
+from hitless.linux import tcp_diag
 from hitless.linux.packets import is_connection_request
 
 # Of the 500 ms that a guest may be paused, the rest is for the decision's sync and its delivery.
 PAUSE_TIMEOUT_S = 0.35
 _MAX_PREDICTED_PAUSE_S = 0.2
+_MAX_ORPHAN_COUNT = 200  # The descriptor store takes 250 for a guest.
 _HANDSHAKE_TIMEOUT_S = 0.15  # A round trip to a distant client.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
 
@@ -24,9 +28,17 @@ _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated af
 class Switchover:
     """One attempt. It ends with `cancel`, or with the guest's departure."""
 
-    def __init__(self, guest: Guest, tracker: WriteTracker, stream: Stream, precopy: Precopy):
+    def __init__(
+        self,
+        table: GuestTable,
+        guest: Guest,
+        tracker: WriteTracker,
+        stream: Stream,
+        precopy: Precopy,
+    ):
         self.connection_requests: list[bytes] = []  # Held from `prepare` on.
         self.pause_start_time = 0.0
+        self._table = table
         self._guest = guest
         self._tracker = tracker
         self._stream = stream
@@ -81,14 +93,32 @@ class Switchover:
             self.connection_requests.append(packet)
 
     async def _wait_for_connections(self) -> int:
+        """Return the bytes in the TCP queues, once every connection has a descriptor."""
         deadline = time.monotonic() + _HANDSHAKE_TIMEOUT_S
         while True:
-            try:
-                return await self._stream.run(lambda: sockets.check_connections(self._guest.pid))
-            except NotTransferableError:
-                if time.monotonic() > deadline:
-                    raise
+            entries = await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
+            blockers = [
+                entry
+                for entry in entries
+                if sockets.is_unreachable(entry)
+                and not await finish_despite_cancellation(self._replace_orphan(entry))
+            ]
+            if not blockers:
+                return sum(entry.queued_size for entry in entries)
+            if time.monotonic() > deadline:
+                port, state = blockers[0].local[1], blockers[0].state.name
+                raise NotTransferableError(f"a connection of port {port} stays in state {state}")
             await asyncio.sleep(0.005)
+
+    async def _replace_orphan(self, entry: tcp_diag.TableEntry) -> bool:
+        guest = self._guest
+        if len(guest.migration_descriptors) >= _MAX_ORPHAN_COUNT:
+            return False
+        reader = OrphanReader(guest, entry.local, entry.peer)
+        if (replacement := await reader.replace_orphan(self._filter_packet)) is not None:
+            guest.migration_descriptors.append(replacement.detach())
+            self._table.store(guest)
+        return replacement is not None
 
     def _check_size(self, written_size: int) -> None:
         size = written_size + self._queued_size

@@ -1,0 +1,145 @@
+"""Migrations between two real hypervisors, observed by the guest's clients."""
+
+import asyncio
+import socket
+import subprocess
+import time
+
+import pytest
+
+from hitless.lab.guest import protocol
+from hitless.lab.guest.protocol import Operation, StreamEnding, Workload
+from hitless.linux import tcp_diag
+from hitless.linux.tcp_repair import TcpState
+from tests.migration.clients import Connection, Load, connect
+from tests.migration.cluster import run_cluster
+from tests.support.waiting import wait_until
+
+
+def list_guest_states(cluster, spec):
+    pid = cluster.locations[spec.guest_id].find_guest_pids()[spec.guest_id]
+    return {(entry.state, entry.has_descriptor) for entry in tcp_diag.list_sockets(pid)}
+
+
+def read_sent_size(host):
+    statistics = open(f"/proc/{host.process.pid}/net/dev").read()  # noqa: SIM115
+    return int(statistics.partition("migration:")[2].split()[8])
+
+
+async def wait_for_activity(cluster, spec, condition):
+    async def get_matching_report():
+        report = await cluster.locations[spec.guest_id].get_report(spec)
+        return report if report.dirty_mib_per_s is not None and condition(report) else None
+
+    return await wait_until(get_matching_report)
+
+
+async def test_guest_under_load_migrates_between_releases(cluster):
+    """Release 1 to 1, then new to old and old to new."""
+    spec = await cluster.start_guest(16, Workload(7, 8, 0.4))
+    async with Load(spec.address, 7):
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
+        for _ in range(2):
+            assert (await cluster.migrate(spec)).status == "switched"
+
+
+async def test_concurrent_migrations_with_many_connections(cluster):
+    specs = [await cluster.start_guest(8, Workload(connection_limit=320)) for _ in range(3)]
+    await connect(specs[0].address)
+    connections = [await connect(specs[0].address) for _ in range(300)]
+    async with Load(specs[1].address), Load(specs[2].address, bulk=False):
+        outcomes = await asyncio.gather(*(cluster.migrate(s, link_mib_per_s=33) for s in specs))
+    assert [outcome.status for outcome in outcomes] == ["switched"] * 3
+    for index, connection in enumerate(connections):
+        assert (await connection.call(Operation.ECHO, index)).first == index
+
+
+@pytest.mark.parametrize("peer_half_closed", [False, True])
+async def test_connection_closed_with_unsent_data_moves(cluster, peer_half_closed):
+    spec = await cluster.start_guest(workload=Workload(3))
+    await connect(spec.address)
+    size = 150_000
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+        client.connect((spec.address, protocol.SERVICE_PORT))
+        client.sendall(protocol.encode_request(Operation.STREAM, 1, size, StreamEnding.CLOSE))
+        if peer_half_closed:
+            client.shutdown(socket.SHUT_WR)
+        orphans = {(s, False) for s in (TcpState.FIN_WAIT1, TcpState.CLOSING, TcpState.LAST_ACK)}
+        await wait_until(lambda: orphans & list_guest_states(cluster, spec))
+        for _ in range(2):
+            assert (await cluster.migrate(spec)).status == "switched"
+            assert orphans & list_guest_states(cluster, spec)
+        client.settimeout(10)
+        content = await asyncio.to_thread(client.makefile("rb").read)
+    assert content[protocol.REPLY_HEADER_SIZE :] == protocol.compute_stream(3, size)
+
+
+async def test_switchover_waits_for_a_half_open_connection(cluster):
+    spec = await cluster.start_guest()
+    await connect(spec.address)
+    rule = "add table ip test; add chain ip test out { type filter hook output priority 0; }; "
+    rule += "add rule ip test out tcp sport 4000 tcp flags & syn == 0 drop"
+    subprocess.run(["nft", rule], check=True)
+    address = (spec.address, protocol.SERVICE_PORT)
+    connection = Connection(*await asyncio.open_connection(*address, local_addr=("0.0.0.0", 4000)))
+    migration = await cluster.start_migration(spec)
+    await asyncio.sleep(0.5)
+    assert (TcpState.SYN_RECV, False) in list_guest_states(cluster, spec)
+    assert (await migration.source.get_report(spec)).state == "running"
+    subprocess.run(["nft", "delete table ip test"], check=True)
+    assert (await migration.finish()).status == "switched"
+    assert (await connection.call(Operation.ECHO, 5)).first == 5
+
+
+async def test_guest_clock_and_peer_probes_continue(cluster):
+    spec, peer = await cluster.start_guest(), await cluster.start_guest()
+    connection = await connect(spec.address)
+    await connect(peer.address)
+    for host, other in (cluster.hosts, reversed(cluster.hosts)):
+        host.run(f"ip route add 10.9.0.0/24 via {other.address}")
+    await connection.call(Operation.SET_SAMPLING, 1000)
+    await connection.call(
+        Operation.PROBE_PEER, int.from_bytes(socket.inet_aton(peer.address)), 5000
+    )
+    start_ns, before = time.monotonic_ns(), await connection.get_status()
+    assert (await cluster.migrate(spec)).status == "switched"
+    middle = await connection.get_status()
+    await asyncio.sleep(0.1)
+    after = await connection.get_status()
+    assert 0 < after.clock_ns - before.clock_ns <= time.monotonic_ns() - start_ns + 10**6
+    assert after.work_count > middle.work_count > before.work_count
+    assert after.probe_received_count > middle.probe_received_count > 0
+
+
+async def test_busy_guest_is_refused_before_any_copy_and_moves_once_quiet(guest_path):
+    async with run_cluster(guest_path, link_mib_per_s=20) as cluster:
+        spec = await cluster.start_guest(16, Workload(0, 60, 0.75))
+        connection = await connect(spec.address)
+        report = await wait_for_activity(cluster, spec, lambda report: report.dirty_mib_per_s > 20)
+        assert report.working_set_mib == pytest.approx(12, abs=1)
+        outcome = await cluster.migrate(spec)
+        assert (outcome.status, outcome.reason) == ("aborted", "not_converging")
+        assert read_sent_size(cluster.hosts[0]) < 1 << 16
+        await connection.call(Operation.SET_DIRTY_RATE, 100)
+        assert (await cluster.migrate(spec)).status == "switched"
+
+
+async def test_copy_that_does_not_converge_is_aborted(guest_path):
+    """The link is slower than the bandwidth that the migration was admitted with."""
+    async with run_cluster(guest_path, link_mib_per_s=16) as cluster:
+        spec = await cluster.start_guest(8, Workload(0, 64, 0.75))
+        async with Load(spec.address, bulk=False):
+            outcome = await cluster.migrate(spec, link_mib_per_s=1000)
+        assert (outcome.status, outcome.reason) == ("aborted", "not_converging")
+        assert outcome.copied_mib < 8 * 8
+
+
+async def test_throttling_lets_a_guest_at_the_link_rate_converge(guest_path):
+    async with run_cluster(guest_path, link_mib_per_s=20) as cluster:
+        spec = await cluster.start_guest(8, Workload(0, 21, 0.9))
+        connection = await connect(spec.address)
+        outcome = await cluster.migrate(spec, max_throttle_ratio=0.4)
+        assert outcome.status == "switched", outcome
+        assert (await connection.call(Operation.CHECK_MEMORY)).first == 0
