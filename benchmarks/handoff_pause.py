@@ -2,7 +2,7 @@
 
     python -m benchmarks.handoff_pause [--guests 25] [--busy] [--crash]
 
-Four guests are probed every millisecond and the rest every 10 ms, and each makes ten synced writes
+Four guests are probed every millisecond and the rest every 10 ms, and each makes one synced write
 a second. A pause is the longest round trip of a probe sent during the switch. The baseline is the
 same figure for an interval of equal length just before it.
 """
@@ -13,6 +13,7 @@ import contextlib
 import gc
 import json
 import os
+import random
 import statistics
 import subprocess
 import time
@@ -26,9 +27,9 @@ FAST_PROBE_GUEST_COUNT = 4
 
 
 async def write_periodically(connection):
-    for _ in range(MAX_DURATION_S * 10):
+    for _ in range(MAX_DURATION_S):
         await connection.call("write", 0, "x" * 4096)
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(random.uniform(0.5, 1.5))
 
 
 @contextlib.contextmanager

@@ -31,7 +31,7 @@ def describe_sandbox():
                 descriptors.append(descriptor)
     return {
         "user_id": os.getuid(),
-        "nice": os.nice(0),
+        "scheduler": os.sched_getscheduler(0),
         "root": sorted(os.listdir("/")),
         "writable": [path for path in ("/", "/usr", "/dev") if os.access(path, os.W_OK)],
         "interfaces": [name for _, name in socket.if_nameindex()],

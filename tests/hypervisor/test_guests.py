@@ -23,7 +23,7 @@ async def test_guest_sees_only_its_own_devices(host):
     connections = [await host.start_guest(build_spec(index)) for index in range(2)]
     first, second = [await connection.call("describe_sandbox") for connection in connections]
     assert len({0, first["user_id"], second["user_id"]}) == 3
-    assert first["nice"] == 0
+    assert first["scheduler"] == os.SCHED_OTHER
     assert set(first["root"]) <= {"bin", "dev", "lib", "lib64", "usr", "volume"}
     assert first["writable"] == []
     assert first["interfaces"] == ["lo", "eth0"]

@@ -3,7 +3,7 @@
 It enters a minimal root file system, then forks once for each socket that arrives on its standard
 input, and exits at EOF. The child talks to the hypervisor over that socket:
 
-    hypervisor  (address, host interface, MTU, queue length)
+    hypervisor  (address, host interface, host MTU, guest MTU, queue length)
     child       "ready" with (pidfd, network namespace, host TUN, guest TUN, FUSE), or an error
     hypervisor  (command, environment) with (memory, control socket)
     child       EOF as it executes the command, or an error
@@ -42,7 +42,6 @@ def get_user_id(address: str) -> int:
 
 
 def main(program: str) -> None:
-    os.setpriority(os.PRIO_PROCESS, 0, 0)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     requests = socket.socket(fileno=0)
     device_directory = os.open("/dev", os.O_PATH)
@@ -112,12 +111,13 @@ def _create_devices(
     device_directory: int,
     address: str,
     host_interface: str,
-    mtu: int,
+    host_mtu: int,
+    guest_mtu: int,
     queue_length: int,
 ) -> None:
-    host_tun = tun.create_tun(host_interface, mtu, queue_length, device_directory)
+    host_tun = tun.create_tun(host_interface, host_mtu, queue_length, device_directory)
     libc.unshare(libc.CLONE_NEWNET | libc.CLONE_NEWNS | libc.CLONE_NEWIPC)
-    guest_tun = tun.create_tun(GUEST_INTERFACE, mtu, queue_length, device_directory)
+    guest_tun = tun.create_tun(GUEST_INTERFACE, guest_mtu, queue_length, device_directory)
     tun.configure_default_interface(GUEST_INTERFACE, address)
     with socket.socket(type=socket.SOCK_DGRAM) as probe:
         namespace = fcntl.ioctl(probe, _SIOCGSKNS)

@@ -33,7 +33,8 @@ class LauncherClient:
         channel, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:
             with child_end:
-                request = (address, get_interface_name(address), relay.MTU, relay.QUEUE_LENGTH)
+                sizes = (relay.HOST_MTU, relay.GUEST_MTU, relay.QUEUE_LENGTH)
+                request = (address, get_interface_name(address), *sizes)
                 channel.send(marshal.dumps(request))
                 channel.setblocking(False)
                 async with self._lock:

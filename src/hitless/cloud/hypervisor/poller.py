@@ -8,8 +8,8 @@ import asyncio
 import select
 from collections.abc import Callable
 
-_MAX_EVENTS = 256
-_MAX_ROUNDS = 4  # Then the event loop runs its other callbacks.
+_MAX_EVENTS = 32
+_MAX_ROUNDS = 2  # Then the event loop runs: a saturated relay must not make a handoff late.
 
 
 class Poller:

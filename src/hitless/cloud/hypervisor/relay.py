@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 from hitless.cloud.hypervisor.poller import Poller
 
-MTU = 1450  # Leaves room for VXLAN on a 1,500-byte underlay.
+GUEST_MTU = 1450  # Leaves room for VXLAN on a 1,500-byte underlay.
+HOST_MTU = 1500  # Behind the stateless NAT, "fragmentation needed" would not reach the sender.
 # While nobody relays, each direction holds 200 ms of 10,000 packets a second. 16 KiB when empty.
 QUEUE_LENGTH = 2048
 _MAX_PACKET_BYTES = 2048

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import logging
 import os
 import resource
 import socket
@@ -29,9 +30,19 @@ from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Listener, Peer, serve
 from hitless.rpc.tasks import Signal
 
-# Every guest's packets and disk requests wait for this process, so it runs ahead of the guests.
-_NICE = -15
 _RESERVED_DESCRIPTOR_COUNT = 4096  # For about 500 guests.
+_log = logging.getLogger(__name__)
+
+
+def _raise_priority() -> None:
+    """Run this thread ahead of the guests, whose packets and disk requests all wait for it.
+
+    A nice value would not do: it has no effect between sessions or control groups.
+    """
+    try:
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+    except PermissionError:
+        _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
 def _reserve_descriptor_table() -> None:
@@ -59,7 +70,7 @@ class HypervisorService(AgentBase):
     async def prepare(self) -> None:
         _reserve_descriptor_table()
         await super().prepare()
-        os.setpriority(os.PRIO_PROCESS, 0, _NICE)
+        _raise_priority()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)
