@@ -21,8 +21,8 @@ from tests.hypervisor.host import build_spec
 
 CODECS = {1: CODEC_V1, 2: CODEC_V2, 3: CODEC_V3}
 # A released format never changes. To change the state, add a release with a new version.
-FINGERPRINTS = {1: "F1", 2: "F2", 3: "F3"}
-STORE_FINGERPRINT = "FS"
+FINGERPRINTS = {1: "668e286c2764fa72", 2: "8876d7d4683ec9d2", 3: "8c5ff7e0ee37c552"}
+STORE_FINGERPRINT = "1cb795df50d26c27"
 
 volume_states = st.builds(
     VolumeState,
