@@ -14,6 +14,8 @@ from hypothesis import strategies as st
 
 from hitless.cloud import messages
 from hitless.cloud.hypervisor.messages import HYPERVISOR_REQUESTS
+from hitless.cloud.network.messages import NETWORK_REQUESTS
+from hitless.cloud.storage.messages import STORAGE_REQUESTS
 from hitless.compat import membership
 from hitless.compat.codec import UnreadableFormatError
 from hitless.releases.build import list_release_numbers
@@ -21,7 +23,12 @@ from hitless.rpc.peer import Frame
 from tests.support.control_plane import import_release
 
 FINGERPRINTS_PATH = Path(__file__).with_name("format_fingerprints.json")
-REQUEST_TYPES = (*messages.CONDUCTOR_REQUESTS, *HYPERVISOR_REQUESTS)
+REQUEST_TYPES = (
+    *messages.CONDUCTOR_REQUESTS,
+    *HYPERVISOR_REQUESTS,
+    *NETWORK_REQUESTS,
+    *STORAGE_REQUESTS,
+)
 MESSAGE_TYPES = {*REQUEST_TYPES, *(request.reply_type for request in REQUEST_TYPES)}
 UNVERSIONED_TYPES = (
     Frame,
@@ -67,6 +74,8 @@ def compute_fingerprints():
         for item in MESSAGE_TYPES:
             wire_type = formats[item].wire_type if item in formats else item
             fingerprints[f"{version} {item.__name__}"] = hash_type(wire_type)
+        [state_format] = import_release(version, "attachments").FORMATS.values()
+        fingerprints[f"{version} attachments file"] = hash_type(state_format.wire_type)
         row_format = msgspec.to_builtins(import_release(version, "rows").ROW_FORMAT)
         fingerprints[f"{version} servers row"] = hash_document(row_format)
     return fingerprints
