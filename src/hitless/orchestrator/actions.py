@@ -20,6 +20,8 @@ class NodeActions:
         self._context = context
         self._node = node
         self._maintenance = context.state.maintenances[node]
+        # False for an adopted node with an intent, which an earlier pass may have sent.
+        self.is_first_action_unsent = not self._maintenance.has_actions
 
     async def call(self, function: Callable[[], Awaitable[T]]) -> T:
         return await call_with_retry(function, self._node)
@@ -47,6 +49,7 @@ class NodeActions:
                     boot_id = status.boot_id
                 intent = self.submit_intent(action, release, boot_id)
             await self._context.recorder.commit()
+            self.is_first_action_unsent = False
             outcome = self._submit_outcome(intent, await self._send(intent))
             if outcome.state not in ("interrupted", "cancelled"):
                 break
@@ -57,7 +60,9 @@ class NodeActions:
         if (intent := self._maintenance.pending) is None:
             return
         await self._context.recorder.commit()
-        if intent.action == "reboot":
+        if self.is_first_action_unsent:
+            outcome = StepOutcome("cancelled", detail="never sent")
+        elif intent.action == "reboot":
             outcome = await self._wait_for_boot(intent, self._context.nodes.cancel)
         else:
             outcome = await self.call(

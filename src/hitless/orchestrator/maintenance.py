@@ -86,6 +86,8 @@ class NodeMaintenance:
         await self._cordon(is_adopted=is_adopted)
         if not self._maintenance.succeeded:
             await self._evacuate()
+        if self.actions.is_first_action_unsent:
+            await self._require_reachable()
         if self._start.strategy == "reboot":
             if not self._maintenance.has_actions:
                 await self.actions.prepare_reboot()
@@ -129,6 +131,13 @@ class NodeMaintenance:
         if not is_drained:
             raise _AbandonedError
         await context.drain_support.wait_until_running()
+
+    async def _require_reachable(self) -> None:
+        """Once an action is sent, a silent node has to stay in maintenance and hold its slot."""
+        try:
+            await self.actions.call(lambda: self._context.nodes.get_status(self._node))
+        except BlockedError as error:
+            raise _AbandonedError(*error.blockers) from None
 
     async def _install(self, bundle: Bundle, *, needs_reboot: bool) -> None:
         is_new = bundle is self._context.transition.new

@@ -1,0 +1,59 @@
+import copy
+import hashlib
+import typing
+
+import msgspec
+import pytest
+
+from hitless.orchestrator import records
+from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from tests.orchestrator.harness import Cloud, on_virtual_loop
+
+
+@on_virtual_loop
+async def test_replay_of_the_stored_json_equals_the_leaders_state():
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 2]]}) as cloud:
+        await cloud.apply(soak_s=10)
+        await cloud.wait_for_state("ready_to_finalize")
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")
+        replayed = JournalState()
+        for entry in cloud.world.journal:
+            apply_entry(replayed, msgspec.json.decode(msgspec.json.encode(entry), type=records.Entry))
+        assert replayed == cloud.orchestrator.state
+
+
+@on_virtual_loop
+async def test_entry_out_of_order_is_rejected_and_changes_nothing():
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_until(lambda: cloud.orchestrator.state.maintenances)
+        state = copy.deepcopy(cloud.orchestrator.state)
+        [(node, maintenance)] = state.maintenances.items()
+        for offset, record in [
+            (2, records.StepStarted("activate")),
+            (1, cloud.world.journal[0].record),
+            (1, maintenance.start),
+            (1, records.ActionStarted(node, "switch", "second", "2")),
+            (1, records.ActionFinished(node, "switch", "unknown", "succeeded")),
+            (1, records.MaintenanceEnded("host-0", "completed")),
+        ]:
+            with pytest.raises(JournalError):
+                apply_entry(state, records.Entry(state.sequence + offset, 0, 1, record))
+        assert state == cloud.orchestrator.state
+
+
+def test_format_changes_only_with_its_version():
+    def describe_type(info):
+        if isinstance(info, msgspec.inspect.StructType):
+            return [info.tag, [(item.encode_name, describe_type(item.type)) for item in info.fields]]
+        if isinstance(info, msgspec.inspect.LiteralType):
+            return sorted(info.values)
+        children = [getattr(info, name, None) for name in ("item_type", "value_type")]
+        children = [*filter(None, children), *getattr(info, "types", ())]
+        return [type(info).__name__, *map(describe_type, children)]
+
+    types = [records.Entry, *typing.get_args(records.Record)]
+    description = [describe_type(msgspec.inspect.type_info(item)) for item in types]
+    fingerprint = hashlib.sha256(msgspec.json.encode(description)).hexdigest()[:16]
+    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "FINGERPRINT")
