@@ -103,7 +103,9 @@ class Cloud:
         return [name for name in self.hosts if self.world.nodes[name].release == release]
 
     def list_pause_reasons(self):
-        return {item.reason for pause in self.list_records(records.Paused) for item in pause.blockers}
+        return {
+            item.reason for pause in self.list_records(records.Paused) for item in pause.blockers
+        }
 
     def stop_component(self, node, component):
         self.world.nodes[node].stopped_components.append(component)

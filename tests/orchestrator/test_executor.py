@@ -13,7 +13,9 @@ from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 
 MIXED_FLEET = {
     "fleet": {"reboot_required_ranges": [[0, 2]], "reboot_required_roles": ["control", "network"]},
-    "guests": {"sizes": [{"memory_mib": 32, "count": 20}, {"memory_mib": 8, "count": 2, "handoff": False}]},
+    "guests": {
+        "sizes": [{"memory_mib": 32, "count": 20}, {"memory_mib": 8, "count": 2, "handoff": False}]
+    },
 }
 
 
@@ -74,7 +76,8 @@ async def test_defect_that_appears_during_the_soak_stops_the_next_wave():
 
 
 @pytest.mark.parametrize(
-    ("defect", "reason"), [("fails_to_start", "step_failed"), ("drops_packets", "guest_probe_failed")]
+    ("defect", "reason"),
+    [("fails_to_start", "step_failed"), ("drops_packets", "guest_probe_failed")],
 )
 @on_virtual_loop
 async def test_failed_canary_is_restored(defect, reason):
@@ -83,7 +86,9 @@ async def test_failed_canary_is_restored(defect, reason):
         await asyncio.sleep(120)
         assert [item.reason for item in cloud.get_status().blockers] == [reason]
         assert cloud.list_changed_hosts() == []
-        assert len([m for m in cloud.list_records(records.MaintenanceStarted) if m.runs_guests]) == 1
+        assert (
+            len([m for m in cloud.list_records(records.MaintenanceStarted) if m.runs_guests]) == 1
+        )
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
         cloud.assert_settled("1")
@@ -308,4 +313,7 @@ async def test_manual_drain_empties_the_host_and_its_cordon_outlives_an_upgrade(
         await cloud.wait_for_state("finalized")
         drained = cloud.world.ledger.hosts[host]
         assert (drained.guests, drained.cordons) == ((), ("operator",))
-        assert (cloud.world.journal[0].actor, cloud.world.journal[0].record.subject) == (ACTOR, host)
+        assert (cloud.world.journal[0].actor, cloud.world.journal[0].record.subject) == (
+            ACTOR,
+            host,
+        )

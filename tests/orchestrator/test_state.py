@@ -19,7 +19,9 @@ async def test_replay_of_the_stored_json_equals_the_leaders_state():
         await cloud.wait_for_state("rolled_back")
         replayed = JournalState()
         for entry in cloud.world.journal:
-            apply_entry(replayed, msgspec.json.decode(msgspec.json.encode(entry), type=records.Entry))
+            apply_entry(
+                replayed, msgspec.json.decode(msgspec.json.encode(entry), type=records.Entry)
+            )
         assert replayed == cloud.orchestrator.state
 
 
@@ -46,7 +48,10 @@ async def test_entry_out_of_order_is_rejected_and_changes_nothing():
 def test_format_changes_only_with_its_version():
     def describe_type(info):
         if isinstance(info, msgspec.inspect.StructType):
-            return [info.tag, [(item.encode_name, describe_type(item.type)) for item in info.fields]]
+            return [
+                info.tag,
+                [(item.encode_name, describe_type(item.type)) for item in info.fields],
+            ]
         if isinstance(info, msgspec.inspect.LiteralType):
             return sorted(info.values)
         children = [getattr(info, name, None) for name in ("item_type", "value_type")]
@@ -56,4 +61,4 @@ def test_format_changes_only_with_its_version():
     types = [records.Entry, *typing.get_args(records.Record)]
     description = [describe_type(msgspec.inspect.type_info(item)) for item in types]
     fingerprint = hashlib.sha256(msgspec.json.encode(description)).hexdigest()[:16]
-    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "FINGERPRINT")
+    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "904ddedd9b268501")

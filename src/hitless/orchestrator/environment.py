@@ -1,5 +1,6 @@
 """What the orchestrator is given, and the pair of releases that an operation moves between."""
 
+import asyncio
 import dataclasses
 from collections.abc import Mapping
 
@@ -9,6 +10,7 @@ from hitless.orchestrator.driver import Blocker, Driver
 from hitless.orchestrator.hooks import HookKind, Hooks
 from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.recorder import Recorder
+from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi
 
@@ -45,6 +47,8 @@ class Environment:
     bundles: Mapping[str, Bundle]
     create_drain_planner: DrainPlannerFactory
     hooks: Hooks | None
+    known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
+    known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
 
     def get_bundle(self, release: str) -> Bundle:
         if (bundle := self.bundles.get(release)) is None:

@@ -51,8 +51,17 @@ async def survey_nodes(
 
 
 async def list_hosts(environment: Environment) -> dict[str, Host]:
-    hosts = await call_with_retry(lambda: environment.driver.list_hosts({}))
-    return {name: host for name, host in hosts.items() if host is not None}
+    """Load only the hosts that have changed since the previous call."""
+    hosts = environment.known_hosts
+    async with environment.known_hosts_lock:
+        revisions = {name: host.revision for name, host in hosts.items()}
+        changes = await call_with_retry(lambda: environment.driver.list_hosts(revisions))
+        for name, host in changes.items():
+            if host is None:
+                hosts.pop(name, None)
+            else:
+                hosts[name] = host
+        return dict(hosts)
 
 
 def is_on_release(status: NodeStatus, manifest: Manifest) -> bool:
