@@ -20,5 +20,6 @@ lint: setup
 
 # Labs check time limits, so they run apart from the other tests and with 8 cores each.
 test: lint
+	@scripts/setup.sh chromium fonts-dejavu-core prometheus
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m lab -n $$(( ($$(nproc) + 7) / 8 ))

@@ -1,15 +1,14 @@
 """`hitless certificate`: a small authority in a directory, kept off the cloud's nodes."""
 
-import contextlib
 import datetime
 import hashlib
 import secrets
-from collections.abc import Iterator
 from pathlib import Path
 
 import click
 import msgspec
 
+from hitless.cli.options import json_option, report_errors
 from hitless.linux.files import write_file
 from hitless.node import certificates
 from hitless.node.certificates import CertificateSummary, Credential
@@ -24,16 +23,6 @@ _directory_option = click.option(
     help="The authority's directory.",
 )
 _days_option = click.option("--days", type=click.IntRange(1, 3650), default=365, show_default=True)
-
-
-@contextlib.contextmanager
-def _report_errors() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise click.ClickException(f"{error.filename}: {error.strerror}") from None
-    except ValueError as error:
-        raise click.ClickException(str(error)) from None
 
 
 def _check_name(_context: click.Context, _parameter: click.Parameter, value: str) -> str:
@@ -71,7 +60,7 @@ def certificate() -> None:
 @_directory_option
 def create_authority(directory: Path) -> None:
     """Create the certificate authority and the key pair that signs releases."""
-    with _report_errors():
+    with report_errors(ValueError):
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         if any(directory.iterdir()):
             raise click.ClickException(f"{directory} is not empty; its keys would be overwritten")
@@ -95,7 +84,7 @@ def issue_certificate(
     name: str, role: str, addresses: tuple[str, ...], days: int, directory: Path
 ) -> None:
     """Issue a certificate for the node or server NAME."""
-    with _report_errors():
+    with report_errors(ValueError):
         if any(item.name == name and item.role != role for item in _list_issued(directory)):
             raise click.ClickException(f"{name} already has a certificate with another role")
         click.echo(f"Copy {_issue(directory, name, role, list(addresses), days)}/* to {name}.")
@@ -114,7 +103,7 @@ def issue_certificate(
 def renew_certificates(within_days: int, days: int, directory: Path) -> None:
     """Replace the certificates that expire soon, with new keys and the same identities."""
     limit = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=within_days)
-    with _report_errors():
+    with report_errors(ValueError):
         expiring = [item for item in _list_issued(directory) if item.expires_at <= limit]
         for name, role, addresses, _ in expiring:
             click.echo(f"Copy {_issue(directory, name, role, addresses, days)}/* to {name}.")
@@ -122,11 +111,11 @@ def renew_certificates(within_days: int, days: int, directory: Path) -> None:
 
 
 @certificate.command("list")
-@click.option("--json", "as_json", is_flag=True)
+@json_option
 @_directory_option
 def list_certificates(as_json: bool, directory: Path) -> None:
     """Show each certificate's identity and expiry date."""
-    with _report_errors():
+    with report_errors(ValueError):
         summaries = _list_issued(directory)
     if as_json:
         click.echo(msgspec.json.encode([summary._asdict() for summary in summaries]))
@@ -142,6 +131,6 @@ def create_token(path: Path) -> None:
     if path.exists():
         raise click.ClickException(f"{path} exists; its token would be overwritten")
     token = secrets.token_urlsafe(32).encode()
-    with _report_errors():
+    with report_errors(ValueError):
         write_file(path, token + b"\n")
     click.echo(hashlib.sha256(token).hexdigest())

@@ -14,6 +14,7 @@ _COMMANDS = {
     "apply": "upgrade:apply_plan",
     "status": "progress:show_status",
     "history": "progress:show_history",
+    "report": "report:show_report",
     "wait": "progress:wait_for_state",
     "pause": "upgrade:pause_operation",
     "resume": "upgrade:resume_operation",

@@ -1,7 +1,5 @@
 """`hitless server`."""
 
-import logging
-
 import click
 import uvloop
 
@@ -12,6 +10,7 @@ from hitless.protocol.supervised import configure_process
 from hitless.server.app import serve
 from hitless.server.config import OperatorConfig
 from hitless.server.drivers import load_driver_factory
+from hitless.server.logs import configure_logging
 
 
 @click.command("server")
@@ -24,5 +23,5 @@ def run_server() -> None:
             raise ConfigurationError(f"{path} has no [server] table")
         create_driver = load_driver_factory(config)
         configure_process("server")
-        logging.getLogger("httpx").setLevel(logging.WARNING)
+        configure_logging()
         uvloop.run(serve(config, create_driver))

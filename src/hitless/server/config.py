@@ -24,6 +24,13 @@ class Hook(Strict, frozen=True):
     timeout_s: Seconds = 60
 
 
+class Webhook(Strict, frozen=True):
+    name: str
+    url_file: str  # A file, because a chat service's URL is itself a secret.
+    secret_file: str  # The key of the HMAC-SHA256 signature.
+    authority: str = ""  # PEM file that verifies the receiver; by default, the system's.
+
+
 class ServerConfig(Strict, frozen=True):
     name: str
     listen: str  # HOST:PORT, HTTPS.
@@ -35,6 +42,7 @@ class ServerConfig(Strict, frozen=True):
     users: tuple[User, ...]
     driver: dict[str, Any]  # `kind` selects the driver, which validates the other keys.
     hooks: tuple[Hook, ...] = ()
+    webhooks: tuple[Webhook, ...] = ()
 
 
 class ClientConfig(Strict, frozen=True):

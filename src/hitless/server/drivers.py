@@ -16,6 +16,9 @@ T = TypeVar("T")
 
 
 class ClosableDriver(Driver, Protocol):
+    async def measure_api_latency(self) -> float | None:
+        """Time one request to the cloud's API, in seconds. Return None if it fails."""
+
     async def close(self) -> None: ...
 
 

@@ -6,6 +6,7 @@ import logging
 from collections.abc import Coroutine
 from typing import Any, NoReturn, TypeVar
 
+from hitless.database.client import Database
 from hitless.node.client import NodeClient
 from hitless.orchestrator.calls import run_concurrently
 from hitless.orchestrator.clock import SystemClock
@@ -17,6 +18,7 @@ from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
 from hitless.rpc.tls import create_context
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
+from hitless.server.directory import publish_url
 from hitless.server.drivers import DriverFactory
 from hitless.server.election import LeaseKeeper, win_election
 from hitless.server.forecasts import Forecaster
@@ -101,10 +103,12 @@ class Term:
 
 class Leadership:
     def __init__(
-        self, config: ServerConfig, store: JournalStore, create_driver: DriverFactory
+        self, config: ServerConfig, database: Database, create_driver: DriverFactory
     ) -> None:
         self.config = config
-        self.store = store
+        self.database = database
+        self.store = JournalStore(database)
+        self.has_tables = asyncio.Event()
         self.create_driver = create_driver
         self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
         self._term: Term | None = None
@@ -129,7 +133,9 @@ class Leadership:
     async def _create_tables(self) -> None:
         while True:
             try:
-                return await self.store.create_tables()
+                await self.store.create_tables()
+                await publish_url(self.database, self.config.name, self.config.url)
+                return self.has_tables.set()
             except ConnectionError as error:
                 _log.warning("waiting for the journal database: %s", error)
                 await asyncio.sleep(0.5)

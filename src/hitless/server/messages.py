@@ -16,6 +16,7 @@ ErrorCode = Literal[
     "not_found",
     "refused",
     "blocked",
+    "rate_limited",
     "not_leader",
     "unavailable",
 ]

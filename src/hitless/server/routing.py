@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
+import structlog
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.routing import Route
@@ -14,14 +15,16 @@ from starlette.routing import Route
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
 from hitless.protocol.node_api import StaleEpochError
+from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.config import User
 from hitless.server.leadership import Leadership, Term
 from hitless.server.messages import ErrorCode, ErrorReply
 
 T = TypeVar("T")
 MAX_BODY_BYTES = 1 << 20
-_PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
-_SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+REQUESTS_PER_S = 200.0  # For one user on one server.
+PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
+SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 STATUS_CODES: dict[ErrorCode, int] = {
     "invalid_request": 400,
     "unauthenticated": 401,
@@ -29,9 +32,11 @@ STATUS_CODES: dict[ErrorCode, int] = {
     "not_found": 404,
     "refused": 409,
     "blocked": 409,
+    "rate_limited": 429,
     "not_leader": 503,
     "unavailable": 503,
 }
+_log = structlog.get_logger("audit")
 
 
 class RequestError(Exception):
@@ -49,10 +54,10 @@ class Call:
     body: Any  # Of the endpoint's `request_type`.
 
     def get_path_parameter(self, name: str) -> str:
-        return str(_convert(name, self.request.path_params[name], _PathName))
+        return str(_convert(name, self.request.path_params[name], PathName))
 
     def get_after_sequence(self) -> int:
-        return int(_convert("after", self.request.query_params.get("after", "0"), _SequenceNumber))
+        return int(_convert("after", self.request.query_params.get("after", "0"), SequenceNumber))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,12 +69,14 @@ class Endpoint:
     handler: Callable[[Call], Coroutine[Any, Any, object]]
     reply_type: Any = dict
     request_type: Any = None
+    # Answers on a server that is not the leader.
+    follower_handler: Callable[[Leadership, Request], Coroutine[Any, Any, Response]] | None = None
 
 
-def create_route(endpoint: Endpoint, leadership: Leadership) -> Route:
+def create_route(endpoint: Endpoint, leadership: Leadership, limiter: RateLimiter) -> Route:
     async def respond(request: Request) -> Response:
         try:
-            result = await _call_endpoint(endpoint, leadership, request)
+            result = await _call_endpoint(endpoint, leadership, limiter, request)
         except RequestError as error:
             return create_error_response(error.code, str(error))
         except NotFoundError as error:
@@ -93,7 +100,11 @@ def create_route(endpoint: Endpoint, leadership: Leadership) -> Route:
 def create_error_response(
     code: ErrorCode, message: str, blockers: tuple[Blocker, ...] = ()
 ) -> Response:
-    headers = {401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}
+    headers = {
+        401: {"WWW-Authenticate": "Bearer"},
+        429: {"Retry-After": "1"},
+        503: {"Retry-After": "1"},
+    }
     content = msgspec.json.encode(ErrorReply(code, message, blockers))
     status_code = STATUS_CODES[code]
     return Response(content, status_code, headers.get(status_code), "application/json")
@@ -109,12 +120,21 @@ def authenticate(request: Request, users: tuple[User, ...]) -> User:
     raise RequestError("unauthenticated", "the Authorization header has no valid bearer token")
 
 
-async def _call_endpoint(endpoint: Endpoint, leadership: Leadership, request: Request) -> object:
+async def _call_endpoint(
+    endpoint: Endpoint, leadership: Leadership, limiter: RateLimiter, request: Request
+) -> object:
     user = authenticate(request, leadership.config.users)
+    if not limiter.admit(user.name):
+        raise RequestError("rate_limited", f"{user.name} exceeds {REQUESTS_PER_S:g} requests/s")
+    if endpoint.role == "operator":  # The journal has only the commands that were accepted.
+        client = request.client and request.client.host
+        _log.info("command", actor=user.name, role=user.role, path=request.url.path, client=client)
     if endpoint.role == "operator" and user.role != "operator":
         raise RequestError("forbidden", f"{user.name} is a {user.role}; this needs an operator")
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
     if (term := leadership.get_term()) is None:
+        if endpoint.follower_handler is not None:
+            return await endpoint.follower_handler(leadership, request)
         raise RequestError("not_leader", f"{leadership.config.name} is not the leader")
     return await term.run_command(
         endpoint.handler(Call(request, leadership, term, user.name, body))

@@ -26,6 +26,8 @@ CREATE TABLE IF NOT EXISTS journal (
     format_version integer NOT NULL,
     entry text NOT NULL
 );
+CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
+CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
 """
 _APPEND_SQL = """
 WITH lease AS (SELECT FROM leader_lease WHERE epoch = $1 FOR KEY SHARE),

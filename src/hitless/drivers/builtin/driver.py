@@ -154,6 +154,9 @@ class BuiltinDriver:
     async def check_cloud(self) -> list[Blocker]:
         return await self._checks.check_api()
 
+    async def measure_api_latency(self) -> float | None:
+        return await self._checks.measure_api_latency()
+
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             return await operations.list_hosts(connection, known_revisions)

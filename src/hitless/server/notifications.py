@@ -1,0 +1,108 @@
+"""Webhooks for pauses and completions: signed, in order, at least once, and never blocking."""
+
+import asyncio
+import contextlib
+import hashlib
+import hmac
+import ssl
+import time
+from pathlib import Path
+from typing import Literal, NoReturn
+
+import httpx
+import msgspec
+import structlog
+
+from hitless.orchestrator import records
+from hitless.orchestrator.descriptions import describe_record
+from hitless.orchestrator.status import BlockerStatus, describe_blockers
+from hitless.server.config import Webhook
+from hitless.server.leadership import Leadership
+
+MAX_AGE_S = 3600.0  # An older event is dropped, so that one failure cannot hold the queue forever.
+_POLL_INTERVAL_S = 0.5
+_MAX_RETRY_DELAY_S = 30.0
+_CURSOR_SQL = """
+INSERT INTO webhook_cursors SELECT $1, coalesce(max(sequence), 0) FROM journal
+ON CONFLICT (name) DO UPDATE SET name = $1 RETURNING sequence"""
+_ADVANCE_SQL = "UPDATE webhook_cursors SET sequence = greatest(sequence, $2) WHERE name = $1"
+_log = structlog.get_logger("webhook")
+
+EventName = Literal["paused", "resumed", "ready_to_finalize", "finalized", "rolled_back"]
+
+
+class Notification(msgspec.Struct):
+    id: int  # The journal's sequence; the same in a repeated delivery.
+    event: EventName
+    time: float
+    text: str
+    actor: str
+    blockers: tuple[BlockerStatus, ...]
+
+
+def build_notification(entry: records.Entry) -> Notification | None:
+    blockers: tuple[BlockerStatus, ...] = ()
+    event: EventName
+    match entry.record:
+        case records.Paused():
+            event, blockers = "paused", describe_blockers(entry.record.blockers)
+        case records.Resumed():
+            event = "resumed"
+        case records.ReadyToFinalize():
+            event = "ready_to_finalize"
+        case records.OperationFinished():
+            event = entry.record.state
+        case _:
+            return None
+    text = describe_record(entry.record)
+    return Notification(entry.sequence, event, entry.time, text, entry.actor, blockers)
+
+
+class WebhookSender:
+    """The leader sends. The position in the journal is durable, so a new leader goes on from it."""
+
+    def __init__(self, webhook: Webhook, leadership: Leadership) -> None:
+        self._name = webhook.name
+        self._url = Path(webhook.url_file).read_text(encoding="utf-8-sig").strip()
+        self._secret = Path(webhook.secret_file).read_text(encoding="utf-8-sig").strip().encode()
+        self._tls_context = ssl.create_default_context(cafile=webhook.authority or None)
+        self._leadership = leadership
+
+    async def run(self) -> NoReturn:
+        await self._leadership.has_tables.wait()
+        while True:
+            with contextlib.suppress(ConnectionError):
+                [(sequence,)] = await self._leadership.database.execute(_CURSOR_SQL, self._name)
+                while self._leadership.get_term() is not None:
+                    sequence = await self._send_page(sequence)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _send_page(self, sequence: int) -> int:
+        page = await self._leadership.store.read_page(sequence)
+        for notification in filter(None, map(build_notification, page)):
+            await self._deliver(notification)
+            await self._leadership.database.execute(_ADVANCE_SQL, self._name, notification.id)
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        return page[-1].sequence if page else sequence
+
+    async def _deliver(self, notification: Notification) -> None:
+        body = msgspec.json.encode(notification)
+        signature = hmac.new(self._secret, body, hashlib.sha256).hexdigest()
+        headers = {"Content-Type": "application/json", "X-Hitless-Signature": f"sha256={signature}"}
+        delay_s = _POLL_INTERVAL_S
+        while time.time() - notification.time < MAX_AGE_S:
+            # The URL often holds a secret, so only the webhook's name is logged.
+            try:
+                async with (
+                    httpx.AsyncClient(verify=self._tls_context) as client,
+                    client.stream("POST", self._url, content=body, headers=headers) as reply,
+                ):
+                    if reply.is_success:
+                        return
+                    cause = f"status {reply.status_code}"
+            except (httpx.HTTPError, httpx.InvalidURL) as error:
+                cause = type(error).__name__
+            _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
+            await asyncio.sleep(delay_s)
+            delay_s = min(delay_s * 2, _MAX_RETRY_DELAY_S)
+        _log.error("dropped an expired notification", name=self._name, id=notification.id)
