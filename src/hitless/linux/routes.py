@@ -53,6 +53,7 @@ class NextHop(NamedTuple):
 
 # From a CIDR to its sorted next hops. A destination without next hops is a blackhole.
 Routes = Mapping[str, tuple[NextHop, ...]]
+_Route = tuple[str, tuple[NextHop, ...]]
 
 
 def find_interface_index(name: str) -> int | None:
@@ -67,17 +68,16 @@ class RouteTable:
         self._netlink = netlink
         self._table_id = table_id
         self._tunnel_source = tunnel_source
+        self._parsed: dict[bytes, _Route | None] = {}
 
     def read(self) -> dict[str, tuple[NextHop, ...]]:
-        routes = {}
         request = ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 0, 0, 0, 0, 0)
-        for payload in self._netlink.dump(RTM_GETROUTE, request):
-            _, prefix_length, _, _, table_id, _, _, _, flags = ROUTE_HEADER.unpack_from(payload)
-            if table_id == self._table_id and not flags & _RTM_F_CLONED:
-                attributes = parse_attributes(payload, ROUTE_HEADER.size)
-                address = socket.inet_ntoa(attributes.get(_RTA_DST, bytes(4)))
-                routes[f"{address}/{prefix_length}"] = tuple(sorted(_parse_next_hops(attributes)))
-        return routes
+        # Parsing costs more than the dump, and few routes change between two reads.
+        self._parsed = {
+            payload: self._parsed.get(payload) or self._parse_route(payload)
+            for payload in self._netlink.dump(RTM_GETROUTE, request)
+        }
+        return dict(filter(None, self._parsed.values()))
 
     def replace(self, routes: Routes) -> None:
         """Add or replace `routes`, each atomically. A failure does not skip the later routes."""
@@ -89,6 +89,14 @@ class RouteTable:
             for destination in destinations
         ]
         _execute_tolerating(self._netlink, messages, errno.ESRCH)
+
+    def _parse_route(self, payload: bytes) -> _Route | None:
+        _, prefix_length, _, _, table_id, _, _, _, flags = ROUTE_HEADER.unpack_from(payload)
+        if table_id != self._table_id or flags & _RTM_F_CLONED:
+            return None
+        attributes = parse_attributes(payload, ROUTE_HEADER.size)
+        address = socket.inet_ntoa(attributes.get(_RTA_DST, bytes(4)))
+        return f"{address}/{prefix_length}", tuple(sorted(_parse_next_hops(attributes)))
 
     def _pack_destination(self, destination: str, scope: int, route_type: int) -> bytes:
         address, prefix_length = destination.split("/")

@@ -206,6 +206,8 @@ class NetworkAgent(AgentBase, abc.ABC):
             self._ruleset_outdated = False
         if audit or not self._loaded.is_set():
             generation.verify()
+        if not self._loaded.is_set():
+            self.guest_table.read()  # The switch then parses only the routes that changed.
             self._loaded.set()
         if not self.serving:
             return
