@@ -162,9 +162,10 @@ async def test_unterminated_header_is_refused(cloud):
     writer.close()
 
 
-async def test_rate_limit_applies_to_one_tenant(cloud, monkeypatch):
-    other = await cloud.add_tenant("bob")
+async def test_rate_limit_applies_to_one_tenant(create_cloud, monkeypatch):
     monkeypatch.setattr(access, "REQUESTS_PER_S", 2)
+    cloud = await create_cloud()
+    other = await cloud.add_tenant("bob")
     responses = await asyncio.gather(*(cloud.client.get("/v1/groups") for _ in range(20)))
     refused = [response for response in responses if response.status_code == 429]
     assert 0 < len(refused) < len(responses)

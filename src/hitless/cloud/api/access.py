@@ -7,6 +7,7 @@ from collections.abc import Mapping
 
 from hitless.cloud.api.operation import ApiError
 from hitless.database.client import Database
+from hitless.rpc.rate_limit import RateLimiter
 
 TOKEN_CACHE_S = 10.0
 REQUESTS_PER_S = 2000.0  # For one tenant on one process; also the size of a burst.
@@ -22,7 +23,7 @@ class AccessControl:
         self._admin_token_hash = hash_token(admin_token)
         self._tenants_by_token_hash: dict[bytes, tuple[str, float]] = {}  # With the expiry time.
         self._known_tenants: set[str] = set()
-        self._refill_times: dict[str, float] = {}  # When each tenant's token bucket is full again.
+        self._rate_limiter = RateLimiter(REQUESTS_PER_S)
 
     async def identify_caller(self, headers: Mapping[str, str]) -> tuple[str, bool]:
         """Return the tenant, which is empty for the administrator alone, and `is_admin`."""
@@ -38,7 +39,8 @@ class AccessControl:
         tenant = await self._find_tenant(token_hash)
         if requested_tenant not in ("", tenant):
             raise ApiError("forbidden", "only the administrator may set X-Tenant")
-        self._limit_rate(tenant)
+        if not self._rate_limiter.admit(tenant):
+            raise ApiError("rate_limited", f"tenant {tenant} exceeds {REQUESTS_PER_S:g} requests/s")
         return tenant, False
 
     async def _find_tenant(self, token_hash: bytes) -> str:
@@ -58,11 +60,3 @@ class AccessControl:
             if not await self._database.fetch("SELECT FROM tenants WHERE name = $1", tenant):
                 raise ApiError("not_found", f"X-Tenant names the unknown tenant {tenant!r}")
             self._known_tenants.add(tenant)
-
-    def _limit_rate(self, tenant: str) -> None:
-        now = time.monotonic()
-        refill_time = max(self._refill_times.get(tenant, now), now) + 1 / REQUESTS_PER_S
-        if refill_time > now + 1:
-            message = f"tenant {tenant} exceeds {REQUESTS_PER_S:g} requests/s"
-            raise ApiError("rate_limited", message)
-        self._refill_times[tenant] = refill_time

@@ -8,12 +8,12 @@ from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
 from hitless.cloud.api.resources import (
     GuestPlacement,
     Health,
-    Name,
     Page,
     PageQuery,
     Tenant,
     TenantUpdate,
 )
+from hitless.protocol.manifest import Name
 
 _HEALTHY = '{"status":"ok"}'
 _PUT_TENANT_SQL = f"""

@@ -7,15 +7,14 @@ from uuid import UUID
 from msgspec import UNSET, Meta, UnsetType
 
 from hitless.protocol.configuration import Strict
+from hitless.protocol.manifest import Name
 
 T = TypeVar("T")
-_END = r"(?![\s\S])"  # In Python, "$" also matches before a final newline.
-NO_NUL = r"^[^\x00]*$"  # PostgreSQL text cannot hold NUL.
+NO_NUL = r"\A[^\x00]*\Z"  # PostgreSQL text cannot hold NUL.
 
 Text = Annotated[str, Meta(max_length=255, pattern=NO_NUL)]
-Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}" + _END)]
-Label = Annotated[str, Meta(pattern=r"^([A-Za-z0-9_.-]{1,63}=[^\x00]{0,255})?" + _END)]
-IdempotencyKey = Annotated[str, Meta(pattern=r"^[!-~]{1,128}" + _END)]
+Label = Annotated[str, Meta(pattern=r"\A([A-Za-z0-9_.-]{1,63}=[^\x00]{0,255})?\Z")]
+IdempotencyKey = Annotated[str, Meta(pattern=r"\A[!-~]{1,128}\Z")]
 Priority = Annotated[int, Meta(ge=0, le=2**31 - 1)]
 PortNumber = Annotated[int, Meta(ge=0, le=65535)]
 SizeGb = Annotated[int, Meta(ge=1, le=65536)]
@@ -26,9 +25,7 @@ class Rule(Strict, frozen=True):
     protocol: Literal["tcp", "udp", "icmp"]
     port_min: PortNumber = 0
     port_max: PortNumber = 0
-    source_network: Annotated[str, Meta(pattern=r"^[0-9.]{7,15}/(0|[1-9][0-9]?)" + _END)] = (
-        "0.0.0.0/0"
-    )
+    source_network: Annotated[str, Meta(pattern=r"\A[0-9.]{7,15}/(0|[1-9][0-9]?)\Z")] = "0.0.0.0/0"
 
     def __post_init__(self) -> None:
         ports = f"port_min={self.port_min} and port_max={self.port_max}"
@@ -123,7 +120,7 @@ class Group(Strict, frozen=True):
 
 
 class TenantUpdate(Strict, frozen=True):
-    token: Annotated[str, Meta(pattern=r"^[!-~]{16,256}" + _END)]
+    token: Annotated[str, Meta(pattern=r"\A[!-~]{16,256}\Z")]
 
 
 class Tenant(Strict, frozen=True):
