@@ -1,0 +1,1 @@
+"""The promise checks: pure functions of a recorded history."""

@@ -1,0 +1,1 @@
+"""Tenant load on the API, with every attempt recorded."""

@@ -1,0 +1,1 @@
+"""Collects evidence from outside the cloud: guests, processes, traffic and the database."""

@@ -1,0 +1,337 @@
+"""The TCP workload of one guest: echoes, new connections, memory, disk and its own measurements."""
+
+import array
+import asyncio
+import contextlib
+import errno
+import ipaddress
+import math
+import random
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from hitless.lab.checker.history import (
+    EXCHANGE_ROW,
+    UNANSWERED,
+    Exchange,
+    ExchangeKind,
+    Guest,
+    GuestEvidence,
+    StatusSample,
+)
+from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
+from hitless.lab.guest import protocol
+from hitless.lab.guest.protocol import Operation, Reply
+from hitless.lab.probes.sockets import GuestConnection, create_socket
+from hitless.rpc.tasks import TaskSet, wait_for_event
+
+BLOCK_COUNT = 8  # Few, so that most writes overwrite acknowledged data.
+ECHOES_PER_NEW_CONNECTION = 5
+FAST_DISK_READ_INTERVAL_S = 0.05
+STATUS_INTERVAL_S = 0.5
+FINAL_CHECK_TIMEOUT_S = 30
+_SAMPLING_INTERVAL_US = round(SAMPLING_INTERVAL_S * 1e6)
+_KINDS = {item: ExchangeKind.__members__.get(item.name, ExchangeKind.CONTROL) for item in Operation}
+
+
+class GuestSession:
+    def __init__(self, guest: Guest, index: int, echo_interval_s: float, tasks: TaskSet) -> None:
+        self.guest = guest
+        self.index = index  # Within the shard; pings carry it.
+        self.evidence = GuestEvidence(guest.guest_id)
+        self.ping_address = (guest.floating_address, protocol.SERVICE_PORT)
+        self.ping_times = array.array("d")
+        self.ping_round_trips = array.array("f")
+        self.counter = 0  # The highest that the guest has reported.
+        self.connected = asyncio.Event()
+        self.peer_settled = asyncio.Event()  # It has no probe of another guest outstanding.
+        self.stopping = False
+        self._echo_interval_s = echo_interval_s
+        self._tasks = tasks
+        self._loops: list[asyncio.Task[None]] = []
+        self._random = random.Random(guest.seed)
+        self._exchanges = bytearray()
+        # The first carries control requests, the last memory and disk requests, and all echoes.
+        self._connections: list[GuestConnection] = []
+        self._sampling = False
+        self._reading_fast = False
+        self._peer: Guest | None = None
+        self._control_changed = asyncio.Event()
+        self._data_changed = asyncio.Event()
+        self._stop_requested = asyncio.Event()
+        self._memory_check_due = False
+        self._page_count = 0
+        self._sequence = 0
+        self._written_pages: list[int] = []
+        self._written_blocks: set[int] = set()
+        self.peer_settled.set()
+
+    def start(self) -> None:
+        self._spawn_loop(self._open_connections)
+
+    def record_identity(self, nonce: int, counter: int, floor: int, received: float) -> None:
+        """`floor` is the highest counter that had been seen when the request was sent."""
+        if nonce not in self.evidence.nonces:
+            self.evidence.nonces[nonce] = received
+        if counter <= floor and len(self.evidence.counter_regressions) < 10:
+            self.evidence.counter_regressions.append(received)
+        if counter > self.counter:
+            self.counter = counter
+
+    def set_attention(self, *, sampling: bool, reading_fast: bool) -> None:
+        if sampling != self._sampling:
+            self._control_changed.set()
+        if reading_fast != self._reading_fast:
+            self._data_changed.set()
+        self._sampling, self._reading_fast = sampling, reading_fast
+
+    def set_peer(self, peer: Guest | None) -> None:
+        self._peer = peer
+        if peer is not None:
+            self.peer_settled.clear()
+        self._control_changed.set()
+
+    async def wait_until_released(self, peer: Guest, timeout_s: float) -> None:
+        """Return once no probe of `peer` is outstanding. A prober settles before its next peer."""
+        if self._peer in (None, peer):
+            await wait_for_event(self.peer_settled, timeout_s)
+
+    def request_memory_check(self) -> None:
+        self._memory_check_due = True
+        self._data_changed.set()
+
+    async def set_dirty_rate(self, mib_per_s: float) -> None:
+        await self._exchange(self._connections[0], Operation.SET_DIRTY_RATE, round(mib_per_s * 1024))
+
+    async def stop(self, volume_directory: Path) -> None:
+        """Finish the requests in flight, verify memory and disk, and close the connections."""
+        self.stopping = True
+        for event in (self._stop_requested, self._control_changed, self._data_changed):
+            event.set()
+        deadline = time.monotonic() + FINAL_CHECK_TIMEOUT_S
+        while (running := [task for task in self._loops if not task.done()]) and (
+            remaining_s := deadline - time.monotonic()
+        ) > 0:
+            await asyncio.wait(running, timeout=remaining_s)
+        for task in running:
+            task.cancel()
+        await asyncio.gather(*running, return_exceptions=True)
+        for connection in self._connections:
+            connection.close()
+        self._read_storage(volume_directory / self.guest.volume_id)
+
+    def build_evidence(self) -> GuestEvidence:
+        self.evidence.ping_times = self.ping_times.tobytes()
+        self.evidence.ping_round_trips = self.ping_round_trips.tobytes()
+        self.evidence.exchanges = bytes(self._exchanges)
+        return self.evidence
+
+    def _spawn_loop(self, function: Callable[[], Awaitable[None]]) -> None:
+        async def run_loop() -> None:
+            try:
+                await function()
+            except OSError as error:
+                self.evidence.connection_failures.append((time.time(), str(error)))
+
+        self._loops.append(self._tasks.spawn(run_loop()))
+
+    async def _open_connections(self) -> None:
+        try:
+            for _ in range(max(self.guest.connection_count, 2)):
+                self._connections.append(await self._connect())
+            self._page_count = (await self._sample_status(False, "")).page_count
+        finally:
+            self.connected.set()
+        for function in (self._run_echoes, self._run_control, self._run_data):
+            self._spawn_loop(function)
+        self._spawn_loop(self._run_new_connections)
+
+    async def _connect(self) -> GuestConnection:
+        connection = GuestConnection()
+        sent, latency_s = time.time(), UNANSWERED
+        try:
+            await connection.connect(self.guest.floating_address)
+            _, received = await connection.send_request(Operation.ECHO, 0, 0)
+            latency_s = received - sent
+            return connection
+        except BaseException:
+            connection.close()
+            raise
+        finally:
+            self._record(Exchange(sent, latency_s, ExchangeKind.CONNECT))
+
+    def _record(self, exchange: Exchange) -> None:
+        self._exchanges += EXCHANGE_ROW.pack(*exchange)
+
+    async def _exchange(
+        self, connection: GuestConnection, operation: Operation, first: int = 0, second: int = 0
+    ) -> Reply:
+        async with connection.lock:
+            kind, floor, sent = _KINDS[operation], self.counter, time.time()
+            exchange = Exchange(sent, UNANSWERED, kind, 0, first, second)
+            try:
+                reply, received = await connection.send_request(operation, first, second)
+                self.record_identity(reply.nonce, reply.counter, floor, received)
+                result = self._interpret_reply(reply, first, second)
+                exchange = Exchange(sent, max(received - sent, 0), kind, *result)
+                return reply
+            finally:
+                self._record(exchange)
+
+    def _interpret_reply(self, reply: Reply, first: int, second: int) -> tuple[int, int, int]:
+        """Return the error, index and value of the exchange."""
+        if reply.error:
+            return reply.error, first, second
+        match reply.operation:
+            case Operation.READ_PAGE:
+                expected = protocol.compute_page(self.guest.seed, first, reply.first, reply.second)
+                return 0 if reply.payload == expected else errno.EBADMSG, first, reply.first
+            case Operation.READ_BLOCK:
+                return self._interpret_block(first, reply.payload)
+            case Operation.CHECK_MEMORY:
+                return 0, reply.first, reply.second
+            case Operation.ECHO if (reply.first, reply.second) != (first, second):
+                return errno.EBADMSG, first, second
+        return 0, first, second
+
+    def _interpret_block(self, index: int, block: bytes) -> tuple[int, int, int]:
+        sequence = protocol.get_block_sequence(block)
+        intact = block == protocol.compute_block(self.guest.seed, index, sequence)
+        return 0 if intact else errno.EBADMSG, index, sequence
+
+    async def _wait_for_period(self, interval_s: float, *, first: bool) -> bool:
+        """Return False once the session is stopping. The first wait spreads the guests out."""
+        timeout_s = interval_s * (self._random.random() if first else 1)
+        return not await wait_for_event(self._stop_requested, timeout_s)
+
+    async def _run_echoes(self) -> None:
+        running = await self._wait_for_period(self._echo_interval_s, first=True)
+        while True:
+            # The last connection belongs to _run_data, where a stalled disk may hold it up.
+            for connection in self._connections[:-1]:
+                await self._exchange(connection, Operation.ECHO, 0, self._random.getrandbits(64))
+            if not running:
+                return
+            running = await self._wait_for_period(self._echo_interval_s, first=False)
+
+    async def _run_new_connections(self) -> None:
+        interval_s, first = self._echo_interval_s * ECHOES_PER_NEW_CONNECTION, True
+        while await self._wait_for_period(interval_s, first=first):
+            first = False
+            with create_socket(socket.SOCK_STREAM) as denied:
+                # Its handshake has as long as the permitted one; the guest counts what it accepts.
+                denied.connect_ex((self.guest.floating_address, protocol.DENIED_PORT))
+                self.evidence.denied_probe_count += 1
+                # A failure has the latency UNANSWERED, and the checker knows if a fault excuses it.
+                with contextlib.suppress(OSError):
+                    (await self._connect()).close()
+
+    async def _run_control(self) -> None:
+        connection = self._connections[0]
+        sampling, peer, peer_id = False, None, ""
+        while True:
+            self._control_changed.clear()
+            stopping, was_sampling = self.stopping, sampling
+            if sampling != (self._sampling and not stopping):
+                sampling = not sampling
+                interval_us = _SAMPLING_INTERVAL_US if sampling else 0
+                await self._exchange(connection, Operation.SET_SAMPLING, interval_us)
+            if peer is not self._peer:
+                peer = self._peer
+                peer_id = peer.guest_id if peer else peer_id
+                address = int(ipaddress.IPv4Address(peer.address)) if peer else 0
+                interval_us = _SAMPLING_INTERVAL_US if peer else 0
+                await self._exchange(connection, Operation.PROBE_PEER, address, interval_us)
+            status = await self._sample_status(was_sampling, peer_id)
+            settled_count = status.probe_received_count + status.probe_lost_count
+            if peer is None and settled_count < status.probe_sent_count:
+                await asyncio.sleep(0.05)
+                continue
+            if peer is None and self._peer is None:
+                self.peer_settled.set()
+                if stopping:
+                    return
+            await wait_for_event(self._control_changed, STATUS_INTERVAL_S if sampling or peer else 60)
+
+    async def _sample_status(self, sampled: bool, peer_id: str) -> protocol.Status:
+        reply = await self._exchange(self._connections[0], Operation.GET_STATUS, 1)
+        status = protocol.decode_status(reply.payload)
+        sample = StatusSample(
+            time.time(),
+            status.clock_ns / 1e9,
+            sampled,
+            status.work_count,
+            status.max_gap_ns / 1e9,
+            peer_id,
+            status.probe_sent_count,
+            status.probe_lost_count,
+            status.probe_max_round_trip_ns / 1e9,
+            status.denied_count,
+            status.disk_error_count,
+        )
+        self.evidence.statuses.append(sample)
+        return status
+
+    async def _run_data(self) -> None:
+        """One request at a time, so that the recorded order is the order of effect."""
+        connection = self._connections[-1]
+        rate = self.guest.disk_writes_per_s
+        write_interval_s = 1 / rate if rate else math.inf
+        write_due = time.monotonic() + write_interval_s * self._random.uniform(0.01, 1)
+        page_due = time.monotonic() + self._echo_interval_s * self._random.random()
+        while not self.stopping:
+            self._data_changed.clear()
+            if self._memory_check_due:
+                self._memory_check_due = False
+                await self._exchange(connection, Operation.CHECK_MEMORY)
+            if time.monotonic() >= page_due:
+                page_due = time.monotonic() + self._echo_interval_s
+                await self._exchange(connection, Operation.ECHO, 0, self._random.getrandbits(64))
+                await self._access_page(connection)
+            if time.monotonic() >= write_due:
+                write_due = max(write_due + write_interval_s, time.monotonic())
+                await self._write_block(connection)
+            timeout_s = min(write_due, page_due) - time.monotonic()
+            if self._reading_fast:
+                index = self._random.randrange(BLOCK_COUNT)
+                await self._exchange(connection, Operation.READ_BLOCK, index)
+                timeout_s = min(timeout_s, FAST_DISK_READ_INTERVAL_S)
+            await wait_for_event(self._data_changed, timeout_s)
+        await self._exchange(connection, Operation.CHECK_MEMORY)
+        for index in sorted(self._written_blocks) or [0]:
+            await self._exchange(connection, Operation.READ_BLOCK, index)
+
+    async def _access_page(self, connection: GuestConnection) -> None:
+        index = self._random.randrange(self._page_count)
+        if self._random.random() < 0.5:
+            self._sequence += 1
+            self._written_pages.append(index)
+            await self._exchange(connection, Operation.WRITE_PAGE, index, self._sequence)
+            return
+        if self._written_pages and self._random.random() < 0.5:
+            index = self._random.choice(self._written_pages)
+        await self._exchange(connection, Operation.READ_PAGE, index)
+
+    async def _write_block(self, connection: GuestConnection) -> None:
+        index = self._random.randrange(BLOCK_COUNT)
+        if index in self._written_blocks:  # The write would hide the loss of the previous one.
+            await self._exchange(connection, Operation.READ_BLOCK, index)
+        self._sequence += 1
+        self._written_blocks.add(index)
+        await self._exchange(connection, Operation.WRITE_BLOCK, index, self._sequence)
+
+    def _read_storage(self, path: Path) -> None:
+        if not self._written_blocks:
+            return
+        size = protocol.PAGE_SIZE
+        try:
+            with path.open("rb") as file:
+                content = file.read(BLOCK_COUNT * size)
+        except OSError as error:
+            self._record(Exchange(time.time(), 0, ExchangeKind.READ_STORAGE, error.errno or 0))
+            return
+        for index in sorted(self._written_blocks):
+            result = self._interpret_block(index, content[index * size : (index + 1) * size])
+            self._record(Exchange(time.time(), 0, ExchangeKind.READ_STORAGE, *result))

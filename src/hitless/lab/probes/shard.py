@@ -1,0 +1,311 @@
+"""Probes a share of the guests: pings from one UDP socket, and a `GuestSession` for each."""
+
+import asyncio
+import collections
+import contextlib
+import random
+import socket
+import struct
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
+from hitless.lab.checker.limits import PING_TIMEOUT_S
+from hitless.lab.guest import protocol
+from hitless.lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
+from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
+from hitless.lab.probes.worker import ObserverTasks
+from hitless.lab.scenario import Probes
+from hitless.rpc.tasks import wait_for_event
+
+IDLE_TICK_S = 0.01
+BOOT_PROBE_INTERVAL_S = 0.05
+PINGS_PER_DENIED_PROBE = 10
+MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
+MAX_CONCURRENT_STOPS = 50
+# An echo's request ID is the ping's index in its guest's stream, or one of these.
+_BOOT_ID, _DENIED_ID, _RAW_ID, _DELETED_ID = range(1 << 62, (1 << 62) + 4)
+_REQUEST = struct.Struct("<4Q")  # Operation, request ID, session index, counter floor.
+_REPLY = struct.Struct("<8x5Q")  # Request ID, nonce, counter, session index, counter floor.
+_ECHO = int(protocol.Operation.ECHO)
+
+
+class Aim(NamedTuple):
+    """Fast probes for one guest."""
+
+    interval_s: float
+    imminent: bool  # Adds disk reads, and probes from another guest.
+
+
+class PingCounters(NamedTuple):
+    sent_count: int
+    lost_count: int
+    max_fast_round_trip_s: float
+    booting_count: int
+
+
+class ProbeShard:
+    def __init__(self, directory: str, name: str, probes: Probes, volume_directory: Path) -> None:
+        self._directory, self._name = directory, name
+        self._probes = probes
+        self._volume_directory = volume_directory
+        self._history = History()
+        self._tasks = ObserverTasks(self._history)
+        self._socket = create_socket(socket.SOCK_DGRAM)
+        self._sessions: list[GuestSession] = []
+        self._sessions_by_id: dict[str, GuestSession] = {}
+        self._booting: set[GuestSession] = set()
+        self._aims: dict[GuestSession, Aim] = {}
+        self._fast_due: dict[GuestSession, float] = {}
+        self._probers: dict[GuestSession, GuestSession] = {}  # By the guest that they probe.
+        self._last_probers: dict[GuestSession, GuestSession] = {}
+        self._idle_probers: collections.deque[GuestSession] = collections.deque()
+        self._stops: dict[GuestSession, asyncio.Task[None]] = {}
+        self._aim_changed = asyncio.Event()
+        self._sent_count = self._received_count = 0
+        self._sent_counts: collections.deque[tuple[float, int]] = collections.deque()
+        self._settled_count = 0
+        self._max_fast_round_trip_s = 0.0
+        self._tasks.spawn(self._send_slow_pings())
+        self._tasks.spawn(self._send_fast_pings())
+
+    async def add_guests(self, guests: Sequence[Guest]) -> None:
+        for guest in guests:
+            index = len(self._sessions)
+            session = GuestSession(guest, index, self._probes.echo_interval_s, self._tasks)
+            self._sessions.append(session)
+            self._sessions_by_id[guest.guest_id] = session
+            self._booting.add(session)
+            self._idle_probers.insert(random.randint(0, len(self._idle_probers)), session)
+
+    async def wait_until_connected(self, timeout_s: float) -> list[str]:
+        """Return the IDs of the guests that are still silent after `timeout_s`."""
+        sessions = [session for session in self._sessions if not session.stopping]
+        deadline = time.monotonic() + timeout_s
+        for session in sessions:
+            await wait_for_event(session.connected, deadline - time.monotonic())
+        return [session.guest.guest_id for session in sessions if not session.connected.is_set()]
+
+    async def set_aims(self, aims_by_id: Mapping[str, Aim]) -> None:
+        """Replace the set of guests that get fast probes."""
+        aims = {self._sessions_by_id[guest_id]: aim for guest_id, aim in aims_by_id.items()}
+        for session in [session for session in self._aims if session not in aims]:
+            self._set_aim(session, None)
+        for session, aim in aims.items():
+            if not session.stopping and aim != self._aims.get(session):
+                self._set_aim(session, aim)
+        self._aim_changed.set()
+
+    async def check_memory(self, guest_id: str) -> None:
+        self._sessions_by_id[guest_id].request_memory_check()
+
+    async def set_dirty_rate(self, guest_id: str, mib_per_s: float) -> None:
+        await self._sessions_by_id[guest_id].set_dirty_rate(mib_per_s)
+
+    async def retire_guest(self, guest_id: str) -> None:
+        """Collect the guest's final evidence and stop probing it, so that it can be deleted."""
+        await self._stop_once(self._sessions_by_id[guest_id])
+
+    async def get_counters(self) -> PingCounters:
+        """Live estimates; the checker counts again from the history."""
+        lost_count = max(self._settled_count - self._received_count, 0)
+        return PingCounters(
+            self._sent_count, lost_count, self._max_fast_round_trip_s, len(self._booting)
+        )
+
+    async def finish(self) -> None:
+        await self.set_aims({})
+        retired = list(self._stops)
+        remaining = [session for session in self._sessions if session not in self._stops]
+        await self._probe_final_rules(remaining, retired)
+        slots = asyncio.Semaphore(MAX_CONCURRENT_STOPS)
+
+        async def stop_session(session: GuestSession) -> None:
+            async with slots:  # An unresponsive guest gives up its slot after a second.
+                await asyncio.wait([self._stop_once(session)], timeout=1)
+
+        await asyncio.gather(*map(stop_session, remaining))
+        await asyncio.gather(*self._stops.values())
+        await self._tasks.cancel()
+        if drop_count := get_drop_count(self._socket):
+            self._history.observer_errors.append(f"the ping socket dropped {drop_count} replies")
+        self._history.evidence = [session.build_evidence() for session in self._sessions]
+        save_history(self._history, self._directory, self._name)
+
+    def _set_aim(self, session: GuestSession, aim: Aim | None) -> None:
+        if aim is None:
+            self._aims.pop(session, None)
+            self._fast_due.pop(session, None)
+        else:
+            self._aims[session] = aim
+            self._fast_due.setdefault(session, time.time() + random.random() * aim.interval_s)
+        imminent = aim is not None and aim.imminent
+        session.set_attention(sampling=aim is not None, reading_fast=imminent)
+        if not imminent:
+            self._release_prober(session)
+        elif session not in self._probers and self._is_established(session):
+            self._assign_prober(session)
+
+    def _is_established(self, session: GuestSession) -> bool:
+        first_reply_at = session.evidence.first_reply_at
+        return first_reply_at is not None and (
+            session.guest.initial or time.time() - first_reply_at > MIN_PEER_AGE_S
+        )
+
+    def _assign_prober(self, target: GuestSession) -> None:
+        for _ in range(len(self._idle_probers)):
+            prober = self._idle_probers.popleft()
+            if prober.stopping:
+                continue
+            if prober is not target and prober.peer_settled.is_set() and self._is_established(prober):
+                self._probers[target] = self._last_probers[target] = prober
+                prober.set_peer(target.guest)
+                return
+            self._idle_probers.append(prober)
+
+    def _release_prober(self, target: GuestSession) -> None:
+        if (prober := self._probers.pop(target, None)) is not None:
+            prober.set_peer(None)
+            self._idle_probers.append(prober)
+
+    def _stop_once(self, session: GuestSession) -> asyncio.Task[None]:
+        if session not in self._stops:
+            self._stops[session] = self._tasks.spawn(self._stop_session(session))
+        return self._stops[session]
+
+    async def _stop_session(self, session: GuestSession) -> None:
+        session.evidence.stopped_at = time.time()
+        session.stopping = True
+        self._booting.discard(session)
+        self._set_aim(session, None)
+        for target in [target for target, prober in self._probers.items() if prober is session]:
+            self._release_prober(target)
+            self._assign_prober(target)
+        await session.stop(self._volume_directory)
+        if prober := self._last_probers.pop(session, None):
+            # It answers its probes until the prober has stopped, which takes one request.
+            await prober.wait_until_released(session.guest, FINAL_CHECK_TIMEOUT_S)
+        times, round_trips = session.ping_times, session.ping_round_trips
+        if times:
+            await self._wait_until(
+                lambda: UNANSWERED not in round_trips[-1000:],
+                times[-1] + PING_TIMEOUT_S - time.time(),
+            )
+
+    async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not condition() and time.monotonic() < deadline:
+            await asyncio.sleep(IDLE_TICK_S)
+        self._receive_replies()
+
+    async def _probe_final_rules(
+        self, remaining: Sequence[GuestSession], retired: Sequence[GuestSession]
+    ) -> None:
+        remaining = [session for session in remaining if session not in self._booting]
+        for session in remaining:
+            session.evidence.raw_port_open = False
+        for _ in range(2):
+            for session in remaining:
+                self._send_marker(session, _RAW_ID, protocol.RAW_ECHO_PORT)
+            for session in retired:
+                self._send_marker(session, _DELETED_ID, protocol.SERVICE_PORT)
+            await asyncio.sleep(0.15)
+
+    def _send_marker(self, session: GuestSession, request_id: int, port: int) -> None:
+        request = _REQUEST.pack(_ECHO, request_id, session.index, 0)
+        with contextlib.suppress(OSError):
+            self._socket.sendto(request, (session.guest.floating_address, port))
+
+    def _send_ping(self, session: GuestSession) -> None:
+        sequence = len(session.ping_times)
+        request = _REQUEST.pack(_ECHO, sequence, session.index, session.counter)
+        session.ping_round_trips.append(UNANSWERED)
+        session.ping_times.append(time.time())
+        self._sent_count += 1
+        try:  # noqa: SIM105 (a context manager would add a tenth to the cost of a ping)
+            self._socket.sendto(request, session.ping_address)
+        except OSError:
+            pass  # Without a route the ping is lost, like any other.
+        if (sequence + session.index) % PINGS_PER_DENIED_PROBE == 0:
+            session.evidence.denied_probe_count += 1
+            self._send_marker(session, _DENIED_ID, protocol.DENIED_PORT)
+
+    async def _send_slow_pings(self) -> None:
+        """Spreads the guests evenly over the interval. After a delay it catches up by one round."""
+        previous = boot_due = time.monotonic()
+        cursor, credit = 0, 0.0
+        while True:
+            await asyncio.sleep(IDLE_TICK_S)
+            now, count = time.monotonic(), len(self._sessions)
+            credit = min(credit + (now - previous) * count / self._probes.ping_interval_s, count)
+            previous = now
+            while credit >= 1:
+                credit -= 1
+                cursor = (cursor + 1) % count
+                session = self._sessions[cursor]
+                if not session.stopping and session not in self._booting:
+                    self._send_ping(session)
+            if now >= boot_due:
+                boot_due = now + BOOT_PROBE_INTERVAL_S
+                for session in random.sample(list(self._booting), min(len(self._booting), 100)):
+                    self._send_marker(session, _BOOT_ID, protocol.SERVICE_PORT)
+            self._receive_replies()
+            self._sent_counts.append((now, self._sent_count))
+            while self._sent_counts[0][0] < now - PING_TIMEOUT_S:
+                self._settled_count = self._sent_counts.popleft()[1]
+
+    async def _send_fast_pings(self) -> None:
+        while True:
+            if not self._aims:
+                self._aim_changed.clear()
+                await self._aim_changed.wait()
+            now, shortest_s = time.time(), IDLE_TICK_S
+            for session, due in self._fast_due.items():
+                interval_s = self._aims[session].interval_s
+                shortest_s = min(shortest_s, interval_s)
+                if due <= now and session not in self._booting:
+                    self._send_ping(session)
+                    # Keeps each guest's phase, so that the guests' pings do not form one burst.
+                    self._fast_due[session] = now + interval_s - (now - due) % interval_s
+            self._receive_replies()
+            remaining_s = now + shortest_s / 4 - time.time()
+            await asyncio.sleep(max(remaining_s, 0.001 if time.time() - now < 0.0005 else 0))
+
+    def _receive_replies(self) -> None:
+        """Polled, as the kernel's timestamps make the time of reading irrelevant."""
+        while True:
+            try:
+                data, received = receive_data(self._socket, 256)
+            except BlockingIOError:
+                return
+            if len(data) == _REQUEST.size:  # The raw echo port returns the request.
+                self._sessions[_REQUEST.unpack(data)[2]].evidence.raw_port_open = True
+                continue
+            request_id, nonce, counter, index, floor = _REPLY.unpack(data)
+            session = self._sessions[index]
+            if request_id >= _BOOT_ID:
+                self._handle_marker(session, request_id, nonce, received)
+                continue
+            session.record_identity(nonce, counter, floor, received)
+            if session.ping_round_trips[request_id] == UNANSWERED:
+                round_trip_s = max(received - session.ping_times[request_id], 0)
+                session.ping_round_trips[request_id] = round_trip_s
+                self._received_count += round_trip_s <= PING_TIMEOUT_S
+                if round_trip_s > self._max_fast_round_trip_s and session in self._aims:
+                    self._max_fast_round_trip_s = round_trip_s
+
+    def _handle_marker(
+        self, session: GuestSession, request_id: int, nonce: int, received: float
+    ) -> None:
+        evidence = session.evidence
+        if request_id == _DENIED_ID:
+            evidence.denied_replies = [*evidence.denied_replies[:9], received]
+        elif request_id == _DELETED_ID:  # Another guest may have the address by now.
+            evidence.answered_after_delete |= nonce in evidence.nonces
+        elif session in self._booting:
+            self._booting.remove(session)
+            evidence.first_reply_at = received
+            evidence.nonces[nonce] = received
+            session.start()
