@@ -1,0 +1,99 @@
+"""A tenant's client. It retries as the API's documentation says, and records each attempt."""
+
+import asyncio
+import secrets
+import time
+from typing import TypeVar
+
+import msgspec
+
+from hitless.lab.checker.history import ApiCall, Attempt, History, ServerState
+from hitless.lab.checker.limits import MAX_RETRY_DURATION_S
+from hitless.lab.description import LabDescription
+from hitless.lab.load.http import HttpClient, NotConnectedError, Response
+
+T = TypeVar("T")
+DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.
+
+
+class _ErrorDetail(msgspec.Struct):
+    code: str
+
+
+class _ErrorReply(msgspec.Struct):
+    error: _ErrorDetail
+
+
+def _get_error_code(response: Response) -> str:
+    if response.status < 400:
+        return ""
+    try:
+        return msgspec.json.decode(response.body, type=_ErrorReply).error.code
+    except msgspec.DecodeError:
+        return ""
+
+
+class RecordingClient:
+    def __init__(self, description: LabDescription, history: History) -> None:
+        self.refused_count = 0
+        self._history = history
+        self._http = HttpClient(description.api_url, description.authority)
+        self._timeout_s = description.scenario.api.client_timeout_s
+        self._tokens = {tenant.tenant_id: tenant.token for tenant in description.tenants}
+        self._tokens[""] = description.admin_token
+        self._state_indexes: dict[ServerState, int] = {}
+
+    async def send(
+        self, call: ApiCall, method: str, path: str, body: object = None, key: str = ""
+    ) -> bytes | None:
+        """Repeat `call` until it is answered, and record it. Return the body of a success."""
+        content = b"" if body is None else msgspec.json.encode(body)
+        headers = self._format_headers(call.tenant)
+        if method != "GET":
+            headers += f"Idempotency-Key: {key or secrets.token_hex(12)}\r\n"
+        while True:
+            attempt, response = await self._attempt(method, path, headers, content)
+            call.attempts.append(attempt)
+            retryable = attempt.status in (0, 429, 502, 503, 504) and call.kind != "feature"
+            self.refused_count += retryable
+            if not retryable or attempt.finished - call.scheduled > MAX_RETRY_DURATION_S:
+                self._history.calls.append(call)
+                return response.body if call.succeeded else None
+            await asyncio.sleep(response.retry_after_s or DEFAULT_RETRY_DELAY_S)
+
+    async def fetch(self, tenant: str, path: str, reply_type: type[T]) -> T:
+        """Read for the lab's own use, outside the history. The tenant "" is the administrator."""
+        deadline = time.time() + MAX_RETRY_DURATION_S
+        while True:
+            attempt, response = await self._attempt("GET", path, self._format_headers(tenant), b"")
+            if attempt.status == 200:
+                return msgspec.json.decode(response.body, type=reply_type)
+            if attempt.finished > deadline or attempt.answered:
+                raise ConnectionError(f"GET {path}: status {attempt.status} {attempt.code}")
+            await asyncio.sleep(DEFAULT_RETRY_DELAY_S)
+
+    def record_state(self, call: ApiCall, state: ServerState) -> None:
+        index = self._state_indexes.setdefault(state, len(self._state_indexes))
+        if index == len(self._history.server_states):
+            self._history.server_states.append(state)
+        call.states.append(index)
+
+    def _format_headers(self, tenant: str) -> str:
+        return f"Authorization: Bearer {self._tokens[tenant]}\r\n"
+
+    async def _attempt(
+        self, method: str, path: str, headers: str, content: bytes
+    ) -> tuple[Attempt, Response]:
+        sent, response = time.time(), Response(0, b"", None)
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                response = await self._http.send_request(method, path, headers, content)
+            code = _get_error_code(response)
+        except TimeoutError:
+            code = "timeout"
+        except NotConnectedError:
+            code = "not_connected"
+        except ConnectionError:
+            code = "reset"
+        retry_after = response.retry_after_s is not None
+        return Attempt(sent, time.time(), response.status, code, retry_after), response

@@ -1,0 +1,279 @@
+"""Puts a running lab under load, records what can be seen from outside, and checks the promises."""
+
+import asyncio
+import math
+import shutil
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, TypeVar
+
+from hitless.lab.checker.history import (
+    HISTORY_DIRECTORY,
+    Fault,
+    History,
+    OperationRequest,
+    Run,
+    load_history,
+    save_history,
+)
+from hitless.lab.checker.limits import MAX_CREATE_DURATION_S
+from hitless.lab.checker.verdict import build_report
+from hitless.lab.description import LabDescription, LabError, load_description
+from hitless.lab.load.population import Population
+from hitless.lab.load.traffic import ApiTraffic
+from hitless.lab.probes.aim import LINGER_S, ProbeAim
+from hitless.lab.probes.database import DatabaseObserver
+from hitless.lab.probes.journal import JournalFollower
+from hitless.lab.probes.shard import Aim, ProbeShard
+from hitless.lab.probes.watcher import ProcessWatcher
+from hitless.lab.probes.worker import ObserverTasks, Worker
+from hitless.lab.report import FaultOutcome, Report
+from hitless.lab.scenario import DEFAULT_POOL
+from hitless.orchestrator.records import Entry, MigrationFinished
+from hitless.rpc.tasks import wait_for_event
+
+T = TypeVar("T")
+GUESTS_PER_SHARD = 2000
+FAST_PINGS_PER_SHARD_PER_S = 15_000
+START_TIMEOUT_S = 60
+
+
+class Counters(NamedTuple):
+    """Live estimates for a progress display. The report counts again from the history."""
+
+    guest_count: int = 0
+    pings_sent: int = 0
+    pings_lost: int = 0
+    max_pause_ms: float = 0  # The longest round trip of a fast probe.
+    api_requests: int = 0
+    api_refused: int = 0
+
+
+def _get_shard_count(description: LabDescription) -> int:
+    scenario, guest_count = description.scenario, len(description.guests)
+    # The hosts in maintenance and as many upcoming ones get the fastest probes.
+    host_ratio = min(2 * scenario.upgrade.max_hosts_in_maintenance / scenario.fleet.host_count, 1)
+    fast_pings_per_s = guest_count * host_ratio * 1000 / scenario.probes.fast_interval_ms
+    demand = max(guest_count / GUESTS_PER_SHARD, fast_pings_per_s / FAST_PINGS_PER_SHARD_PER_S)
+    return min(max(math.ceil(demand), 1), 16)
+
+
+class Observation:
+    """Call `start`, then the `record_*` and load methods, then `finish`; always call `close`.
+
+    The observers run in worker processes in the client's network namespace, so the caller may be
+    in any. They save the history in the lab's directory.
+    """
+
+    def __init__(self, description: LabDescription) -> None:
+        self._description = description
+        self._directory = description.directory
+        self._history = History()
+        self._tasks = ObserverTasks(self._history)
+        self._workers: list[Worker[Any]] = []
+        scenario = description.scenario
+        self._aim = ProbeAim(scenario.probes.fast_interval_ms / 1000, scenario.seed)
+        self._aim_changed = asyncio.Event()
+        self._counters = Counters()
+        self._started = 0.0
+
+    async def start(self) -> None:
+        """Return once the load runs and every guest is connected. Raises LabError."""
+        shutil.rmtree(Path(self._directory, HISTORY_DIRECTORY), ignore_errors=True)
+        self._started = time.time()
+        await self._start_workers()
+        self._population = Population(self._description, self._history, self._traffic, self._shards)
+        await self._population.add_initial_guests()
+        await asyncio.gather(
+            self._database.call(DatabaseObserver.start), self._journal.call(JournalFollower.start)
+        )
+        if silent_ids := await self._wait_until_connected(START_TIMEOUT_S):
+            raise LabError(
+                f"{len(silent_ids)} guests did not answer within {START_TIMEOUT_S} s,"
+                f" such as {silent_ids[0]}"
+            )
+        await self._traffic.call(ApiTraffic.start)
+        self._population.start_churn(self._aim.get_next_guests)
+        for loop in (self._follow_journal, self._follow_guests, self._send_aims, self._poll_counters):
+            self._tasks.spawn(loop())
+
+    def record_operation(self, kind: Literal["upgrade", "rollback"], release: int) -> None:
+        """Call just before the command that moves the cloud to `release`."""
+        self._history.requests.append(OperationRequest(kind, release, time.time()))
+
+    def record_fault_start(
+        self,
+        fault_id: str,
+        action: str,
+        nodes: Sequence[str],
+        component: str = "",
+        network: str = "",
+    ) -> None:
+        """Call just before the injection.
+
+        `component` is empty for whole nodes, and "successor" for a hypervisor that does not serve
+        yet. `network` is the one that a partition cuts.
+        """
+        fault = Fault(fault_id, action, list(nodes), component, time.time(), network=network)
+        self._history.faults.append(fault)
+
+    def record_fault_end(self, fault_id: str) -> None:
+        for fault in self._history.faults:
+            if fault.fault_id == fault_id and fault.ended is None:
+                fault.ended = time.time()
+
+    async def create_guests(
+        self,
+        count: int,
+        memory_mib: int,
+        within_s: float = 0,
+        lifetime_s: float | None = None,
+        pool: str = DEFAULT_POOL,
+    ) -> None:
+        await self._population.create_guests(count, memory_mib, within_s, lifetime_s, pool)
+
+    async def delete_guest(self, name: str) -> None:
+        """`name` is that of a `named_guests` entry, or of one guest."""
+        guest_ids = self._population.find_named_guests(name)
+        await asyncio.gather(*map(self._population.delete_guest, guest_ids))
+
+    async def set_dirty_rate(self, name: str, mib_per_s: float) -> None:
+        for guest_id in self._population.find_named_guests(name):
+            shard = self._population.shards_by_guest[guest_id]
+            await shard.call(ProbeShard.set_dirty_rate, guest_id, mib_per_s)
+
+    def set_api_rate(self, requests_per_s: float) -> None:
+        self._tasks.spawn(self._traffic.call(ApiTraffic.set_rate, requests_per_s))
+
+    def get_counters(self) -> Counters:
+        return self._counters
+
+    async def finish(
+        self,
+        final_state: str,
+        faults: Sequence[FaultOutcome] = (),
+        unfired_required_ids: Sequence[str] = (),
+    ) -> Report:
+        """Stop the load, collect the final evidence from the running lab, and check the history."""
+        history = self._history
+        history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
+        await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
+        await self._wait_until_settled()
+        await self._tasks.cancel()
+        await asyncio.gather(
+            self._traffic.call(ApiTraffic.finish),
+            self._journal.call(JournalFollower.finish),
+            *(shard.call(ProbeShard.finish) for shard in self._shards),
+        )
+        # Last: a migrated guest has touched all of its RAM only after its final memory check.
+        await asyncio.gather(
+            self._watcher.call(ProcessWatcher.finish), self._database.call(DatabaseObserver.finish)
+        )
+        nodes = load_description(self._directory).nodes
+        history.run = Run(
+            self._description.scenario,
+            {node.name: node.role for node in nodes},
+            {node.name: node.host for node in nodes if node.host},
+            self._started,
+            time.time(),
+            final_state,
+            list(faults),
+        )
+        save_history(history, self._directory, "run")
+        await self.close()
+        return build_report(load_history(self._directory))
+
+    async def close(self) -> None:
+        await self._tasks.cancel()
+        workers, self._workers = self._workers, []
+        await asyncio.gather(*(worker.close() for worker in workers))
+
+    async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
+        prefix = self._description.client.command_prefix
+        worker: Worker[T] = await Worker.start(prefix, factory, *arguments)
+        self._workers.append(worker)
+        return worker
+
+    async def _start_workers(self) -> None:
+        description, directory = self._description, self._directory
+        volume_directory = description.get_nodes("storage")[0].volume_directory
+        probes = description.scenario.probes
+        shards = asyncio.gather(
+            *(
+                self._start_worker(ProbeShard, directory, f"guests-{i}", probes, volume_directory)
+                for i in range(_get_shard_count(description))
+            )
+        )
+        self._shards, self._traffic, self._watcher, self._database, self._journal = (
+            await asyncio.gather(
+                shards,
+                self._start_worker(ApiTraffic, description),
+                self._start_worker(ProcessWatcher, directory),
+                self._start_worker(DatabaseObserver, directory, description.database),
+                self._start_worker(JournalFollower, directory, description.operator_config),
+            )
+        )
+
+    async def _wait_until_connected(self, timeout_s: float) -> list[str]:
+        calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)
+        return [guest_id for guest_ids in await asyncio.gather(*calls) for guest_id in guest_ids]
+
+    async def _wait_until_settled(self) -> None:
+        """Give the last creates and deletes the time that A2 allows; the checker judges the rest."""
+        deadline = time.monotonic() + MAX_CREATE_DURATION_S
+        await self._wait_until_connected(MAX_CREATE_DURATION_S)
+        live_ids = self._population.guests.keys()
+        while True:
+            try:
+                placements = await self._traffic.call(ApiTraffic.fetch_placements)
+            except Exception as error:
+                self._history.observer_errors.append(f"no final guest list: {error}")
+                return
+            self._history.placements = placements
+            settled = self._aim.hosts_by_guest.keys() <= live_ids and not any(
+                item.status in ("pending", "starting", "deleting") for item in placements
+            )
+            if settled or time.monotonic() > deadline:
+                return
+            await asyncio.sleep(0.2)
+
+    async def _follow_journal(self) -> None:
+        while True:
+            for event in await self._journal.call(JournalFollower.wait_for_events):
+                self._aim.apply_event(event)
+                if isinstance(event, Entry) and isinstance(event.record, MigrationFinished):
+                    guest_id = event.record.move.guest_id
+                    if shard := self._population.shards_by_guest.get(guest_id):
+                        self._tasks.spawn(shard.call(ProbeShard.check_memory, guest_id))
+            self._aim_changed.set()
+
+    async def _follow_guests(self) -> None:
+        while True:
+            self._aim.update_guests(await self._watcher.call(ProcessWatcher.wait_for_guest_changes))
+            self._aim_changed.set()
+
+    async def _send_aims(self) -> None:
+        previous: dict[Worker[ProbeShard], dict[str, Aim]] = {}
+        while True:
+            await wait_for_event(self._aim_changed, LINGER_S / 2)
+            self._aim_changed.clear()
+            current: dict[Worker[ProbeShard], dict[str, Aim]] = {item: {} for item in self._shards}
+            for guest_id, aim in self._aim.compute_aims(time.monotonic()).items():
+                if shard := self._population.shards_by_guest.get(guest_id):
+                    current[shard][guest_id] = aim
+            changed = [shard for shard, aims in current.items() if aims != previous.get(shard)]
+            await asyncio.gather(*(item.call(ProbeShard.set_aims, current[item]) for item in changed))
+            previous = current
+
+    async def _poll_counters(self) -> None:
+        while True:
+            pings = await asyncio.gather(*(s.call(ProbeShard.get_counters) for s in self._shards))
+            self._counters = Counters(
+                len(self._population.guests),
+                sum(item.sent_count for item in pings),
+                sum(item.lost_count for item in pings),
+                max(item.max_fast_round_trip_s for item in pings) * 1000,
+                *await self._traffic.call(ApiTraffic.get_counts),
+            )
+            await asyncio.sleep(0.25)

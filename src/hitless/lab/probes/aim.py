@@ -1,0 +1,120 @@
+"""Decides which guests get fast probes.
+
+A host is in maintenance for only about 100 ms, so its guests are probed from the time when the
+orchestrator announces it as upcoming. An announcement is only a hint: the checker marks the run
+invalid if a handoff that it finds in the process table was not covered.
+"""
+
+import itertools
+import random
+from collections import defaultdict
+from collections.abc import Mapping
+
+from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
+from hitless.lab.probes.shard import Aim
+from hitless.orchestrator import records
+from hitless.orchestrator.plan import Plan
+
+LOOKAHEAD_HOST_COUNT = 2  # Beyond the hosts that can enter maintenance next.
+NETWORK_SAMPLE_SIZE = 100
+LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list and its maintenance.
+
+
+class ProbeAim:
+    def __init__(self, fast_interval_s: float, seed: int) -> None:
+        self.hosts_by_guest: dict[str, list[str]] = {}
+        self._guests_by_host: dict[str, set[str]] = defaultdict(set)
+        self._random = random.Random(f"aim-{seed}")
+        self._imminent_aim = Aim(fast_interval_s, True)
+        self._slow_interval_s = max(fast_interval_s, SAMPLING_INTERVAL_S)
+        self._plan: Plan | None = None
+        self._started_steps: set[str] = set()
+        self._finished_steps: set[str] = set()
+        self._upcoming_hosts: list[str] = []
+        self._roles_in_maintenance: dict[str, str] = {}
+        self._drained_hosts: set[str] = set()
+        self._migrating_guests: dict[str, str] = {}  # By migration ID.
+        self._network_sample: list[str] = []
+        self._recent_aims: dict[str, tuple[Aim, float]] = {}
+        self._holding = False
+
+    def update_guests(self, changes: Mapping[str, list[str]]) -> None:
+        for guest_id, hosts in changes.items():
+            for host in self.hosts_by_guest.pop(guest_id, ()):
+                self._guests_by_host[host].discard(guest_id)
+            for host in hosts:
+                self._guests_by_host[host].add(guest_id)
+            if hosts:
+                self.hosts_by_guest[guest_id] = hosts
+
+    def apply_event(self, event: records.Event) -> None:
+        match event.record if isinstance(event, records.Entry) else event:
+            case records.OperationStarted(plan=plan):
+                self._plan, self._holding = plan, False
+                self._started_steps, self._finished_steps = set(), set()
+                self._upcoming_hosts = [node.name for node in plan.nodes if node.runs_guests]
+            case records.StepStarted(step=step):
+                self._started_steps.add(step)
+            case records.StepFinished(step=step):
+                self._finished_steps.add(step)
+            case records.UpcomingNodes(role="host", nodes=nodes):
+                self._upcoming_hosts = list(nodes)
+            case records.MaintenanceStarted(node=node, role=role, strategy=strategy):
+                self._roles_in_maintenance[node] = role
+                if strategy == "reboot":
+                    self._drained_hosts.add(node)
+            case records.MaintenanceEnded(node=node, result=result):
+                self._roles_in_maintenance.pop(node, None)
+                self._drained_hosts.discard(node)
+                self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
+                if result != "completed" and node in self._guests_by_host:  # It will be retried.
+                    self._upcoming_hosts.insert(0, node)
+            case records.MigrationStarted(move=move):
+                self._migrating_guests[move.migration_id] = move.guest_id
+            case records.MigrationFinished(move=move):
+                self._migrating_guests.pop(move.migration_id, None)
+            case records.ReadyToFinalize() | records.OperationFinished():
+                self._holding = True
+
+    def compute_aims(self, now: float) -> dict[str, Aim]:
+        """Return the aim for each guest that needs fast probes at the monotonic time `now`."""
+        aims: dict[str, Aim] = {}
+        steady_aim = Aim(self._slow_interval_s, True)
+        waiting = (host for host in self._upcoming_hosts if host not in self._roles_in_maintenance)
+        next_hosts: list[str] = []
+        if self._plan is not None and self._is_role_near("host"):
+            limit = self._plan.policy.max_hosts_in_maintenance
+            next_hosts = list(itertools.islice(waiting, limit))
+            for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
+                aims |= dict.fromkeys(self._guests_by_host[host], Aim(self._slow_interval_s, False))
+        if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
+            aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
+        for host in (*next_hosts, *self._roles_in_maintenance):
+            aim = steady_aim if host in self._drained_hosts else self._imminent_aim
+            aims |= dict.fromkeys(self._guests_by_host.get(host, ()), aim)
+        aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)
+        recent = {key: item for key, item in self._recent_aims.items() if item[1] > now}
+        self._recent_aims = recent | {key: (aim, now + LINGER_S) for key, aim in aims.items()}
+        return {key: Aim(self._slow_interval_s, False) for key in recent} | aims
+
+    def get_next_guests(self) -> list[str]:
+        """Return the guests of the hosts that are in maintenance or next."""
+        hosts = (*self._roles_in_maintenance, *self._upcoming_hosts[:1])
+        return sorted(guest for host in hosts for guest in self._guests_by_host.get(host, ()))
+
+    def _is_role_near(self, role: str) -> bool:
+        """Whether the role's step runs, or waits only for steps that run."""
+        name = f"role:{role}"
+        if self._plan is None or self._holding or name in self._finished_steps:
+            return False
+        return any(
+            step.name == name and self._started_steps.issuperset(step.after)
+            for step in self._plan.steps
+        )
+
+    def _get_network_sample(self) -> list[str]:
+        if not self._network_sample:
+            guest_ids = sorted(self.hosts_by_guest)
+            count = min(len(guest_ids), NETWORK_SAMPLE_SIZE)
+            self._network_sample = self._random.sample(guest_ids, count)
+        return self._network_sample

@@ -1,0 +1,59 @@
+"""Follows the orchestrator's event feed, from the client's network namespace."""
+
+import asyncio
+
+from hitless.lab.checker.history import History, save_history
+from hitless.lab.probes.worker import ObserverTasks
+from hitless.orchestrator.records import Entry, Event, UpcomingNodes
+from hitless.protocol.configuration import load_toml
+from hitless.rpc.tasks import Signal
+from hitless.server.client import OperatorClient
+from hitless.server.config import OperatorConfig
+
+
+class JournalFollower:
+    def __init__(self, directory: str, operator_config_path: str) -> None:
+        config = load_toml(operator_config_path, OperatorConfig).client
+        if config is None:
+            raise ValueError(f"{operator_config_path} has no [client] table")
+        self._directory = directory
+        self._client = OperatorClient(config)
+        self._history = History()
+        self._tasks = ObserverTasks(self._history)
+        self._events: list[Event] = []
+        self._changed = Signal()
+        self._first_sequence = 0
+
+    async def start(self) -> None:
+        self._first_sequence = (await self._client.get_status()).sequence
+        self._tasks.spawn(self._follow_events())
+
+    async def wait_for_events(self) -> list[Event]:
+        """Return the entries and the announcements of nodes since the previous call."""
+        if not self._events:
+            await self._changed.wait(10)
+        events, self._events = self._events, []
+        return events
+
+    async def finish(self) -> None:
+        await self._tasks.cancel()
+        try:
+            self._history.journal += await self._client.get_history(self._get_last_sequence())
+        except ConnectionError as error:
+            self._history.observer_errors.append(f"the journal's end is missing: {error}")
+        save_history(self._history, self._directory, "journal")
+
+    def _get_last_sequence(self) -> int:
+        return self._history.journal[-1].sequence if self._history.journal else self._first_sequence
+
+    async def _follow_events(self) -> None:
+        while True:
+            try:
+                async for event in self._client.follow_events(self._get_last_sequence()):
+                    if isinstance(event, Entry):
+                        self._history.journal.append(event)
+                    if isinstance(event, Entry | UpcomingNodes):
+                        self._events.append(event)
+                        self._changed.notify()
+            except ConnectionError:  # No leader for a long time.
+                await asyncio.sleep(1)

@@ -1,0 +1,134 @@
+"""Watches the kernel's process table: which code runs on which node, from when and until when."""
+
+import asyncio
+import contextlib
+import os
+import re
+import time
+from pathlib import Path
+
+import msgspec
+
+from hitless.lab.checker.history import History, PowerEvent, Process, save_history
+from hitless.lab.description import DESCRIPTION_FILE, load_description
+from hitless.lab.probes.worker import ObserverTasks
+from hitless.lab.processes import LabProcess, ProcessTable
+from hitless.rpc.tasks import Signal
+
+MIN_SCAN_INTERVAL_S = 0.02
+MAX_SCAN_CPU_RATIO = 0.1
+# A process is examined again for this long, until it has executed its final program.
+IDENTIFICATION_TIMEOUT_S = 5
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_RESIDENT_SIZE = re.compile(rb"VmRSS:\s+(\d+) kB")
+
+
+class _BootLine(msgspec.Struct):
+    event: str
+    monotonic_s: float
+
+
+class ProcessWatcher:
+    """Finds new processes by listing /proc, and learns of each exit at once from a pidfd."""
+
+    def __init__(self, directory: str) -> None:
+        self._directory = directory
+        self._description_path = Path(directory, DESCRIPTION_FILE)
+        self._description_version = self._description_path.stat().st_mtime_ns
+        self._description = load_description(directory)
+        self._table = ProcessTable(self._description)
+        self._history = History()
+        self._tasks = ObserverTasks(self._history)
+        self._boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        self._names: set[str] = set()
+        self._unidentified: dict[int, float] = {}  # The deadline for each PID.
+        self._guest_hosts: dict[str, list[str]] = {}
+        self._changed_guest_ids: set[str] = set()
+        self._guests_changed = Signal()
+        self._scan()
+        self._unidentified.clear()
+        self._tasks.spawn(self._keep_scanning())
+
+    async def wait_for_guest_changes(self) -> dict[str, list[str]]:
+        """Return the hosts with a process of each guest that changed since the previous call."""
+        if not self._changed_guest_ids:
+            await self._guests_changed.wait(10)
+        changed, self._changed_guest_ids = self._changed_guest_ids, set()
+        return {guest_id: self._guest_hosts[guest_id] for guest_id in changed}
+
+    async def finish(self) -> None:
+        await self._tasks.cancel()
+        self._scan()
+        for process in self._history.processes:
+            if process.guest_id and process.exited is None:
+                with contextlib.suppress(OSError):
+                    status = Path(f"/proc/{process.pid}/status").read_bytes()
+                    if match := _RESIDENT_SIZE.search(status):
+                        process.resident_mib = int(match[1]) / 1024
+        offset_s = time.time() - time.monotonic()
+        for node in self._description.get_local_nodes():
+            for line in node.boot_log.read_bytes().splitlines():
+                entry = msgspec.json.decode(line, type=_BootLine)
+                event = PowerEvent(node.name, entry.event, entry.monotonic_s + offset_s)
+                self._history.power_events.append(event)
+        save_history(self._history, self._directory, "processes")
+
+    async def _keep_scanning(self) -> None:
+        while True:
+            started = time.thread_time()
+            self._scan()
+            duration_s = time.thread_time() - started
+            await asyncio.sleep(min(max(MIN_SCAN_INTERVAL_S, duration_s / MAX_SCAN_CPU_RATIO), 0.1))
+
+    def _scan(self) -> None:
+        names, now = set(os.listdir("/proc")), time.monotonic()
+        new_pids = [int(name) for name in names - self._names if name.isdigit()]
+        self._names = names
+        if new_pids:
+            self._refresh_nodes()
+        self._unidentified |= dict.fromkeys(new_pids, now + IDENTIFICATION_TIMEOUT_S)
+        for pid, deadline in list(self._unidentified.items()):
+            process = self._table.describe_process(pid)
+            if process is not None and (process.release or process.guest_id):
+                self._add_process(process)
+            elif now < deadline and str(pid) in names and not (process and process.component):
+                continue
+            del self._unidentified[pid]
+
+    def _refresh_nodes(self) -> None:
+        if (version := self._description_path.stat().st_mtime_ns) != self._description_version:
+            self._description_version = version
+            self._description = load_description(self._directory)
+        self._table.refresh_nodes(self._description)
+
+    def _add_process(self, found: LabProcess) -> None:
+        started = self._boot_time + found.start_ticks / _TICKS_PER_S
+        process = Process(
+            found.node, found.component, found.pid, started, found.release or 0, found.guest_id
+        )
+        self._history.processes.append(process)
+        if process.guest_id:
+            self._guest_hosts.setdefault(process.guest_id, []).append(process.node)
+            self._report_guest_change(process.guest_id)
+        try:
+            descriptor = os.pidfd_open(found.pid)
+        except ProcessLookupError:
+            self._record_exit(process)
+        else:
+            loop = asyncio.get_running_loop()
+            loop.add_reader(descriptor, self._handle_exit, process, descriptor)
+
+    def _handle_exit(self, process: Process, descriptor: int) -> None:
+        asyncio.get_running_loop().remove_reader(descriptor)
+        os.close(descriptor)
+        self._record_exit(process)
+
+    def _record_exit(self, process: Process) -> None:
+        process.exited = time.time()
+        if process.guest_id:
+            self._guest_hosts[process.guest_id].remove(process.node)
+            self._report_guest_change(process.guest_id)
+
+    def _report_guest_change(self, guest_id: str) -> None:
+        self._changed_guest_ids.add(guest_id)
+        self._guests_changed.notify()
