@@ -210,6 +210,7 @@ class SchemaSample(msgspec.Struct):
     columns: list[str]  # Of the servers table.
     cordoned_guests: dict[str, list[str]] = {}  # The guests and reservations of cordoned hosts.
     reservation_count: int = 0
+    oldest_member_release: int = 0
 
 
 class RowComparison(msgspec.Struct, frozen=True):

@@ -29,7 +29,8 @@ SELECT cap, contracted,
        (SELECT coalesce(json_object_agg(name, ARRAY(
                    SELECT id FROM guests WHERE host = name OR spare_host = name ORDER BY 1)), '{}')
         FROM node_state WHERE cordons <> '{}'),
-       (SELECT count(*) FROM guests WHERE spare_host IS NOT NULL)
+       (SELECT count(*) FROM guests WHERE spare_host IS NOT NULL),
+       (SELECT coalesce(min(release), 0) FROM members WHERE NOT exited)
 FROM version_state"""
 _JOINED_LABEL = "CASE label_key WHEN '' THEN label_value ELSE label_key || '=' || label_value END"
 # A row's value as each release stores it; NULL in the columns that were not filled yet.
@@ -79,10 +80,10 @@ class DatabaseObserver:
     async def _sample_schema(self) -> list[int]:
         """Return the releases whose columns exist."""
         started = time.time()
-        ((cap, contracted, columns, cordons, reserved),) = await self._database.fetch(_SAMPLE_SQL)
+        ((cap, contracted, columns, cordons, *counts),) = await self._database.fetch(_SAMPLE_SQL)
         cordoned_guests = msgspec.json.decode(cordons)
         sample = SchemaSample(
-            time.time(), started, cap, contracted, columns, cordoned_guests, reserved
+            time.time(), started, cap, contracted, columns, cordoned_guests, *counts
         )
         samples = self._history.schema_samples
         if samples and replace(samples[-1], first_seen=sample.first_seen, last_seen=started) == sample:

@@ -1,0 +1,217 @@
+"""O1 to O4, S1 and S2. Effects come from the process table and the nodes' power events."""
+
+import bisect
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.findings import Finding
+from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, PROCESS_TIME_TOLERANCE_S
+from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_fault_end
+
+_COMPONENTS = {
+    "control": ("api", "scheduler", "conductor"),
+    "network": ("network_agent",),
+    "host": ("compute_agent", "network_agent", "storage_agent", "hypervisor"),
+}
+
+
+def _get_operation_index(timeline: Timeline, time: float) -> int:
+    return bisect.bisect([item.start for item in timeline.operations], time) - 1
+
+
+def _has_failed(timeline: Timeline, node: str, time: float) -> bool:
+    """Whether a step of `node` had failed by `time`, so that it is restored or tried again."""
+    return any(item.failed and item.start <= time for item in timeline.maintenances.get(node, []))
+
+
+def _list_switches(timeline: Timeline) -> list[Succession]:
+    """Return the changes of release that the lab did not inject itself."""
+    return [
+        item
+        for item in timeline.list_service_successions()
+        if item.predecessor.release != item.successor.release
+        and not any(
+            fault.action == "restart_with_release"
+            and item.successor.node in fault.nodes
+            and fault.started <= item.time
+            for fault in timeline.history.faults
+        )
+    ]
+
+
+def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """O1: no effect occurs twice."""
+    counts = Counter[tuple[int, str, str]]()
+    for item in _list_switches(timeline):
+        node, component, release = item.successor.node, item.successor.component, item.successor.release
+        key = (_get_operation_index(timeline, item.time), node, f"{component} to release {release}")
+        counts[key] += 1
+        if counts[key] == 2 and not _has_failed(timeline, node, item.time):
+            yield Finding("O1", item.time, f"{node} switched {key[2]} twice")
+    for item in timeline.list_service_successions():
+        old, exited = item.predecessor, item.overlap.end
+        offs = timeline.power_offs.get(old.node, [])
+        if old.release == item.successor.release and not (
+            timeline.find_process_fault(old, exited)
+            or _has_failed(timeline, old.node, exited)
+            or any(old.started < time < item.successor.started for time in offs)
+        ):
+            detail = f"{old.node}/{old.component} of release {old.release} restarted without a fault"
+            yield Finding("O1", exited, detail)
+    injected = [fault for fault in timeline.history.faults if fault.action in ("reboot", "power_loss")]
+    for event in timeline.history.power_events:
+        if event.event != "reboot" or any(
+            event.node in fault.nodes and fault.started <= event.time <= get_fault_end(fault)
+            for fault in injected
+        ):
+            continue
+        maintenances = timeline.maintenances.get(event.node, [])
+        started = max((item.start for item in maintenances if item.start <= event.time), default=0)
+        # By its maintenance: a rollback lets the upgrade's reboot finish, and then reboots again.
+        key = (_get_operation_index(timeline, event.time), event.node, f"{started}")
+        total_key = (_get_operation_index(timeline, started), event.node, "reboot")
+        counts[key] += 1
+        counts[total_key] += key[0] == total_key[0]
+        if max(counts[key], counts[total_key]) == 2 and not _has_failed(timeline, event.node, event.time):
+            yield Finding("O1", event.time, f"{event.node} rebooted twice")
+        if not overlaps_any([item.interval for item in maintenances], event.time, event.time):
+            yield Finding("O2", event.time, f"{event.node} rebooted outside maintenance")
+    if timeline.run.final_state != "paused" and timeline.history.schema_samples:
+        for node in timeline.history.schema_samples[-1].cordoned_guests:
+            if not any(fault.action == "drain_host" for fault in timeline.history.faults):
+                yield Finding("O1", timeline.run.finished, f"{node} stays in maintenance")
+
+
+def _find_excess(intervals: Iterable[Interval], limit: int) -> float | None:
+    """Return the first time at which over `limit` intervals overlap."""
+    count = 0
+    for time, change in sorted(e for item in intervals for e in ((item.start, 1), (item.end, -1))):
+        if (count := count + change) > limit:
+            return time
+    return None
+
+
+def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """O2: the journal's intervals respect the limits, and every real switch lies in one."""
+    upgrade, run = timeline.run.scenario.upgrade, timeline.run
+    groups: dict[tuple[str, int], list[Interval]] = defaultdict(list)
+    for item in timeline.list_maintenances("host"):
+        groups["hosts", upgrade.max_hosts_in_maintenance].append(item.interval)
+        if limit := upgrade.max_hosts_in_maintenance_per_rack:
+            groups[f"hosts of {run.hosts[item.node].rack}", limit].append(item.interval)
+    for role in ("control", "network"):
+        groups[f"{role} nodes", 1] = [item.interval for item in timeline.list_maintenances(role)]
+    for (name, limit), intervals in groups.items():
+        if (time := _find_excess(intervals, limit)) is not None:
+            yield Finding("O2", time, f"over {limit} {name} were in maintenance")
+    control_times: dict[tuple[int, bool], list[float]] = defaultdict(list)
+    other_switches = []
+    for switch in _list_switches(timeline):
+        old, new = switch.predecessor, switch.successor
+        intervals = [item.interval.widen() for item in timeline.maintenances.get(new.node, [])]
+        if not overlaps_any(intervals, switch.time, switch.time):
+            detail = f"{new.node}/{new.component} switched to release {new.release}"
+            yield Finding("O2", switch.time, f"{detail} outside maintenance")
+        key = (_get_operation_index(timeline, switch.time), new.release > old.release)
+        if _has_failed(timeline, new.node, switch.time):
+            continue
+        if run.roles[new.node] == "control":
+            control_times[key].append(switch.time)
+        else:
+            other_switches.append((key, switch))
+    for key, switch in other_switches:
+        if times := control_times.get(key):
+            # An upgrade takes the control nodes first, and a rollback takes them last.
+            early_s = max(times) - switch.time if key[1] else switch.time - min(times)
+            if early_s > PROCESS_TIME_TOLERANCE_S:
+                order = "before the last" if key[1] else "after the first"
+                detail = f"{switch.successor.node} switched {order} control node"
+                yield Finding("O2", switch.time, detail)
+
+
+def check_pauses(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """O4."""
+    expected = timeline.run.scenario.expected
+    permitted = (*expected.required_pauses, *expected.allowed_pauses)
+    blockers = [item for pause in timeline.pauses for item in pause.blockers.items()]
+    for (reason, subject), time in blockers:
+        if not any(item.matches(reason, subject) for item in permitted):
+            yield Finding("O4", time, f"unexpected pause {reason} of {subject}")
+    for item in expected.required_pauses:
+        if not any(item.matches(*blocker) for blocker, _ in blockers):
+            yield Finding("O4", timeline.run.finished, f"the pause {item.reason} never occurred")
+    maintenances = [item for items in timeline.maintenances.values() for item in items]
+    for pause in timeline.pauses:
+        for maintenance in maintenances:
+            if pause.start < maintenance.start < pause.end:
+                detail = f"{maintenance.node} entered maintenance during a pause"
+                yield Finding("O4", maintenance.start, detail)
+        yield from _check_reaction(timeline, pause.blockers, pause.end)
+
+
+def _check_reaction(
+    timeline: Timeline, blockers: dict[tuple[str, str], float], resumed: float
+) -> Iterator[Finding]:
+    """An unreachable member is reported in time, and the pause ends after its return."""
+    for (reason, subject), reported in blockers.items():
+        node = subject.partition("/")[0]
+        causes = [f for f in timeline.history.faults if node in f.nodes and f.started <= reported]
+        if reason != "member_unreachable" or not causes:
+            continue
+        operation = timeline.operations[_get_operation_index(timeline, reported)]
+        delay_s = reported - max(causes[-1].started, operation.start)
+        if delay_s > MAX_PAUSE_REACTION_S and len(blockers) == 1:
+            yield Finding("O4", reported, f"{subject} was reported after {delay_s:.0f} s")
+        ends = [get_fault_end(fault) for fault in timeline.history.faults if fault.started < resumed]
+        only_reason = all(other == reason for other, _ in blockers)
+        if only_reason and resumed - max(ends) > MAX_PAUSE_REACTION_S:
+            detail = f"the pause went on for {resumed - max(ends):.0f} s after {subject} returned"
+            yield Finding("O4", resumed, detail)
+
+
+def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """S1, S2 and O3: the final state, the deadline, and the code that runs after each operation."""
+    run, scenario = timeline.run, timeline.run.scenario
+    if not timeline.history.requests:
+        return
+    if run.final_state != scenario.expected.final_state:
+        promise = "O3" if timeline.history.requests[-1].kind == "rollback" else "S2"
+        detail = f"the final state is {run.final_state}, not {scenario.expected.final_state}"
+        yield Finding(promise, run.finished, detail)
+    if timeline.operations and run.final_state != "paused":
+        if (duration_s := timeline.operations[-1].end - timeline.baseline_end) > scenario.deadline_s:
+            detail = f"the run took {duration_s:.0f} s, over deadline_s={scenario.deadline_s:g}"
+            yield Finding("S2", run.finished, detail)
+    for operation in (item for item in timeline.operations if item.finished):
+        promise = "O3" if operation.direction == "rollback" else "S1"
+        for (node, component), chain in timeline.service_chains.items():
+            serving = [chain[0]] + [
+                item.successor
+                for item in map(Succession, chain, chain[1:])
+                if item.time <= operation.end + PROCESS_TIME_TOLERANCE_S
+            ]
+            late = chain[0].started > operation.end
+            if serving[-1].release != operation.release and not (late or node in timeline.removed_nodes):
+                if not timeline.find_process_fault(serving[-1], operation.end):
+                    detail = f"{node}/{component} ran release {serving[-1].release}"
+                    yield Finding(promise, operation.end, f"{detail} after the {operation.direction}")
+    if run.final_state in ("finalized", "rolled_back") and timeline.operations:
+        yield from _check_final_processes(timeline)
+
+
+def _check_final_processes(timeline: Timeline) -> Iterator[Finding]:
+    run, release = timeline.run, timeline.operations[-1].release
+    promise = "S1" if run.final_state == "finalized" else "O3"
+    running = [p for p in timeline.history.processes if p.release and p.exited is None]
+    running = [item for item in running if item.node not in timeline.removed_nodes]
+    for item in running:
+        if item.release != release:
+            detail = f"{item.node}/{item.component} of release {item.release} remains"
+            yield Finding(promise, run.finished, detail)
+    present = {(item.node, item.component) for item in running}
+    hit = {n for f in timeline.history.faults for n in f.nodes if get_fault_end(f) > run.finished - 10}
+    for node, role in run.roles.items():
+        for component in _COMPONENTS.get(role, ()):
+            if (node, component) not in present and node not in hit | timeline.removed_nodes:
+                yield Finding(promise, run.finished, f"{node}/{component} does not run")

@@ -1,0 +1,241 @@
+"""Derives switches and migrations from the process table, and intervals from the journal."""
+
+import dataclasses
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from hitless.lab.checker.history import Fault, History, Process, Run
+from hitless.lab.checker.limits import PROCESS_TIME_TOLERANCE_S
+from hitless.orchestrator import records
+from hitless.orchestrator.plan import Direction
+
+RESTART_TIMEOUT_S = 10  # From a fault's end until the node agent has replaced what it killed.
+
+
+class Interval(NamedTuple):
+    start: float
+    end: float
+
+    def overlaps(self, start: float, end: float) -> bool:
+        return self.start <= end and start <= self.end
+
+    def contains(self, time: float) -> bool:
+        return self.start <= time <= self.end
+
+    def widen(self, margin_s: float = PROCESS_TIME_TOLERANCE_S) -> "Interval":
+        return Interval(self.start - margin_s, self.end + margin_s)
+
+
+def get_lifetime(process: Process) -> Interval:
+    return Interval(process.started, math.inf if process.exited is None else process.exited)
+
+
+def get_fault_end(fault: Fault) -> float:
+    return math.inf if fault.ended is None else fault.ended
+
+
+@dataclasses.dataclass
+class Maintenance:
+    node: str
+    role: str
+    start: float
+    end: float
+    switches: list[Interval] = dataclasses.field(default_factory=list)  # The calls to the node.
+    failed: bool = False
+
+    @property
+    def interval(self) -> Interval:
+        return Interval(self.start, self.end)
+
+
+@dataclasses.dataclass
+class PausePeriod:
+    start: float
+    end: float
+    blockers: dict[tuple[str, str], float]  # When each reason and subject was first reported.
+
+
+@dataclasses.dataclass
+class OperationPeriod:
+    direction: Direction
+    release: int  # That it moves to.
+    start: float
+    end: float
+    finished: bool = False
+
+
+class Succession(NamedTuple):
+    """`successor` took over from `predecessor`: a switch, a restart or a migration."""
+
+    predecessor: Process
+    successor: Process
+
+    @property
+    def time(self) -> float:
+        return max(get_lifetime(self.predecessor).end, self.successor.started)
+
+    @property
+    def overlap(self) -> Interval:
+        return Interval(self.successor.started, get_lifetime(self.predecessor).end)
+
+
+class Timeline:
+    def __init__(self, history: History, run: Run) -> None:
+        self.history = history
+        self.run = run
+        self.baseline_end = history.requests[0].time if history.requests else math.inf
+        self.guests = {guest.guest_id: guest for guest in history.guests}
+        self.evidence = {item.guest_id: item for item in history.evidence}
+        self.maintenances: dict[str, list[Maintenance]] = defaultdict(list)
+        self.pauses: list[PausePeriod] = []
+        self.operations: list[OperationPeriod] = []
+        self.soak_s = 0.0
+        self.removed_nodes: set[str] = set()
+        self._read_journal()
+        self.power_offs: dict[str, list[float]] = defaultdict(list)
+        for event in history.power_events:
+            if event.event != "boot":
+                self.power_offs[event.node].append(event.time)
+        self.guest_processes: dict[str, list[Process]] = defaultdict(list)
+        self.host_processes: dict[str, list[Process]] = defaultdict(list)  # Of guests.
+        services: dict[tuple[str, str], list[Process]] = defaultdict(list)
+        for process in sorted(history.processes, key=lambda process: process.started):
+            if process.guest_id:
+                self.guest_processes[process.guest_id].append(process)
+                self.host_processes[process.node].append(process)
+            else:
+                services[process.node, process.component].append(process)
+        # For each service and guest, the processes that served in turn; idle ones are left out.
+        self.service_chains = {key: self._chain_service(items) for key, items in services.items()}
+        self.guest_chains = {key: _chain_guest(items) for key, items in self.guest_processes.items()}
+        self.migrations = [
+            item
+            for guest_id, chain in self.guest_chains.items()
+            for item in map(Succession, chain, chain[1:])
+            if item.predecessor.node != item.successor.node
+            and (guest_id not in self.evidence or item.time < self.evidence[guest_id].stopped_at)
+        ]
+
+    def format_time(self, time: float) -> str:
+        return f"{time - self.run.started:.2f} s"
+
+    def list_service_successions(self) -> Iterator[Succession]:
+        for chain in self.service_chains.values():
+            yield from map(Succession, chain, chain[1:])
+
+    def list_maintenances(self, role: str) -> list[Maintenance]:
+        return [item for items in self.maintenances.values() for item in items if item.role == role]
+
+    def get_migration_intervals(self, guest_id: str) -> list[Interval]:
+        """Return when two processes existed for the guest. Includes aborted migrations."""
+        processes = self.guest_processes.get(guest_id, [])
+        return [
+            Interval(later.started, min(get_lifetime(earlier).end, get_lifetime(later).end))
+            for index, later in enumerate(processes)
+            for earlier in processes[:index]
+            if earlier.node != later.node and get_lifetime(earlier).contains(later.started)
+        ]
+
+    def find_process_fault(self, process: Process, time: float) -> Fault | None:
+        """Return a fault that explains why `process` was replaced at `time`."""
+        for fault in self.history.faults:
+            component = "hypervisor" if fault.component == "successor" else fault.component
+            if (
+                process.node in fault.nodes
+                and component in ("", "node_agent", process.component)
+                and fault.started <= time <= get_fault_end(fault) + RESTART_TIMEOUT_S
+            ):
+                return fault
+        return None
+
+    def _chain_service(self, processes: list[Process]) -> list[Process]:
+        chain = [processes[0]]
+        while (exited := chain[-1].exited) is not None:
+            offs = self.power_offs[chain[-1].node]
+            powered_off = max((t for t in offs if t <= exited + PROCESS_TIME_TOLERANCE_S), default=0)
+            candidates = [
+                item
+                for item in processes
+                if get_lifetime(item).end > exited and item.started >= powered_off
+            ]
+            if fault := self.find_process_fault(chain[-1], exited):
+                # A killed process is restarted, although an idle successor may be waiting.
+                restart = Interval(fault.started, max(exited, fault.ended or 0) + RESTART_TIMEOUT_S)
+                candidates.sort(
+                    key=lambda item: not (
+                        item.release == chain[-1].release and restart.widen().contains(item.started)
+                    )
+                )
+            if not candidates:
+                break
+            chain.append(candidates[0])
+        return chain
+
+    def _read_journal(self) -> None:
+        end, soak_start = self.run.finished, 0.0
+        for entry in self.history.journal:
+            match entry.record:
+                case records.MaintenanceStarted(node=node, role=role):
+                    if not self.maintenances[node] or self.maintenances[node][-1].end < end:
+                        self.maintenances[node].append(Maintenance(node, role, entry.time, end))
+                case records.SoakStarted():
+                    soak_start = entry.time
+                case records.SoakFinished():
+                    self.soak_s += entry.time - soak_start
+                case records.ManualCommand(command="host remove" | "member remove", subject=subject):
+                    self.removed_nodes.add(subject.partition("/")[0])
+            self._read_node_record(entry)
+            self._read_state_record(entry)
+
+    def _read_node_record(self, entry: records.Entry) -> None:
+        if not (maintenances := self.maintenances.get(getattr(entry.record, "node", ""))):
+            return
+        current, switches = maintenances[-1], maintenances[-1].switches
+        match entry.record:
+            case records.ActionStarted(action="switch" | "restore"):
+                switches.append(Interval(entry.time, current.end))
+            case records.ActionFinished(action=action, state=state):
+                current.failed |= state != "succeeded"
+                if action in ("switch", "restore") and switches:
+                    switches[-1] = Interval(switches[-1].start, entry.time)
+            case records.NodeFailed():
+                current.failed = True
+            case records.MaintenanceEnded():
+                current.end = entry.time
+                switches[:] = [Interval(start, min(end, entry.time)) for start, end in switches]
+
+    def _read_state_record(self, entry: records.Entry) -> None:
+        record, end = entry.record, self.run.finished
+        pause = self.pauses[-1] if self.pauses and self.pauses[-1].end == end else None
+        if isinstance(record, records.Paused):
+            if pause is None:
+                self.pauses.append(pause := PausePeriod(entry.time, end, {}))
+            for blocker in record.blockers:
+                pause.blockers.setdefault((blocker.reason, blocker.subject), entry.time)
+        elif pause and isinstance(record, records.Resumed | records.OperationStarted):
+            pause.end = entry.time
+        if isinstance(record, records.OperationStarted):
+            if self.operations:
+                self.operations[-1].end = min(self.operations[-1].end, entry.time)
+            previous_start = self.operations[-1].start if self.operations else 0
+            # The operator's clock starts with the command, before the plan is made.
+            requests = [r.time for r in self.history.requests if previous_start < r.time < entry.time]
+            plan, start = record.plan, max(requests, default=entry.time)
+            self.operations.append(
+                OperationPeriod(plan.direction, int(plan.target_release), start, end)
+            )
+        elif self.operations and isinstance(
+            record, records.ReadyToFinalize | records.OperationFinished
+        ):
+            self.operations[-1].end, self.operations[-1].finished = entry.time, True
+
+
+def _chain_guest(processes: list[Process]) -> list[Process]:
+    chain = [processes[0]]
+    while (exited := chain[-1].exited) is not None and (
+        successor := next((item for item in processes if get_lifetime(item).end > exited), None)
+    ):
+        chain.append(successor)
+    return chain
