@@ -23,7 +23,9 @@ from hitless.lab.description import LabDescription, LabError, load_description
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.aim import LINGER_S, ProbeAim
+from hitless.lab.probes.capture import MessageCapture
 from hitless.lab.probes.database import DatabaseObserver
+from hitless.lab.probes.firewall import read_installed_rules
 from hitless.lab.probes.journal import JournalFollower
 from hitless.lab.probes.shard import Aim, ProbeShard
 from hitless.lab.probes.watcher import ProcessWatcher
@@ -95,7 +97,12 @@ class Observation:
             )
         await self._traffic.call(ApiTraffic.start)
         self._population.start_churn(self._aim.get_next_guests)
-        for loop in (self._follow_journal, self._follow_guests, self._send_aims, self._poll_counters):
+        for loop in (
+            self._follow_journal,
+            self._follow_guests,
+            self._send_aims,
+            self._poll_counters,
+        ):
             self._tasks.spawn(loop())
 
     def record_operation(self, kind: Literal["upgrade", "rollback"], release: int) -> None:
@@ -161,8 +168,13 @@ class Observation:
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
         await self._wait_until_settled()
         await self._tasks.cancel()
+        description = load_description(self._directory)  # With the hosts that were added.
+        history.installed_rules = await read_installed_rules(
+            description.get_local_nodes("host") + description.get_local_nodes("network")
+        )
         await asyncio.gather(
             self._traffic.call(ApiTraffic.finish),
+            self._capture.call(MessageCapture.finish),
             self._journal.call(JournalFollower.finish),
             *(shard.call(ProbeShard.finish) for shard in self._shards),
         )
@@ -170,7 +182,7 @@ class Observation:
         await asyncio.gather(
             self._watcher.call(ProcessWatcher.finish), self._database.call(DatabaseObserver.finish)
         )
-        nodes = load_description(self._directory).nodes
+        nodes = description.nodes
         history.run = Run(
             self._description.scenario,
             {node.name: node.role for node in nodes},
@@ -199,28 +211,34 @@ class Observation:
         description, directory = self._description, self._directory
         volume_directory = description.get_nodes("storage")[0].volume_directory
         probes = description.scenario.probes
+        capture = asyncio.create_task(self._start_worker(MessageCapture, description))
         shards = asyncio.gather(
             *(
                 self._start_worker(ProbeShard, directory, f"guests-{i}", probes, volume_directory)
                 for i in range(_get_shard_count(description))
             )
         )
-        self._shards, self._traffic, self._watcher, self._database, self._journal = (
-            await asyncio.gather(
-                shards,
-                self._start_worker(ApiTraffic, description),
-                self._start_worker(ProcessWatcher, directory),
-                self._start_worker(DatabaseObserver, directory, description.database),
-                self._start_worker(JournalFollower, directory, description.operator_config),
-            )
+        (
+            self._shards,
+            self._traffic,
+            self._watcher,
+            self._database,
+            self._journal,
+        ) = await asyncio.gather(
+            shards,
+            self._start_worker(ApiTraffic, description),
+            self._start_worker(ProcessWatcher, directory),
+            self._start_worker(DatabaseObserver, directory, description.database),
+            self._start_worker(JournalFollower, directory, description.operator_config),
         )
+        self._capture = await capture
 
     async def _wait_until_connected(self, timeout_s: float) -> list[str]:
         calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)
         return [guest_id for guest_ids in await asyncio.gather(*calls) for guest_id in guest_ids]
 
     async def _wait_until_settled(self) -> None:
-        """Give the last creates and deletes the time that A2 allows; the checker judges the rest."""
+        """Give the last creates and deletes the time that A2 allows."""
         deadline = time.monotonic() + MAX_CREATE_DURATION_S
         await self._wait_until_connected(MAX_CREATE_DURATION_S)
         live_ids = self._population.guests.keys()
@@ -263,7 +281,9 @@ class Observation:
                 if shard := self._population.shards_by_guest.get(guest_id):
                     current[shard][guest_id] = aim
             changed = [shard for shard, aims in current.items() if aims != previous.get(shard)]
-            await asyncio.gather(*(item.call(ProbeShard.set_aims, current[item]) for item in changed))
+            await asyncio.gather(
+                *(item.call(ProbeShard.set_aims, current[item]) for item in changed)
+            )
             previous = current
 
     async def _poll_counters(self) -> None:

@@ -22,7 +22,9 @@ _UNKNOWN_OUTCOME_STATUSES = (0, 502, 503, 504)
 
 
 def _get_class(call: ApiCall) -> str:
-    return "creates" if call.kind == "create" else "writes" if call.kind in _WRITE_KINDS else "reads"
+    return (
+        "creates" if call.kind == "create" else "writes" if call.kind in _WRITE_KINDS else "reads"
+    )
 
 
 def _is_valid(call: ApiCall, attempt: Attempt, faults: FaultModel) -> bool:
@@ -110,7 +112,9 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
             windows = faults.get_isolation_windows(hosts or set(timeline.run.hosts))
             ends = [item.end for item in windows if item.overlaps(call.finished, answered)]
             if answered - max([call.finished, *ends]) > MAX_CREATE_DURATION_S:
-                detail = f"created guest {call.server_id} did not answer in {MAX_CREATE_DURATION_S:g} s"
+                detail = (
+                    f"created guest {call.server_id} did not answer in {MAX_CREATE_DURATION_S:g} s"
+                )
                 yield Finding("A2", call.finished + MAX_CREATE_DURATION_S, detail, call.server_id)
     deletes = {call.server_id: call for call in history.calls if call.kind == "delete"}
     placements = {item.id: item for item in history.placements}
@@ -124,18 +128,28 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
                 continue
         elif not (placement or hosts_running) or (guest and not deletes[guest_id].succeeded):
             continue
-        involved_hosts = {*hosts_running, *([placement.host] if placement and placement.host else [])}
+        involved_hosts = {
+            *hosts_running,
+            *([placement.host] if placement and placement.host else []),
+        }
         windows = faults.get_isolation_windows(involved_hosts)
-        if placement and guest and overlaps_any(windows, end - MAX_CREATE_DURATION_S, end):
-            if placement.status != "running" or len(hosts_running) > 1:
-                continue  # The fault still holds up its create, delete or migration.
+        if (
+            placement
+            and guest
+            and overlaps_any(windows, end - MAX_CREATE_DURATION_S, end)
+            and (placement.status != "running" or len(hosts_running) > 1)
+        ):
+            continue  # The fault still holds up its create, delete or migration.
         state = "deleted" if guest_id in deletes else "acknowledged" if guest else "unknown"
         record = f"the record {placement.status} on {placement.host}" if placement else "no record"
         detail = f"{state} guest {guest_id} has {record}, and processes on {hosts_running}"
         yield Finding("A2", end, detail, guest_id)
-    if history.schema_samples and timeline.run.final_state != "paused":
-        if count := history.schema_samples[-1].reservation_count:
-            yield Finding("A2", end, f"{count} guests still reserve memory on a second host")
+    if (
+        history.schema_samples
+        and timeline.run.final_state != "paused"
+        and (count := history.schema_samples[-1].reservation_count)
+    ):
+        yield Finding("A2", end, f"{count} guests still reserve memory on a second host")
 
 
 def summarize_requests(timeline: Timeline) -> ApiFigures:

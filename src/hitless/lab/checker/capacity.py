@@ -29,7 +29,10 @@ def check_capacity(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             if event.event == "reboot" and get_lifetime(process).contains(event.time):
                 detail = f"guest {process.guest_id} was on {event.node} when it rebooted"
                 yield Finding("O5", event.time, detail, process.guest_id)
-    limit, ratio = timeline.run.scenario.expected.max_migrated_memory_ratio, get_migrated_ratio(timeline)
+    limit, ratio = (
+        timeline.run.scenario.expected.max_migrated_memory_ratio,
+        get_migrated_ratio(timeline),
+    )
     if limit is not None and ratio is not None and ratio > limit:
         detail = f"{ratio:.2f} times the drained memory was migrated, over {limit:g}"
         yield Finding("O5", timeline.run.finished, detail)
@@ -53,7 +56,9 @@ def _check_anti_affinity(timeline: Timeline) -> Iterator[Finding]:
     for guest in timeline.guests.values():
         for process in timeline.guest_processes.get(guest.guest_id, []) if guest.group else []:
             host = timeline.run.hosts[process.node]
-            members[guest.group, host.rack if guest.group_scope == "rack" else host.name].append(process)
+            members[guest.group, host.rack if guest.group_scope == "rack" else host.name].append(
+                process
+            )
     for (group, domain), processes in members.items():
         for first, second in itertools.combinations(processes, 2):
             lifetimes = _get_certain_lifetime(first), _get_certain_lifetime(second)

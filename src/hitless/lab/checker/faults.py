@@ -59,7 +59,9 @@ class FaultModel:
 
     def get_isolation_windows(self, hosts: set[str]) -> list[Interval]:
         """Return when a change of desired state may not reach `hosts` or the network nodes."""
-        return self._control_windows + [w for host in hosts for w in self._node_windows.get(host, [])]
+        return self._control_windows + [
+            w for host in hosts for w in self._node_windows.get(host, [])
+        ]
 
     def _add_fault(self, fault: Fault, node: str, role: str) -> None:
         network = fault.network or ("management" if fault.action in _PARTITIONS else "")
@@ -117,7 +119,9 @@ class FaultModel:
             guest_id, lifetime = process.guest_id, get_lifetime(process)
             if not lifetime.overlaps(*window):
                 continue
-            if not migration_only or overlaps_any(timeline.get_migration_intervals(guest_id), *window):
+            if not migration_only or overlaps_any(
+                timeline.get_migration_intervals(guest_id), *window
+            ):
                 windows[guest_id].append(window)
             serving = process in timeline.guest_chains[guest_id][-1:]
             if fault.action in ("power_loss", "reboot") and serving and lifetime.end < math.inf:
@@ -125,7 +129,9 @@ class FaultModel:
 
     def _get_node_faults(self, node: str) -> list[Interval]:
         faults = [fault for fault in self._timeline.history.faults if node in fault.nodes]
-        return [_get_window(fault, HYPERVISOR_WATCHDOG_S + HYPERVISOR_RECOVERY_S) for fault in faults]
+        return [
+            _get_window(fault, HYPERVISOR_WATCHDOG_S + HYPERVISOR_RECOVERY_S) for fault in faults
+        ]
 
     def _find_quorum_losses(self) -> list[Interval]:
         """Return when at least half of the control nodes were hit together."""

@@ -1,6 +1,7 @@
-"""G1, G2, G3, G5, G6 and G8: what each guest's clients observed."""
+"""G1, G2, G3, G5 and G6: what each guest's clients observed."""
 
 import errno
+import itertools
 import os
 from collections.abc import Iterator
 
@@ -9,7 +10,6 @@ from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import UNANSWERED, Exchange, ExchangeKind, GuestEvidence
 from hitless.lab.checker.limits import (
     MAX_CONNECTION_STALL_S,
-    MAX_RULE_DELAY_S,
     PING_TIMEOUT_S,
 )
 from hitless.lab.checker.timeline import Timeline, get_lifetime
@@ -38,7 +38,7 @@ def check_executions(timeline: Timeline, faults: FaultModel) -> Iterator[Finding
         if (exited := get_lifetime(chain[-1]).end) < evidence.stopped_at:
             detail = f"the process of guest {guest_id} on {chain[-1].node} exited"
             yield Finding("G1", exited, detail, guest_id)
-        for earlier, later in zip(chain, chain[1:], strict=False):
+        for earlier, later in itertools.pairwise(chain):
             # A QEMU handoff replaces the process; a migration's destination starts first.
             in_place = earlier.node == later.node and timeline.run.scenario.guests.runtime != "qemu"
             replaced = get_lifetime(earlier).end
@@ -58,7 +58,9 @@ def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         for guest_id, chain in timeline.guest_chains.items():
             guest, resident_mib = timeline.guests.get(guest_id), chain[-1].resident_mib
             if guest and resident_mib and resident_mib < MIN_RESIDENT_RATIO * guest.memory_mib:
-                detail = f"guest {guest_id} has {resident_mib:.1f} of {guest.memory_mib} MiB resident"
+                detail = (
+                    f"guest {guest_id} has {resident_mib:.1f} of {guest.memory_mib} MiB resident"
+                )
                 yield Finding("G2", timeline.run.finished, detail, guest_id)
 
 
@@ -106,7 +108,9 @@ def _find_lost_pings(evidence: GuestEvidence) -> list[float]:
     times, round_trips = evidence.get_pings()
     if not times or 0 <= min(round_trips) <= max(round_trips) <= PING_TIMEOUT_S:
         return []
-    return [sent for sent, rtt in zip(times, round_trips, strict=True) if not 0 <= rtt <= PING_TIMEOUT_S]
+    return [
+        sent for sent, rtt in zip(times, round_trips, strict=True) if not 0 <= rtt <= PING_TIMEOUT_S
+    ]
 
 
 def _find_losses(
@@ -134,7 +138,9 @@ def check_pings(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 losses.setdefault(peer_id, []).append((time, count))
         for peer_id, items in losses.items():
             path = f"from guest {guest_id} to {peer_id}" if peer_id else f"to guest {guest_id}"
-            hosts = "/".join(item.node for item in timeline.guest_chains.get(peer_id or guest_id, []))
+            hosts = "/".join(
+                item.node for item in timeline.guest_chains.get(peer_id or guest_id, [])
+            )
             total, last = sum(count for _, count in items), timeline.format_time(items[-1][0])
             detail = f"{total} pings {path} on {hosts} were lost, until {last}"
             yield Finding("G5", items[0][0], detail, guest_id)
@@ -152,7 +158,9 @@ def count_pings(timeline: Timeline, faults: FaultModel) -> Pings:
     for guest_id, evidence in timeline.evidence.items():
         sent_count += len(evidence.get_pings()[0])
         if evidence.statuses:
-            sent_count += evidence.statuses[-1].peer_sent_count - evidence.statuses[0].peer_sent_count
+            sent_count += (
+                evidence.statuses[-1].peer_sent_count - evidence.statuses[0].peer_sent_count
+            )
         for time, count, _, excused in _find_losses(guest_id, evidence, faults):
             lost_count += count
             excused_count += count * (excused or faults.lost_guests.get(guest_id, time) < time)
@@ -174,10 +182,13 @@ def check_connections(timeline: Timeline, faults: FaultModel) -> Iterator[Findin
                 yield from _check_stall(guest_id, item, faults)
         connected = evidence.first_reply_at is not None and not evidence.connection_failures
         windows = faults.get_disk_windows(guest_id)
-        if connected and memory_checked_at < evidence.stopped_at:
-            if not overlaps_any(windows, evidence.stopped_at, evidence.stopped_at):
-                detail = f"guest {guest_id} has no final memory check"
-                yield Finding(MISSING_EVIDENCE, evidence.stopped_at, detail, guest_id)
+        if (
+            connected
+            and memory_checked_at < evidence.stopped_at
+            and not overlaps_any(windows, evidence.stopped_at, evidence.stopped_at)
+        ):
+            detail = f"guest {guest_id} has no final memory check"
+            yield Finding(MISSING_EVIDENCE, evidence.stopped_at, detail, guest_id)
 
 
 def _check_stall(guest_id: str, item: Exchange, faults: FaultModel) -> Iterator[Finding]:
@@ -187,47 +198,3 @@ def _check_stall(guest_id: str, item: Exchange, faults: FaultModel) -> Iterator[
         outcome = "failed" if item.latency_s == UNANSWERED else f"took {item.latency_s:.1f} s"
         detail = f"{ExchangeKind(item.kind).name} on guest {guest_id} {outcome}"
         yield Finding("G3" if is_disk else "G6", item.sent, detail, guest_id)
-
-
-def check_rules(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
-    """G8."""
-    end, permitted = timeline.run.finished, dict[str, bool]()
-    for change in sorted(timeline.history.rule_changes, key=lambda item: item.acknowledged_at):
-        guest_id, start = change.guest_id, change.acknowledged_at
-        permitted[guest_id] = change.permitted
-        if change.applied_at is None or change.checked_until - start > MAX_RULE_DELAY_S + 1:
-            if not _is_isolated(timeline, faults, guest_id, start, change.checked_until):
-                detail = f"a rule change of guest {guest_id} was not applied in {MAX_RULE_DELAY_S:g} s"
-                yield Finding("G8", start, detail, guest_id)
-        elif change.reachable != change.permitted:
-            windows, time = faults.get_network_windows(guest_id), change.applied_at
-            if change.reachable or not overlaps_any(windows, time, time):
-                state = "open" if change.reachable else "closed"
-                detail = f"a rule change of guest {guest_id} is shown as applied, but its port is {state}"
-                yield Finding("G8", time, detail, guest_id)
-    unknown_ids = {c.server_id for c in timeline.history.calls if c.kind == "put_rules" and not c.succeeded}
-    for guest_id, evidence in timeline.evidence.items():
-        times = evidence.denied_replies + [s.time for s in evidence.statuses if s.denied_count]
-        if times:
-            yield Finding("G8", min(times), f"a denied probe reached guest {guest_id}")
-        if evidence.answered_after_delete:
-            yield Finding("G8", end, f"deleted guest {guest_id} still answers")
-        if evidence.raw_port_open not in (None, permitted.get(guest_id, False)) and not (
-            guest_id in unknown_ids or _is_isolated(timeline, faults, guest_id, evidence.stopped_at, end)
-        ):
-            state = "open" if evidence.raw_port_open else "closed"
-            detail = f"a port of guest {guest_id} is {state}, against its acknowledged rules"
-            yield Finding("G8", end, detail, guest_id)
-    for item in timeline.history.installed_rules:
-        installed, expected = set(item.installed), set(item.expected)
-        if installed != expected and not overlaps_any(faults.get_isolation_windows({item.node}), end, end):
-            extra, missing = sorted(installed - expected)[:3], sorted(expected - installed)[:3]
-            yield Finding("G8", end, f"{item.node} has the extra rules {extra} and lacks {missing}")
-
-
-def _is_isolated(
-    timeline: Timeline, faults: FaultModel, guest_id: str, start: float, end: float
-) -> bool:
-    processes = timeline.guest_processes.get(guest_id, [])
-    hosts = {item.node for item in processes if get_lifetime(item).overlaps(start, end)}
-    return overlaps_any(faults.get_isolation_windows(hosts), start, end)

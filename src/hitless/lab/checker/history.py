@@ -33,6 +33,7 @@ class Guest(msgspec.Struct, frozen=True):
     connection_count: int
     disk_writes_per_s: float
     initial: bool  # It ran before the observation began.
+    rules: tuple[str, ...] = ()  # At its create, from `format_rule`.
     group: str = ""
     group_scope: str = "host"
 
@@ -167,11 +168,20 @@ class RuleChange(msgspec.Struct):
 
 
 class InstalledRules(msgspec.Struct):
-    """What a node's kernel holds at the end of the run, against the acknowledged API state."""
+    """What a node's kernel holds at the end of the run."""
 
     node: str
-    installed: list[str]
-    expected: list[str]
+    installed: list[str]  # A guest's address before `format_rule`, or `format_translation`.
+
+
+def format_rule(
+    protocol: str, port_min: int = 0, port_max: int = 0, source_network: str = "0.0.0.0/0"
+) -> str:
+    return f"{protocol} {port_min}-{port_max} from {source_network}"
+
+
+def format_translation(address: str, result: str) -> str:
+    return f"{address} to {result}"
 
 
 class Placement(msgspec.Struct, frozen=True):

@@ -108,7 +108,11 @@ def _collect_records(history: History) -> dict[str, _Record]:
 
 def _find_absent_ids(call: ApiCall, states: list[ServerState], sorted_ids: list[str]) -> list[str]:
     first = bisect.bisect_right(sorted_ids, call.server_id)
-    last = len(sorted_ids) if call.last_page or not states else bisect.bisect(sorted_ids, states[-1].id)
+    last = (
+        len(sorted_ids)
+        if call.last_page or not states
+        else bisect.bisect(sorted_ids, states[-1].id)
+    )
     listed_ids = {state.id for state in states}
     return [item for item in sorted_ids[first:last] if item not in listed_ids]
 
@@ -145,7 +149,9 @@ def _check_values(record: _Record) -> Iterator[tuple[str, float, str]]:
     previous: ServerState | None = None
     unexplained_count = 0  # Revisions that only a write with an unknown outcome can have made.
     applied: set[int] = set()  # The IDs of the unresolved writes whose values were seen.
-    for state in sorted(record.first_seen, key=lambda item: (item.revision, record.first_seen[item])):
+    for state in sorted(
+        record.first_seen, key=lambda item: (item.revision, record.first_seen[item])
+    ):
         seen_at, write = record.first_seen[state], writes.get(state.revision)
         if previous is not None and state.revision == previous.revision:
             yield "A3", seen_at, f"revision {state.revision} was read as {previous} and as {state}"
@@ -166,7 +172,11 @@ def _check_values(record: _Record) -> Iterator[tuple[str, float, str]]:
                 expected = getattr(source or previous, field)
                 applied.update([id(source)] if source else [])
             if expected is not None and value != expected:
-                yield "A3", seen_at, f"revision {state.revision} has {field}={value!r}, not {expected!r}"
+                yield (
+                    "A3",
+                    seen_at,
+                    f"revision {state.revision} has {field}={value!r}, not {expected!r}",
+                )
         if len(applied) > unexplained_count:
             yield "A3", seen_at, f"revision {state.revision} shows more writes than revisions"
         previous = state
@@ -181,7 +191,10 @@ def _check_replays(history: History) -> Iterator[Finding]:
     updates = (call for call in history.calls if call.kind == "update")
     first_states = {(call.label, call.priority): call.states for call in updates}
     for call in history.calls:
-        if call.kind == "replay" and call.attempts[-1].answered:
-            if call.states != first_states.get((call.label, call.priority)):
-                detail = f"a repeated update of server {call.server_id} got a different response"
-                yield Finding("A1", call.finished, detail)
+        if (
+            call.kind == "replay"
+            and call.attempts[-1].answered
+            and call.states != first_states.get((call.label, call.priority))
+        ):
+            detail = f"a repeated update of server {call.server_id} got a different response"
+            yield Finding("A1", call.finished, detail)

@@ -44,7 +44,11 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """O1: no effect occurs twice."""
     counts = Counter[tuple[int, str, str]]()
     for item in _list_switches(timeline):
-        node, component, release = item.successor.node, item.successor.component, item.successor.release
+        node, component, release = (
+            item.successor.node,
+            item.successor.component,
+            item.successor.release,
+        )
         key = (_get_operation_index(timeline, item.time), node, f"{component} to release {release}")
         counts[key] += 1
         if counts[key] == 2 and not _has_failed(timeline, node, item.time):
@@ -57,9 +61,13 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             or _has_failed(timeline, old.node, exited)
             or any(old.started < time < item.successor.started for time in offs)
         ):
-            detail = f"{old.node}/{old.component} of release {old.release} restarted without a fault"
+            detail = (
+                f"{old.node}/{old.component} of release {old.release} restarted without a fault"
+            )
             yield Finding("O1", exited, detail)
-    injected = [fault for fault in timeline.history.faults if fault.action in ("reboot", "power_loss")]
+    injected = [
+        fault for fault in timeline.history.faults if fault.action in ("reboot", "power_loss")
+    ]
     for event in timeline.history.power_events:
         if event.event != "reboot" or any(
             event.node in fault.nodes and fault.started <= event.time <= get_fault_end(fault)
@@ -73,7 +81,9 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         total_key = (_get_operation_index(timeline, started), event.node, "reboot")
         counts[key] += 1
         counts[total_key] += key[0] == total_key[0]
-        if max(counts[key], counts[total_key]) == 2 and not _has_failed(timeline, event.node, event.time):
+        if max(counts[key], counts[total_key]) == 2 and not _has_failed(
+            timeline, event.node, event.time
+        ):
             yield Finding("O1", event.time, f"{event.node} rebooted twice")
         if not overlaps_any([item.interval for item in maintenances], event.time, event.time):
             yield Finding("O2", event.time, f"{event.node} rebooted outside maintenance")
@@ -163,7 +173,9 @@ def _check_reaction(
         delay_s = reported - max(causes[-1].started, operation.start)
         if delay_s > MAX_PAUSE_REACTION_S and len(blockers) == 1:
             yield Finding("O4", reported, f"{subject} was reported after {delay_s:.0f} s")
-        ends = [get_fault_end(fault) for fault in timeline.history.faults if fault.started < resumed]
+        ends = [
+            get_fault_end(fault) for fault in timeline.history.faults if fault.started < resumed
+        ]
         only_reason = all(other == reason for other, _ in blockers)
         if only_reason and resumed - max(ends) > MAX_PAUSE_REACTION_S:
             detail = f"the pause went on for {resumed - max(ends):.0f} s after {subject} returned"
@@ -179,10 +191,16 @@ def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         promise = "O3" if timeline.history.requests[-1].kind == "rollback" else "S2"
         detail = f"the final state is {run.final_state}, not {scenario.expected.final_state}"
         yield Finding(promise, run.finished, detail)
-    if timeline.operations and run.final_state != "paused":
-        if (duration_s := timeline.operations[-1].end - timeline.baseline_end) > scenario.deadline_s:
-            detail = f"the run took {duration_s:.0f} s, over deadline_s={scenario.deadline_s:g}"
-            yield Finding("S2", run.finished, detail)
+    if (
+        timeline.operations
+        and run.final_state != "paused"
+        and (
+            (duration_s := timeline.operations[-1].end - timeline.baseline_end)
+            > scenario.deadline_s
+        )
+    ):
+        detail = f"the run took {duration_s:.0f} s, over deadline_s={scenario.deadline_s:g}"
+        yield Finding("S2", run.finished, detail)
     for operation in (item for item in timeline.operations if item.finished):
         promise = "O3" if operation.direction == "rollback" else "S1"
         for (node, component), chain in timeline.service_chains.items():
@@ -192,10 +210,12 @@ def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 if item.time <= operation.end + PROCESS_TIME_TOLERANCE_S
             ]
             late = chain[0].started > operation.end
-            if serving[-1].release != operation.release and not (late or node in timeline.removed_nodes):
-                if not timeline.find_process_fault(serving[-1], operation.end):
-                    detail = f"{node}/{component} ran release {serving[-1].release}"
-                    yield Finding(promise, operation.end, f"{detail} after the {operation.direction}")
+            if (
+                serving[-1].release != operation.release
+                and not (late or node in timeline.removed_nodes)
+            ) and not timeline.find_process_fault(serving[-1], operation.end):
+                detail = f"{node}/{component} ran release {serving[-1].release}"
+                yield Finding(promise, operation.end, f"{detail} after the {operation.direction}")
     if run.final_state in ("finalized", "rolled_back") and timeline.operations:
         yield from _check_final_processes(timeline)
 
@@ -210,7 +230,9 @@ def _check_final_processes(timeline: Timeline) -> Iterator[Finding]:
             detail = f"{item.node}/{item.component} of release {item.release} remains"
             yield Finding(promise, run.finished, detail)
     present = {(item.node, item.component) for item in running}
-    hit = {n for f in timeline.history.faults for n in f.nodes if get_fault_end(f) > run.finished - 10}
+    hit = {
+        n for f in timeline.history.faults for n in f.nodes if get_fault_end(f) > run.finished - 10
+    }
     for node, role in run.roles.items():
         for component in _COMPONENTS.get(role, ()):
             if (node, component) not in present and node not in hit | timeline.removed_nodes:

@@ -1,6 +1,7 @@
 """G4 and G7: how long handoffs and migrations paused each guest, as seen from outside."""
 
 import bisect
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 
@@ -58,13 +59,17 @@ class PauseAnalysis:
         chain = timeline.service_chains.get((host, "hypervisor"), [])
         exits = [
             earlier.exited
-            for earlier, later in zip(chain, chain[1:], strict=False)
-            if earlier.exited and later.started < earlier.exited and later.release != earlier.release
+            for earlier, later in itertools.pairwise(chain)
+            if earlier.exited
+            and later.started < earlier.exited
+            and later.release != earlier.release
         ]
         handoffs = []
         for maintenance in timeline.maintenances.get(host, []):
             for start, end in maintenance.switches:
-                if exited := next((t for t in exits if start <= t <= end + MAX_HANDOFF_PAUSE_S), None):
+                if exited := next(
+                    (t for t in exits if start <= t <= end + MAX_HANDOFF_PAUSE_S), None
+                ):
                     exits.remove(exited)
                     start, end = max(start, exited - MAX_HANDOFF_DURATION_S), min(end, exited)
                 handoffs.append(Interval(start, end))
@@ -81,7 +86,9 @@ class PauseAnalysis:
             present = Interval(lifetime.start, min(lifetime.end, evidence.stopped_at))
             migrations = [item.widen() for item in timeline.get_migration_intervals(guest_id)]
             exempt = self._faults.get_network_windows(guest_id) + migrations
-            probed = Interval(max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end)
+            probed = Interval(
+                max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end
+            )
             worst = (0.0, 0.0, "")
             for handoff in handoffs:
                 covered = probed.contains(handoff.start) and probed.contains(handoff.end)
@@ -106,7 +113,9 @@ class PauseAnalysis:
                 continue
             stalls = list(self._list_long_stalls(guest_id, window.widen(), exempt))
             if not overlaps_any(exempt, *window):
-                probed = Interval(max(window.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), window.end)
+                probed = Interval(
+                    max(window.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), window.end
+                )
                 round_trips = self._get_probes(guest_id, probed, MAX_MIGRATION_PAUSE_S)[1]
                 if window.end in switchovers and round_trips:
                     self.migration_pauses_s.append(max(round_trips))
@@ -139,16 +148,22 @@ class PauseAnalysis:
         """Yield the duration, time and source of each stall above the handoff limit."""
         evidence, limit_s = self._timeline.evidence[guest_id], MAX_HANDOFF_PAUSE_S
         times, round_trips = evidence.get_pings()
-        for index in range(bisect.bisect_left(times, window.start), bisect.bisect(times, window.end)):
+        for index in range(
+            bisect.bisect_left(times, window.start), bisect.bisect(times, window.end)
+        ):
             if not 0 <= round_trips[index] <= limit_s:
                 sent, delay_s = times[index], round_trips[index]
                 delay_s = delay_s if delay_s > 0 else PING_TIMEOUT_S
                 if not overlaps_any(exempt, sent, sent + min(delay_s, limit_s)):
                     yield delay_s, sent, "pings"
         for period, _, sample in _list_periods(evidence.statuses):
-            if sample.sampled and sample.max_gap_s > limit_s and period.overlaps(*window):
-                if not overlaps_any(exempt, *period):
-                    yield sample.max_gap_s, period.start, "its own clock"
+            if (
+                sample.sampled
+                and sample.max_gap_s > limit_s
+                and period.overlaps(*window)
+                and not overlaps_any(exempt, *period)
+            ):
+                yield sample.max_gap_s, period.start, "its own clock"
         for prober_id, period, delay_s in self._peer_samples.get(guest_id, []):
             own_pauses = self._faults.get_network_windows(prober_id)
             own_pauses += self._timeline.get_migration_intervals(prober_id)
@@ -166,11 +181,19 @@ class PauseAnalysis:
         """The baseline is one unit of work in each sampling interval, which no guest exceeds."""
         statuses = self._timeline.evidence[guest_id].statuses
         deficits = [
-            (period, after.clock_s - before.clock_s - (after.work_count - before.work_count) * SAMPLING_INTERVAL_S)
+            (
+                period,
+                after.clock_s
+                - before.clock_s
+                - (after.work_count - before.work_count) * SAMPLING_INTERVAL_S,
+            )
             for period, before, after in _list_periods(statuses)
             if after.sampled and period.overlaps(*window)
         ]
-        if not deficits and window.start > (statuses[0].time if statuses else 0) + NEW_GUEST_GRACE_S:
+        if (
+            not deficits
+            and window.start > (statuses[0].time if statuses else 0) + NEW_GUEST_GRACE_S
+        ):
             detail = f"guest {guest_id} did not sample its clock during a migration"
             self.findings.append(Finding(MISSING_EVIDENCE, window.start, detail, guest_id))
         for index, (first, _) in enumerate(deficits):
@@ -191,7 +214,8 @@ class PauseAnalysis:
             required_count = (window.end - window.start) / SAMPLING_INTERVAL_S / 4
             streams = (item.get_pings()[0] for item in self._timeline.evidence.values())
             if self._timeline.evidence and not any(
-                bisect.bisect(times, window.end) - bisect.bisect(times, window.start) >= required_count
+                bisect.bisect(times, window.end) - bisect.bisect(times, window.start)
+                >= required_count
                 for times in streams
             ):
                 detail = f"no guest got fast probes while {maintenance.node} was in maintenance"
@@ -201,5 +225,5 @@ class PauseAnalysis:
 def _list_periods(
     statuses: list[StatusSample],
 ) -> Iterator[tuple[Interval, StatusSample, StatusSample]]:
-    for before, after in zip(statuses, statuses[1:], strict=False):
+    for before, after in itertools.pairwise(statuses):
         yield Interval(before.time, after.time), before, after

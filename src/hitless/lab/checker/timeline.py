@@ -109,7 +109,9 @@ class Timeline:
                 services[process.node, process.component].append(process)
         # For each service and guest, the processes that served in turn; idle ones are left out.
         self.service_chains = {key: self._chain_service(items) for key, items in services.items()}
-        self.guest_chains = {key: _chain_guest(items) for key, items in self.guest_processes.items()}
+        self.guest_chains = {
+            key: _chain_guest(items) for key, items in self.guest_processes.items()
+        }
         self.migrations = [
             item
             for guest_id, chain in self.guest_chains.items()
@@ -154,7 +156,9 @@ class Timeline:
         chain = [processes[0]]
         while (exited := chain[-1].exited) is not None:
             offs = self.power_offs[chain[-1].node]
-            powered_off = max((t for t in offs if t <= exited + PROCESS_TIME_TOLERANCE_S), default=0)
+            powered_off = max(
+                (t for t in offs if t <= exited + PROCESS_TIME_TOLERANCE_S), default=0
+            )
             candidates = [
                 item
                 for item in processes
@@ -164,8 +168,11 @@ class Timeline:
                 # A killed process is restarted, although an idle successor may be waiting.
                 restart = Interval(fault.started, max(exited, fault.ended or 0) + RESTART_TIMEOUT_S)
                 candidates.sort(
-                    key=lambda item: not (
-                        item.release == chain[-1].release and restart.widen().contains(item.started)
+                    key=lambda item: (
+                        not (
+                            item.release == chain[-1].release
+                            and restart.widen().contains(item.started)
+                        )
                     )
                 )
             if not candidates:
@@ -184,7 +191,9 @@ class Timeline:
                     soak_start = entry.time
                 case records.SoakFinished():
                     self.soak_s += entry.time - soak_start
-                case records.ManualCommand(command="host remove" | "member remove", subject=subject):
+                case records.ManualCommand(
+                    command="host remove" | "member remove", subject=subject
+                ):
                     self.removed_nodes.add(subject.partition("/")[0])
             self._read_node_record(entry)
             self._read_state_record(entry)
@@ -221,7 +230,9 @@ class Timeline:
                 self.operations[-1].end = min(self.operations[-1].end, entry.time)
             previous_start = self.operations[-1].start if self.operations else 0
             # The operator's clock starts with the command, before the plan is made.
-            requests = [r.time for r in self.history.requests if previous_start < r.time < entry.time]
+            requests = [
+                r.time for r in self.history.requests if previous_start < r.time < entry.time
+            ]
             plan, start = record.plan, max(requests, default=entry.time)
             self.operations.append(
                 OperationPeriod(plan.direction, int(plan.target_release), start, end)

@@ -4,7 +4,15 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from hitless.lab.checker import api, capacity, guests, linearizability, orchestration, versions
+from hitless.lab.checker import (
+    api,
+    capacity,
+    guests,
+    linearizability,
+    orchestration,
+    rules,
+    versions,
+)
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import ExchangeKind, History
@@ -18,7 +26,7 @@ CHECKS = (
     guests.check_contents,
     guests.check_pings,
     guests.check_connections,
-    guests.check_rules,
+    rules.check_rules,
     api.check_requests,
     api.check_accepted_work,
     linearizability.check_linearizability,

@@ -28,7 +28,8 @@ class ServingIndex:
             ):
                 # An old process that the lab started may have been refused registration.
                 injected = any(
-                    node in fault.nodes and fault.started <= process.started + PROCESS_TIME_TOLERANCE_S
+                    node in fault.nodes
+                    and fault.started <= process.started + PROCESS_TIME_TOLERANCE_S
                     for fault in timeline.history.faults
                     if fault.action in ("restart_with_release", "add_host")
                 )
@@ -55,10 +56,11 @@ def check_messages(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             yield Finding("V1", message.time, f"{receiver} cannot read {name}: {message.error}")
         if member := older[message.version].find_member(message.time, message.time):
             yield Finding("V3", message.time, f"{name} was sent while {member} was a member")
-    if any(item.finished and item.direction == "upgrade" for item in timeline.operations):
-        if not any(message.sender_release != message.receiver_release for message in messages):
-            detail = "no message between two releases was captured"
-            yield Finding(MISSING_EVIDENCE, timeline.run.finished, detail)
+    if any(
+        item.finished and item.direction == "upgrade" for item in timeline.operations
+    ) and not any(message.sender_release != message.receiver_release for message in messages):
+        detail = "no message between two releases was captured"
+        yield Finding(MISSING_EVIDENCE, timeline.run.finished, detail)
 
 
 def check_rows(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
@@ -119,7 +121,9 @@ def check_features(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     probes = [call for call in history.calls if call.kind == "feature"]
     for name, feature in FEATURES.items():
         calls = sorted((c for c in probes if c.label == name), key=lambda call: call.scheduled)
-        uncontracted_at = max((s.last_seen for s in samples if s.contracted < feature.release), default=0)
+        uncontracted_at = max(
+            (s.last_seen for s in samples if s.contracted < feature.release), default=0
+        )
         for call in (call for call in calls if call.succeeded):
             if member := older[feature.release].find_member(call.scheduled, call.finished):
                 yield Finding("V3", call.finished, f"{name} worked while {member} was a member")
@@ -127,6 +131,10 @@ def check_features(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             if feature.gate == "contract" and call.finished < uncontracted_at:
                 yield Finding("V3", call.finished, f"{name} worked before contract")
                 break
-        if samples and samples[-1].contracted >= feature.release > samples[0].contracted:
-            if timeline.run.final_state == "finalized" and not (calls and calls[-1].succeeded):
-                yield Finding("V3", timeline.run.finished, f"{name} is unavailable after contract")
+        if (
+            samples
+            and samples[-1].contracted >= feature.release > samples[0].contracted
+            and timeline.run.final_state == "finalized"
+            and not (calls and calls[-1].succeeded)
+        ):
+            yield Finding("V3", timeline.run.finished, f"{name} is unavailable after contract")

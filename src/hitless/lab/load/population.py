@@ -1,4 +1,4 @@
-"""The guests of a run: it creates and deletes them, and keeps each one assigned to a probe shard."""
+"""The guests of a run: creates and deletes them, and assigns each one to a probe shard."""
 
 import asyncio
 import itertools
@@ -6,8 +6,9 @@ import random
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from hitless.lab.checker.history import Guest, History
+from hitless.lab.checker.history import Guest, History, format_rule
 from hitless.lab.description import LabDescription, LabGuest
+from hitless.lab.guests import build_rules
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.shard import ProbeShard
 from hitless.lab.probes.worker import ObserverTasks, Worker
@@ -30,6 +31,7 @@ def _convert_guest(description: LabDescription, guest: LabGuest) -> Guest:
         plan.connection_count,
         plan.disk_writes_per_s,
         initial=True,
+        rules=tuple(format_rule(**rule) for rule in build_rules(plan.flow_rule_count)),
         group=plan.group,
         group_scope=plan.group_scope,
     )

@@ -6,7 +6,7 @@ import itertools
 import random
 import secrets
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -17,13 +17,15 @@ from hitless.lab.checker.history import (
     History,
     Placement,
     ServerState,
+    format_rule,
     save_history,
 )
 from hitless.lab.checker.limits import FEATURES
 from hitless.lab.description import LabDescription
-from hitless.lab.guest.protocol import SERVICE_PORT, Workload, encode_user_data
+from hitless.lab.guest.protocol import Workload, encode_user_data
+from hitless.lab.guests import build_rules
 from hitless.lab.load.client import RecordingClient
-from hitless.lab.load.rules import Rule, RuleList, toggle_raw_port
+from hitless.lab.load.rules import toggle_raw_port
 from hitless.lab.probes.worker import ObserverTasks
 from hitless.rpc.tasks import wait_for_event
 
@@ -107,13 +109,17 @@ class ApiTraffic:
             connection_limit=defaults.connection_count + 14,
         )
         label, priority = self._draw_values()
+        (rule_count,) = self._random.choices(
+            defaults.flow_rules_per_guest, [item.share for item in defaults.flow_rules_per_guest]
+        )
+        rules = build_rules(rule_count.count)
         body = {
             "memory_mib": memory_mib,
             "pool": pool,
             "label": label,
             "priority": priority,
             "user_data": encode_user_data(workload),
-            "rules": [Rule(name, SERVICE_PORT, SERVICE_PORT) for name in ("tcp", "udp")],
+            "rules": rules,
         }
         call = ApiCall("create", time.time(), tenant, "", label, priority)
         if (content := await self._client.send(call, "POST", "/v1/servers", body)) is None:
@@ -134,6 +140,7 @@ class ApiTraffic:
             defaults.connection_count,
             defaults.disk_writes_per_s,
             initial=False,
+            rules=tuple(format_rule(**rule) for rule in rules),
         )
 
     async def delete_guest(self, guest: Guest) -> None:
@@ -146,14 +153,6 @@ class ApiTraffic:
     async def change_rules(self, guest: Guest) -> None:
         if change := await toggle_raw_port(self._client, guest):
             self._history.rule_changes.append(change)
-
-    async def fetch_rules(self, guests: Sequence[Guest]) -> dict[str, list[Rule]]:
-        """Return each guest's rules by its private address."""
-        rules = {}
-        for guest in guests:
-            path = f"/v1/servers/{guest.guest_id}/rules"
-            rules[guest.address] = (await self._client.fetch(guest.tenant, path, RuleList)).rules
-        return rules
 
     async def fetch_placements(self) -> list[Placement]:
         return await self._fetch_all("", "/admin/guests", _Page[Placement])

@@ -86,7 +86,10 @@ class DatabaseObserver:
             time.time(), started, cap, contracted, columns, cordoned_guests, *counts
         )
         samples = self._history.schema_samples
-        if samples and replace(samples[-1], first_seen=sample.first_seen, last_seen=started) == sample:
+        if (
+            samples
+            and replace(samples[-1], first_seen=sample.first_seen, last_seen=started) == sample
+        ):
             samples[-1].last_seen = started
         else:
             samples.append(sample)

@@ -103,7 +103,9 @@ class GuestSession:
         self._data_changed.set()
 
     async def set_dirty_rate(self, mib_per_s: float) -> None:
-        await self._exchange(self._connections[0], Operation.SET_DIRTY_RATE, round(mib_per_s * 1024))
+        await self._exchange(
+            self._connections[0], Operation.SET_DIRTY_RATE, round(mib_per_s * 1024)
+        )
 
     async def stop(self, volume_directory: Path) -> None:
         """Finish the requests in flight, verify memory and disk, and close the connections."""
@@ -253,7 +255,9 @@ class GuestSession:
                 self.peer_settled.set()
                 if stopping:
                     return
-            await wait_for_event(self._control_changed, STATUS_INTERVAL_S if sampling or peer else 60)
+            await wait_for_event(
+                self._control_changed, STATUS_INTERVAL_S if sampling or peer else 60
+            )
 
     async def _sample_status(self, sampled: bool, peer_id: str) -> protocol.Status:
         reply = await self._exchange(self._connections[0], Operation.GET_STATUS, 1)

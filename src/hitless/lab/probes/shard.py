@@ -159,7 +159,11 @@ class ProbeShard:
             prober = self._idle_probers.popleft()
             if prober.stopping:
                 continue
-            if prober is not target and prober.peer_settled.is_set() and self._is_established(prober):
+            if (
+                prober is not target
+                and prober.peer_settled.is_set()
+                and self._is_established(prober)
+            ):
                 self._probers[target] = self._last_probers[target] = prober
                 prober.set_peer(target.guest)
                 return

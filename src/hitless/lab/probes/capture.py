@@ -1,0 +1,235 @@
+"""Passively captures the RPC connections between a sample of nodes and the conductors.
+
+The kernel's socket tables say which process holds each end. At the end of the run each message is
+decrypted with the node's key log, and decoded by the code that its receiver was running.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import re
+import socket
+import struct
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from hitless.lab.checker.history import HISTORY_DIRECTORY, CapturedMessage, History, save_history
+from hitless.lab.description import CONDUCTOR_PORT, LabDescription, LabNode
+from hitless.lab.probes.sockets import create_socket, receive_data
+from hitless.lab.probes.tls import Stream, load_secrets
+from hitless.lab.probes.worker import ObserverTasks
+from hitless.lab.processes import ProcessTable
+from hitless.linux.namespaces import enter_network_namespace
+from hitless.rpc.peer import Frame, FrameKind
+
+SAMPLED_HOST_COUNT = 3
+POLL_INTERVAL_S = 0.05
+MAX_OWNER_LOOKUPS = 5
+MAX_CAPTURED_BYTES = 256 << 20
+_ETH_P_ALL = 3
+_TCP_HEADER = struct.Struct("!HHI4xB")
+_PYTHON_PATH = re.compile(rb"(?:\A|\0)PYTHONPATH=([^\0]+)")
+Endpoint = tuple[bytes, int]  # A packed IPv4 address, and a port.
+
+
+@dataclasses.dataclass
+class _Side:
+    node: LabNode
+    endpoint: Endpoint
+    sent: Stream = dataclasses.field(default_factory=Stream)
+    component: str = ""
+    release: int = 0
+
+
+@dataclasses.dataclass
+class _Connection:
+    client: _Side
+    server: _Side
+    lookup_count: int = 0
+
+
+def _format_endpoint(endpoint: Endpoint) -> str:
+    """As in /proc/net/tcp."""
+    return f"{int.from_bytes(endpoint[0], sys.byteorder):08X}:{endpoint[1]:04X}"
+
+
+def _list_descendants(pid: str) -> Iterator[str]:
+    """Yield the children and grandchildren: a node's units, and its node agent's services."""
+
+    def list_children(parent: str) -> Iterator[str]:
+        for path in Path(f"/proc/{parent}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                yield from path.read_text().split()
+
+    for child in list_children(pid):
+        yield child
+        with contextlib.suppress(OSError):
+            yield from list_children(child)
+
+
+class MessageCapture:
+    def __init__(self, description: LabDescription) -> None:
+        self._description = description
+        self._history = History()
+        self._tasks = ObserverTasks(self._history)
+        self._table = ProcessTable(description)
+        hosts = description.get_local_nodes("host")
+        step = max((len(hosts) - 1) // (SAMPLED_HOST_COUNT - 1), 1)
+        self._nodes = (
+            hosts[::step][:SAMPLED_HOST_COUNT] + description.get_local_nodes("network")[:1]
+        )
+        self._nodes_by_address = {
+            socket.inet_aton(node.addresses["management"]): node
+            for node in (*self._nodes, *description.get_local_nodes("control"))
+        }
+        self._sockets: dict[str, tuple[str, socket.socket]] = {}  # With the init process's path.
+        self._connections: dict[tuple[Endpoint, Endpoint], _Connection] = {}
+        self._unresolved: list[_Connection] = []
+        self._code_paths: dict[int, Path] = {}
+        self._captured_size = 0
+        self._tasks.spawn(self._keep_capturing())
+
+    async def finish(self) -> None:
+        await self._tasks.cancel()
+        by_release: dict[int, list[tuple[Frame, CapturedMessage]]] = defaultdict(list)
+        for connection in self._connections.values():
+            for frame, message in self._decrypt_connection(connection):
+                if frame.kind is FrameKind.ERROR:
+                    code, text = msgspec.msgpack.decode(frame.body, type=tuple[str, str])
+                    if code == "unreadable":
+                        self._history.messages.append(msgspec.structs.replace(message, error=text))
+                elif frame.version:  # Version 0 is the same in every release.
+                    by_release[message.receiver_release].append((frame, message))
+        for release, items in by_release.items():
+            errors = self._decode_frames(release, [frame for frame, _ in items])
+            for (_, message), error in zip(items, errors, strict=True):
+                self._history.messages.append(msgspec.structs.replace(message, error=error))
+        save_history(self._history, self._description.directory, "messages")
+
+    async def _keep_capturing(self) -> None:
+        while self._captured_size < MAX_CAPTURED_BYTES:
+            for node in self._nodes:
+                with contextlib.suppress(OSError):  # The node is off, or has no more packets.
+                    source = self._get_socket(node)
+                    while True:
+                        self._add_packet(*receive_data(source, 1 << 18))
+            self._resolve_owners()
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _get_socket(self, node: LabNode) -> socket.socket:
+        """A node that has rebooted has a new network namespace."""
+        init_path = os.readlink(node.init_directory)
+        if node.name in self._sockets and self._sockets[node.name][0] != init_path:
+            self._sockets.pop(node.name)[1].close()
+        if node.name not in self._sockets:
+            with node.network_namespace.open("rb") as file, enter_network_namespace(file.fileno()):
+                source = create_socket(socket.SOCK_DGRAM, socket.AF_PACKET)
+                source.bind(("management", _ETH_P_ALL))
+            self._sockets[node.name] = (init_path, source)
+        return self._sockets[node.name][1]
+
+    def _add_packet(self, packet: bytes, time: float) -> None:
+        if packet[0] >> 4 != 4 or packet[9] != socket.IPPROTO_TCP:
+            return
+        segment = packet[(packet[0] & 15) * 4 :]
+        source_port, destination_port, sequence, offset = _TCP_HEADER.unpack_from(segment)
+        source, destination = (packet[12:16], source_port), (packet[16:20], destination_port)
+        from_client = destination_port == CONDUCTOR_PORT
+        key = (source, destination) if from_client else (destination, source)
+        payload = segment[(offset >> 4) * 4 :]
+        if not payload or key[1][1] != CONDUCTOR_PORT:
+            return
+        if (connection := self._connections.get(key)) is None:
+            if not all(address in self._nodes_by_address for address, _ in key):
+                return
+            connection = _Connection(*(_Side(self._nodes_by_address[end[0]], end) for end in key))
+            self._connections[key] = connection
+            self._unresolved.append(connection)
+        side = connection.client if from_client else connection.server
+        side.sent.add_segment(time, sequence, payload)
+        self._captured_size += len(payload)
+
+    def _resolve_owners(self) -> None:
+        sides_by_node: dict[str, dict[tuple[str, str], _Side]] = defaultdict(dict)
+        for connection in self._unresolved:
+            connection.lookup_count += 1
+            client, server = connection.client, connection.server
+            for side, other in ((client, server), (server, client)):
+                if not side.release:
+                    key = (_format_endpoint(side.endpoint), _format_endpoint(other.endpoint))
+                    sides_by_node[side.node.name][key] = side
+        if sides_by_node:
+            self._table.refresh_nodes(self._description)
+        for name, sides in sides_by_node.items():
+            with contextlib.suppress(OSError):
+                self._resolve_node(self._description.get_node(name), sides)
+        self._unresolved = [
+            item
+            for item in self._unresolved
+            if not (item.client.release and item.server.release)
+            and item.lookup_count < MAX_OWNER_LOOKUPS
+        ]
+
+    def _resolve_node(self, node: LabNode, sides: dict[tuple[str, str], _Side]) -> None:
+        rows = map(str.split, (node.init_directory / "net/tcp").read_text().splitlines()[1:])
+        by_link = {f"socket:[{r[9]}]": sides[r[1], r[2]] for r in rows if (r[1], r[2]) in sides}
+        for pid in _list_descendants(node.init_directory.resolve().name):
+            process = self._table.describe_process(int(pid))
+            if process is None or not process.release or process.component in ("api", "scheduler"):
+                continue
+            for entry in os.scandir(f"/proc/{pid}/fd"):
+                with contextlib.suppress(FileNotFoundError):
+                    if side := by_link.get(os.readlink(entry)):
+                        self._save_code(process.release, pid)
+                        side.component, side.release = process.component, process.release
+
+    def _save_code(self, release: int, pid: str) -> None:
+        """Keep the archive that the process imports from, as its node may discard it."""
+        if release in self._code_paths:
+            return
+        if not (match := _PYTHON_PATH.search(Path(f"/proc/{pid}/environ").read_bytes())):
+            raise ProcessLookupError(f"PID {pid} has no PYTHONPATH")
+        path = Path(self._description.directory, HISTORY_DIRECTORY, f"release-{release}.zip")
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(Path(f"/proc/{pid}/root{match[1].decode()}").read_bytes())
+        self._code_paths[release] = path
+
+    def _decrypt_connection(
+        self, connection: _Connection
+    ) -> Iterator[tuple[Frame, CapturedMessage]]:
+        client, server = connection.client, connection.server
+        if not (client.release and server.release):
+            return
+        for side, other, label in ((client, server, "CLIENT"), (server, client, "SERVER")):
+            secrets = load_secrets(client.node.key_log, f"{label}_TRAFFIC_SECRET_0")
+            for time, content in side.sent.decrypt_frames(secrets):
+                frame = msgspec.msgpack.decode(content, type=Frame)
+                # A refusal is evidence about the request, which went the other way.
+                sender, receiver = (other, side) if frame.kind is FrameKind.ERROR else (side, other)
+                message = CapturedMessage(
+                    time,
+                    frame.method,
+                    frame.version,
+                    f"{sender.node.name}/{sender.component}",
+                    sender.release,
+                    f"{receiver.node.name}/{receiver.component}",
+                    receiver.release,
+                )
+                yield frame, message
+
+    def _decode_frames(self, release: int, frames: list[Frame]) -> list[str]:
+        entries = [(f.method, f.kind is FrameKind.REPLY, f.version, f.body) for f in frames]
+        result = subprocess.run(
+            [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(release)],
+            input=msgspec.msgpack.encode(entries),
+            env=os.environ | {"PYTHONPATH": str(self._code_paths[release])},
+            stdout=subprocess.PIPE,
+            check=True,
+        )
+        return msgspec.msgpack.decode(result.stdout, type=list[str])

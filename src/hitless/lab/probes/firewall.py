@@ -1,0 +1,52 @@
+"""Reads the rules in each node's kernel, in a form that is the same for every flow layout."""
+
+import asyncio
+import re
+from collections.abc import Iterator, Sequence
+
+from hitless.lab.checker.history import InstalledRules, format_rule, format_translation
+from hitless.lab.description import LabNode
+
+MAX_CONCURRENT_LISTINGS = 8
+_ADDRESS = r"\d+\.\d+\.\d+\.\d+"
+_CHAIN = re.compile(r"^\tchain (\S+) \{\n(.*?)^\t\}", re.MULTILINE | re.DOTALL)
+_GUEST_CHAIN = re.compile(rf"({_ADDRESS}) : goto ([\w.]+)")
+_OPEN_PORT = re.compile(rf"({_ADDRESS}) \. (6|17) \. (\d+)(?![\d.]| \.)")
+_TRANSLATION = re.compile(rf"({_ADDRESS}) : ({_ADDRESS})")
+_PERMISSION = re.compile(
+    r"(?:ip saddr (?P<source>\S+) )?"
+    r"(?:ip protocol 1|(?P<protocol>tcp|udp) dport (?P<first>\d+)(?:-(?P<last>\d+))?) accept"
+)
+
+
+def parse_listing(listing: str) -> Iterator[str]:
+    """Yield what the output of `nft -n list ruleset` permits and translates."""
+    chains = dict(_CHAIN.findall(listing))
+    for address, chain in _GUEST_CHAIN.findall(listing):
+        for line in chains[chain].splitlines():
+            text = line.partition(" comment ")[0].strip()
+            if match := _PERMISSION.fullmatch(text):
+                first, last = int(match["first"] or 0), int(match["last"] or match["first"] or 0)
+                source = match["source"] or "0.0.0.0/0"
+                yield f"{address} {format_rule(match['protocol'] or 'icmp', first, last, source)}"
+            elif not re.fullmatch(r"goto \S+replies", text):
+                yield f"{address} {text}"
+    for address, number, port in _OPEN_PORT.findall(listing):
+        yield f"{address} {format_rule('tcp' if number == '6' else 'udp', int(port), int(port))}"
+    for source, result in _TRANSLATION.findall(listing):
+        yield format_translation(source, result)
+
+
+async def read_installed_rules(nodes: Sequence[LabNode]) -> list[InstalledRules]:
+    """Leaves out the nodes that are powered off."""
+    slots = asyncio.Semaphore(MAX_CONCURRENT_LISTINGS)
+
+    async def read_node(node: LabNode) -> InstalledRules:
+        async with slots:
+            process = await asyncio.create_subprocess_exec(
+                *node.command_prefix, "nft", "-n", "list", "ruleset", stdout=asyncio.subprocess.PIPE
+            )
+            listing, _ = await process.communicate()
+        return InstalledRules(node.name, sorted(set(parse_listing(listing.decode()))))
+
+    return await asyncio.gather(*(read_node(n) for n in nodes if n.network_namespace.exists()))
