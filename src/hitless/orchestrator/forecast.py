@@ -11,11 +11,7 @@ from hitless.orchestrator.drain.destinations import describe_shortage, plan_drai
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import estimate_drain_s, find_guest_blocker, list_guests
 from hitless.orchestrator.drain.links import get_drain_rate
-from hitless.orchestrator.drain.ordering import (
-    HostQueue,
-    compute_memory_budget_s,
-    compute_time_budget_s,
-)
+from hitless.orchestrator.drain.ordering import HostQueue, compute_memory_budget_s
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.plan import Forecast, Plan
@@ -148,6 +144,7 @@ class _Scheduler:
 
     def __init__(self, jobs: Sequence[_Job], fleet: Fleet, limit: int) -> None:
         self._limit = limit
+        self._reboot_s = max((job.fixed_s for job in jobs), default=0)
         self._jobs = {job.host.name: job for job in jobs}
         self._switch_jobs = [job for job in jobs if not job.needed_mib]
         self._queue = HostQueue()
@@ -197,19 +194,16 @@ class _Scheduler:
     def _choose_job(self, remaining_count: int) -> _Job | None:
         now = self._schedule.duration_s
         active_counts = collections.Counter(self._jobs[name].host.pool for _, name in self._running)
-        for pool in self._queue.list_pools(active_counts):
-            shortest = self._jobs[self._queue.get_shortest(pool)[1]]
-            time_budget_s = compute_time_budget_s(
-                remaining_count,
-                self._limit,
-                [end_time - now for end_time, _ in self._running],
-                shortest.drain_s + shortest.fixed_s,
-            )
+        remaining_times_s = [end_time - now for end_time, _ in self._running]
+        time_budget_s = self._queue.compute_time_budget_s(
+            remaining_count, self._limit, remaining_times_s, self._reboot_s
+        )
+        for pool in self._queue.list_pools(active_counts, time_budget_s):
             memory_budget_s = compute_memory_budget_s(
-                min(self._preferred_mib[pool], self._spare_mib[pool]), get_drain_rate(shortest.host)
+                min(self._preferred_mib[pool], self._spare_mib[pool]),
+                get_drain_rate(self._jobs[self._queue.get_shortest_host(pool)].host),
             )
-            budget_s = min(time_budget_s - shortest.fixed_s, memory_budget_s)
-            names = self._queue.iterate_hosts(pool, budget_s)
+            names = self._queue.iterate_hosts(pool, min(time_budget_s, memory_budget_s))
             for name in itertools.islice(names, 64 if self._running else None):
                 if self._jobs[name].needed_mib <= self._spare_mib[pool]:
                     return self._jobs[name]

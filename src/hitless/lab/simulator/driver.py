@@ -7,6 +7,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hitless.lab.simulator import timings
+from hitless.lab.simulator.loop import get_time
 from hitless.lab.simulator.session import Session
 from hitless.orchestrator.driver import (
     BlockedError,
@@ -66,17 +67,21 @@ class SimulatedDriver:
                 subject = f"{old[0].node}/{old[0].component}"
                 raise BlockedError(Blocker("member_version_mismatch", subject, "it is older"))
             world.order_checker.observe_cap(int(release))
-            floor = max(world.version.floor, release, key=int)
-            world.version = replace(world.version, cap=release, floor=floor)
+            if release != world.version.cap:
+                floor = max(world.version.floor, release, key=int)
+                world.change_cap(replace(world.version, cap=release, floor=floor))
 
         def lower_floor() -> None:
-            if silent := world.list_members(unreachable_only=True):
+            if silent := world.list_unacknowledged_members():
                 subject = f"{silent[0].node}/{silent[0].component}"
                 raise BlockedError(Blocker("member_unreachable", subject, "no acknowledgement"))
             world.version = replace(world.version, floor=world.version.cap)
 
         await self._write("set_cap", change_cap)
-        await self._write("acknowledge_cap", lower_floor, timings.CAP_PROPAGATION_S)
+        deadline = get_time() + timings.ACKNOWLEDGEMENT_TIMEOUT_S
+        while await self._read(world.list_unacknowledged_members) and get_time() < deadline:
+            await asyncio.sleep(timings.CAP_PROPAGATION_S)
+        await self._write("lower_floor", lower_floor)
 
     async def commit_contract(self, release: str) -> None:
         def commit() -> None:
@@ -233,6 +238,8 @@ class SimulatedDriver:
         latency_s = latency_s or timings.DATABASE_CALL_S
 
         async def execute() -> T:
+            if self._session.epoch < self._world.fenced_epoch:
+                raise StaleEpochError(f"epoch {self._session.epoch} is fenced")
             return self._execute(apply_effect)
 
         return await self._session.write(f"driver {label}", execute, latency_s)
@@ -240,6 +247,4 @@ class SimulatedDriver:
     def _execute(self, transaction: Callable[[], T]) -> T:
         if self._world.database_outage_count:
             raise ConnectionError("the database is unavailable")
-        if self._session.epoch < self._world.fenced_epoch:
-            raise StaleEpochError(f"epoch {self._session.epoch} is fenced")
         return transaction()

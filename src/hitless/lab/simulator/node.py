@@ -40,6 +40,7 @@ class SimulatedNode:
         self.is_powered = self.are_services_up = True
         self.partition_count = 0
         self.stopped_components: list[str] = []  # "node_agent" too; once for each fault.
+        self.unacknowledged_components: set[str] = set()
         self.unstartable_release = self.defective_release = ""
         self._checker = checker
         self._notify = notify
@@ -62,10 +63,21 @@ class SimulatedNode:
         is_stopped = component in self.stopped_components
         return self.are_services_up and not self.partition_count and not is_stopped
 
-    def list_members(self) -> list[Member]:
-        incarnation = f"{self.name}-{self.start_count}"
-        states = ((name, self.is_member_reachable(name)) for name in self.components)
-        return [Member(self.name, name, incarnation, self.release, up, up) for name, up in states]
+    def update_members(self) -> list[Member]:
+        """Let each reachable member acknowledge the cap, and return all members."""
+        silent = {name for name in self.components if not self.is_member_reachable(name)}
+        self.unacknowledged_components &= silent
+        return [
+            Member(
+                self.name,
+                name,
+                incarnation=f"{self.name}-{self.start_count}",
+                release=self.release,
+                reachable=name not in silent,
+                acknowledged=name not in self.unacknowledged_components,
+            )
+            for name in self.components
+        ]
 
     def get_status(self) -> NodeStatus:
         phase = "serving" if self.are_services_up else "starting"

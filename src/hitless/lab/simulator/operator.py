@@ -92,7 +92,9 @@ class Operator:
             # The commit step's intent may be durable, so a refusal is right if the commit follows.
             await asyncio.sleep(30)
             version = self._world.version
-            is_over = self.get_state() in ("finalized", "idle") or version.contracted != was_contracted
+            is_over = (
+                self.get_state() in ("finalized", "idle") or version.contracted != was_contracted
+            )
             self._world.findings.require(is_over, "O3", f"rollback was refused: {error}")
 
     async def _send(self, command: Callable[[Orchestrator], Coroutine[Any, Any, None]]) -> None:

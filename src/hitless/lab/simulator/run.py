@@ -18,7 +18,6 @@ from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.forecast import compute_forecast
 from hitless.orchestrator.plan import Forecast
-from hitless.orchestrator.policy import Policy
 
 _SETTLE_S = 60.0  # After the last state, for delayed requests and stale leaders to show.
 
@@ -48,8 +47,7 @@ class Simulation:
         self.scenario = scenario
         self.world = World(scenario, layout)
         self.leaders = Leaders(self.world, create_drain_planner, intercept)
-        upgrade = scenario.upgrade
-        self.policy = Policy(upgrade.max_hosts_in_maintenance, upgrade.max_hosts_in_maintenance_per_rack, upgrade.soak_s, upgrade.window_s, max_throttle_ratios=upgrade.max_throttle_ratios)
+        self.policy = scenario.upgrade.create_policy(finalize=False)
         self.operator = Operator(self.world, self.leaders, self.policy)
         self.tenants = Tenants(self.world)
 

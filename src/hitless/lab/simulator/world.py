@@ -76,8 +76,17 @@ class World:
         by_node = self._unreachable_members if unreachable_only else self._members
         return list(itertools.chain.from_iterable(by_node.values()))
 
+    def list_unacknowledged_members(self) -> list[Member]:
+        return [item for item in self.list_members(unreachable_only=True) if not item.acknowledged]
+
+    def change_cap(self, version: CloudVersion) -> None:
+        self.version = version
+        for node in [self.nodes[name] for name in self._unreachable_members]:
+            node.unacknowledged_components = set(node.components)
+            self.update_members(node)
+
     def update_members(self, node: SimulatedNode) -> None:
-        members = self._members[node.name] = node.list_members()
+        members = self._members[node.name] = node.update_members()
         self._unreachable_members[node.name] = [item for item in members if not item.reachable]
         if not self._unreachable_members[node.name]:
             del self._unreachable_members[node.name]

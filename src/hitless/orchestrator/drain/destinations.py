@@ -235,4 +235,6 @@ class _Draft:
             / link.mib_per_s
             for link in path[1:]
         )
-        return finish_s - self._copy_s
+        # Migrations are not preempted, so two drains that share a destination wait for each other.
+        shared_s = self._backlog_mib.get(path[1], 0) / path[1].mib_per_s
+        return max(finish_s - self._copy_s, 0) + shared_s

@@ -7,24 +7,22 @@ from typing import NamedTuple
 from hitless.orchestrator.drain.links import get_drain_rate
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
-from hitless.placement.convergence import TARGET_FINAL_COPY_S, Precopy, predict_precopy
+from hitless.placement.convergence import TARGET_FINAL_COPY_S, predict_precopy
 from hitless.placement.model import Guest, Host
 
 # From the start of a migration to its first byte, plus from its switchover to its completion.
 MIGRATION_OVERHEAD_S = 0.25
-# A guest that copies faster than this shares the link with others, which hides that overhead.
-_WHOLE_LINK_COPY_S = 2.0
-_LINK_SHARES = (0.25, 0.5)
-_MAX_SHARED_RETRANSMIT_RATIO = 0.1
+# Migrations that share a link hide each other's overhead, but resend more dirty pages.
+_LINK_SHARES = (0.25, 0.5, 1.0)
 # How long a drain waits for a busy guest to slow down. A pause must be reported within 30 s.
 QUIET_WAIT_S = 20.0
 _MAX_RETRY_DELAY_S = 60.0
 
 
 class Demand(NamedTuple):
-    converges: bool
+    link_time_s: float  # The migration's duration, times its share of the link.
     link_share: float
-    copied_mib: float
+    converges: bool
 
 
 def list_guests(host: Host, scope: DrainScope) -> list[Guest]:
@@ -42,24 +40,20 @@ def compute_demand(guest: Guest, link_mib_per_s: float, throttle_ratio: float = 
 def _compute_demand(
     memory_mib: int, dirty_mib_per_s: float, working_set_mib: float, link_mib_per_s: float
 ) -> Demand:
-    def predict(share: float) -> Precopy:
-        return predict_precopy(memory_mib, dirty_mib_per_s, working_set_mib, share * link_mib_per_s)
-
+    options = []
     for share in _LINK_SHARES:
-        if memory_mib <= share * link_mib_per_s * _WHOLE_LINK_COPY_S:
-            precopy = predict(share)
-            if precopy.final_copy_s <= TARGET_FINAL_COPY_S and precopy.copied_mib <= memory_mib * (
-                1 + _MAX_SHARED_RETRANSMIT_RATIO
-            ):
-                return Demand(True, share, precopy.copied_mib)
-    precopy = predict(1)
-    return Demand(precopy.converges, 1, precopy.copied_mib)
+        rate = share * link_mib_per_s
+        precopy = predict_precopy(memory_mib, dirty_mib_per_s, working_set_mib, rate)
+        # A share must not lengthen the guest's pause.
+        if share == 1 or precopy.final_copy_s <= TARGET_FINAL_COPY_S:
+            link_time_s = precopy.copied_mib / link_mib_per_s + share * MIGRATION_OVERHEAD_S
+            options.append(Demand(link_time_s, share, precopy.converges))
+    return min(options)
 
 
 def estimate_drain_s(host: Host, scope: DrainScope) -> float:
     rate = get_drain_rate(host)
-    demands = [compute_demand(guest, rate) for guest in list_guests(host, scope)]
-    return sum(item.copied_mib / rate + item.link_share * MIGRATION_OVERHEAD_S for item in demands)
+    return sum(compute_demand(guest, rate).link_time_s for guest in list_guests(host, scope))
 
 
 def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> Blocker | None:

@@ -8,21 +8,8 @@ from collections.abc import Iterator, Sequence
 
 # Fragments and creates take some of the preferred hosts' free memory.
 _PREFERRED_USABLE_RATIO = 0.9
-
-
-def compute_time_budget_s(
-    wave_remaining_count: int, host_limit: int, remaining_times_s: Sequence[float], minimum_s: float
-) -> float:
-    """Return how long the next host may stay in maintenance without prolonging its wave.
-
-    Every slot idles from its last host until the wave ends, so the last hosts should end together.
-    `remaining_times_s` are those of the hosts in maintenance, `minimum_s` is the shortest host's.
-    """
-    if wave_remaining_count > host_limit:
-        return math.inf
-    start_times_s = [0.0] * (host_limit - len(remaining_times_s)) + sorted(remaining_times_s)
-    last_start_s = start_times_s[max(wave_remaining_count - 1, 0)]
-    return max(last_start_s + minimum_s, start_times_s[-1])
+# How many of its last hosts each slot can choose by their duration.
+_ALIGNED_ROUND_COUNT = 3
 
 
 def compute_memory_budget_s(preferred_free_mib: float, link_mib_per_s: float) -> float:
@@ -56,15 +43,41 @@ class HostQueue:
             entries = self._entries[key[0]]
             del entries[bisect.bisect_left(entries, (key[1], name))]
 
-    def list_pools(self, active_counts: collections.Counter[str]) -> list[str]:
-        """Return the pool that is furthest behind first, so that no pool is left for the end."""
-        pools = [pool for pool, entries in self._entries.items() if entries]
+    def list_pools(self, active_counts: collections.Counter[str], budget_s: float) -> list[str]:
+        """Those with a host within `budget_s` first, and among them the one furthest behind."""
+
+        def get_priority(pool: str) -> tuple[float, float]:
+            entries = self._entries[pool]
+            return max(entries[0][0] - budget_s, 0), (active_counts[pool] + 0.5) / len(entries)
+
         return sorted(
-            pools, key=lambda pool: (active_counts[pool] + 0.5) / len(self._entries[pool])
+            (pool for pool, entries in self._entries.items() if entries), key=get_priority
         )
 
-    def get_shortest(self, pool: str) -> tuple[float, str]:
-        return self._entries[pool][0]
+    def get_shortest_host(self, pool: str) -> str:
+        return self._entries[pool][0][1]
+
+    def compute_time_budget_s(
+        self,
+        wave_remaining_count: int,
+        host_limit: int,
+        remaining_times_s: Sequence[float],
+        reboot_s: float,
+    ) -> float:
+        """Return how long the next drain should take, so that all slots end their wave together.
+
+        A slot idles from its last host until the soak. `remaining_times_s` are those of the hosts
+        in maintenance. The last wave has no choice of hosts, and takes the longest first.
+        """
+        if not 0 < wave_remaining_count <= min(_ALIGNED_ROUND_COUNT * host_limit, len(self) - 1):
+            return math.inf
+        if wave_remaining_count == 1:
+            return max(remaining_times_s, default=0) - reboot_s
+        entries = max(self._entries.values(), key=len)
+        median_s = max(entries[len(entries) // 2][0] + reboot_s, 1e-3)
+        slot_count = min(host_limit, wave_remaining_count + len(remaining_times_s))
+        wave_end_s = (sum(remaining_times_s) + wave_remaining_count * median_s) / slot_count
+        return wave_end_s / max(round(wave_end_s / median_s), 1) - reboot_s
 
     def iterate_hosts(self, pool: str, budget_s: float) -> Iterator[str]:
         """Yield the hosts within `budget_s` from the longest, then the others from the shortest."""

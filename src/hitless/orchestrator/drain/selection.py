@@ -10,11 +10,7 @@ from hitless.orchestrator.drain.destinations import DrainPlan, describe_shortage
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import BusyGuests, estimate_drain_s, list_guests
 from hitless.orchestrator.drain.links import Link, get_drain_rate
-from hitless.orchestrator.drain.ordering import (
-    HostQueue,
-    compute_memory_budget_s,
-    compute_time_budget_s,
-)
+from hitless.orchestrator.drain.ordering import HostQueue, compute_memory_budget_s
 from hitless.orchestrator.drain_protocol import DrainContext, DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.placement.model import Host
@@ -77,13 +73,7 @@ class HostSelector:
         backlog_mib: Mapping[Link, float],
     ) -> str | None:
         """Search a bounded number of hosts for one whose guests all have destinations now."""
-        hosts = self._fleet.hosts
-        active_counts = collections.Counter(
-            hosts[name].pool for name in self._context.hosts_in_maintenance if name in hosts
-        )
-        orders: list[Iterable[str]] = [list(self._skipped_hosts)]
-        orders += map(self._order_pool, self._queue.list_pools(active_counts))
-        for order in orders:
+        for order in (list(self._skipped_hosts), *self._iterate_pool_orders()):
             eligible = self._filter_eligible(order, candidates, full_racks)
             options = []
             for index, host in enumerate(itertools.islice(eligible, _MAX_PLAN_COUNT)):
@@ -103,7 +93,7 @@ class HostSelector:
         """With nothing in maintenance, try every host, and evictions too."""
         self.rebuild(candidates)
         obstacles = Obstacles()
-        for pool in self._queue.list_pools(collections.Counter()):
+        for pool in self._queue.list_pools(collections.Counter(), 0):
             smallest: Host | None = None
             for name in list(self._queue.iterate_hosts(pool, 0)):
                 if (host := self._fleet.hosts.get(name)) is None or name not in candidates:
@@ -124,22 +114,23 @@ class HostSelector:
         if host := self._fleet.hosts.get(name):
             self._queue.put(name, host.pool, estimate_drain_s(host, scope))
 
-    def _order_pool(self, pool: str) -> Iterator[str]:
-        context, now = self._context, asyncio.get_running_loop().time()
-        shortest_s, shortest_host = self._queue.get_shortest(pool)
-        # The limit that capacity supports may be lower than the policy's; the budget is then lax.
-        time_budget_s = compute_time_budget_s(
+    def _iterate_pool_orders(self) -> Iterator[Iterable[str]]:
+        context, hosts, now = self._context, self._fleet.hosts, asyncio.get_running_loop().time()
+        time_budget_s = self._queue.compute_time_budget_s(
             context.wave_remaining_count,
-            max(context.policy.max_hosts_in_maintenance, len(self._expected_end_times) + 1),
+            context.policy.max_hosts_in_maintenance,
             [max(end_time - now, 0) for end_time in self._expected_end_times.values()],
-            shortest_s + context.reboot_duration_s,
+            context.reboot_duration_s,
         )
-        memory_budget_s = compute_memory_budget_s(
-            self._fleet.pools[pool].preferred_free_mib,
-            get_drain_rate(self._fleet.hosts[shortest_host]),
+        active_counts = collections.Counter(
+            hosts[name].pool for name in context.hosts_in_maintenance if name in hosts
         )
-        budget_s = min(time_budget_s - context.reboot_duration_s, memory_budget_s)
-        yield from self._queue.iterate_hosts(pool, budget_s)
+        for pool in self._queue.list_pools(active_counts, time_budget_s):
+            memory_budget_s = compute_memory_budget_s(
+                self._fleet.pools[pool].preferred_free_mib,
+                get_drain_rate(hosts[self._queue.get_shortest_host(pool)]),
+            )
+            yield self._queue.iterate_hosts(pool, min(time_budget_s, memory_budget_s))
 
     def _filter_eligible(
         self,
