@@ -253,3 +253,11 @@ def test_network_node_switches_9000_guests(overlay):
         gateway.switch_agent(gateway.prepare_agent(2))
         wait_until(lambda: gateway.query_problems() == ())
     assert gateway.execute("ip", "route", "list", "table", "100").count("encap") == 9003
+
+
+def test_interface_that_is_down_does_not_block_other_ports(overlay):
+    host, (first, second, _) = overlay.hosts[0], overlay.guests
+    host.configure(f"link set {first.interface} down")
+    host.conductor.update_state(ports=(first.build_port(), second.build_port(ALLOW_ECHO, 2)))
+    wait_until(lambda: ReportPorts({second.guest_id: 2}) in host.conductor.reports)
+    assert host.query_problems() == ()

@@ -1,6 +1,7 @@
 """IPv4 routing tables, policy rules and a VXLAN device whose routes name the tunnel endpoints."""
 
 import errno
+import fcntl
 import os
 import socket
 import struct
@@ -42,6 +43,8 @@ _IFLA_VXLAN_LEARNING, _IFLA_VXLAN_PORT, _IFLA_VXLAN_COLLECT_METADATA = 7, 15, 25
 _NDA_DST, _NDA_LLADDR, _NUD_PERMANENT = 1, 2, 0x80
 _NEXT_HOP_HEADER = struct.Struct("=HBBi")  # rtnexthop: length, flags, weight - 1, index.
 _NEIGHBOUR_HEADER = struct.Struct("=BxxxiHBB")  # ndmsg: family, index, state, flags, type.
+_INTERFACE_REQUEST = struct.Struct("=16si20x")  # ifreq with an integer.
+_SIOCGIFFLAGS, _SIOCGIFINDEX = 0x8913, 0x8933
 _VNI = 1
 
 
@@ -56,11 +59,19 @@ Routes = Mapping[str, tuple[NextHop, ...]]
 _Route = tuple[str, tuple[NextHop, ...]]
 
 
-def find_interface_index(name: str) -> int | None:
+def find_active_interface(netlink: Netlink, name: str) -> int | None:
+    """Return the index of `name` if it exists and is up. Unlike RTM_GETLINK, this takes no RTNL."""
+    request = _INTERFACE_REQUEST.pack(name.encode(), 0)
     try:
-        return socket.if_nametoindex(name)
-    except OSError:
+        flags, index = (
+            _INTERFACE_REQUEST.unpack(fcntl.ioctl(netlink.socket, command, request))[1]
+            for command in (_SIOCGIFFLAGS, _SIOCGIFINDEX)
+        )
+    except OSError as error:
+        if error.errno != errno.ENODEV:
+            raise
         return None
+    return int(index) if flags & IFF_UP else None
 
 
 class RouteTable:
@@ -80,15 +91,19 @@ class RouteTable:
         return dict(filter(None, self._parsed.values()))
 
     def replace(self, routes: Routes) -> None:
-        """Add or replace `routes`, each atomically. A failure does not skip the later routes."""
-        self._netlink.execute(*(self._build_route(*route) for route in routes.items()))
+        """Add or replace `routes`, each atomically.
+
+        A route whose interface is gone or down is skipped, as the kernel would have removed it.
+        """
+        messages = [self._build_route(*route) for route in routes.items()]
+        execute_tolerating(self._netlink, messages, errno.ENODEV, errno.ENETDOWN)
 
     def delete(self, destinations: list[str]) -> None:
         messages = [
             Message(RTM_DELROUTE, 0, self._pack_destination(destination, _RT_SCOPE_NOWHERE, 0))
             for destination in destinations
         ]
-        _execute_tolerating(self._netlink, messages, errno.ESRCH)
+        execute_tolerating(self._netlink, messages, errno.ESRCH)
 
     def _parse_route(self, payload: bytes) -> _Route | None:
         _, prefix_length, _, _, table_id, _, _, _, flags = ROUTE_HEADER.unpack_from(payload)
@@ -162,7 +177,7 @@ def ensure_policy_rule(
     fields = (0, int(source_length), 0, table_id, 0, 0, _FR_ACT_TO_TBL, 0)
     payload = ROUTE_HEADER.pack(socket.AF_INET, *fields) + attributes
     message = Message(_RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, payload)
-    _execute_tolerating(netlink, [message], errno.EEXIST)
+    execute_tolerating(netlink, [message], errno.EEXIST)
 
 
 def ensure_vxlan_device(netlink: Netlink, name: str, mac: bytes, mtu: int, port: int) -> int:
@@ -181,7 +196,7 @@ def ensure_vxlan_device(netlink: Netlink, name: str, mac: bytes, mtu: int, port:
         + pack_attribute(_IFLA_LINKINFO, kind)
     )
     message = Message(RTM_NEWLINK, NLM_F_CREATE | NLM_F_EXCL, payload)
-    _execute_tolerating(netlink, [message], errno.EEXIST)
+    execute_tolerating(netlink, [message], errno.EEXIST)
     return socket.if_nametoindex(name)
 
 
@@ -194,7 +209,7 @@ def set_permanent_neighbour(netlink: Netlink, index: int, address: str, mac: byt
     netlink.execute(Message(_RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, payload))
 
 
-def _execute_tolerating(netlink: Netlink, messages: list[Message], tolerated_code: int) -> None:
+def execute_tolerating(netlink: Netlink, messages: list[Message], *tolerated_codes: int) -> None:
     for message, code in zip(messages, netlink.execute_batch(messages), strict=True):
-        if code not in (0, tolerated_code):
+        if code not in (0, *tolerated_codes):
             raise OSError(code, f"netlink message type {message.kind}: {os.strerror(code)}")

@@ -1,7 +1,6 @@
 """The network agent of a network node: stateless 1:1 NAT, and a route to each guest's host."""
 
 import errno
-import os
 import socket
 
 from hitless.cloud.messages import ReportRoutes, WatchRoutes
@@ -18,7 +17,12 @@ from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.ruleset import Ruleset
 from hitless.compat.codec import Codec
 from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
-from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, ensure_policy_rule
+from hitless.linux.routes import (
+    DEFAULT_DESTINATION,
+    NextHop,
+    ensure_policy_rule,
+    execute_tolerating,
+)
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext
 
@@ -113,7 +117,5 @@ class GatewayNetworkAgent(NetworkAgent):
         ):
             kind = RTM_NEWADDR if healthy else RTM_DELADDR
             message = build_address_change(kind, socket.if_nametoindex(interface), address)
-            (code,) = self.netlink.execute_batch([message])
-            if code not in (0, errno.EADDRNOTAVAIL):
-                raise OSError(code, f"health address {address} on {interface}: {os.strerror(code)}")
+            execute_tolerating(self.netlink, [message], errno.EADDRNOTAVAIL)
         self._announced = healthy

@@ -31,7 +31,7 @@ from hitless.linux.routes import (
     Routes,
     RouteTable,
     ensure_policy_rule,
-    find_interface_index,
+    find_active_interface,
 )
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
@@ -39,10 +39,6 @@ from hitless.rpc.peer import Peer, RemoteError
 UPLINK_TABLE_ID = 101  # The default route of guests.
 _CONNECT_TIMEOUT_S = 2.0
 _log = logging.getLogger(__name__)
-
-
-def _find_guest_interface(address: str) -> int | None:
-    return find_interface_index(get_interface_name(address))
 
 
 class HostNetworkAgent(NetworkAgent):
@@ -102,7 +98,7 @@ class HostNetworkAgent(NetworkAgent):
         ports = {
             address: port
             for address, port in self._ports.items()
-            if address not in listed_addresses and _find_guest_interface(address)
+            if address not in listed_addresses and self._find_guest_interface(address)
         }
         ports |= {port.address: port for port in self._listed_ports if not port.deleted}
         previous_ports, self._ports = self._ports, ports
@@ -148,10 +144,13 @@ class HostNetworkAgent(NetworkAgent):
             self._unreported_rules_revisions = revisions | self._unreported_rules_revisions
             raise
 
+    def _find_guest_interface(self, address: str) -> int | None:
+        return find_active_interface(self.netlink, get_interface_name(address))
+
     def _build_guest_routes(self) -> Routes:
         routes: dict[str, tuple[NextHop, ...]] = {self.config.network.private_network: ()}
         for address in self._ports:
-            if index := _find_guest_interface(address):
+            if index := self._find_guest_interface(address):
                 routes[f"{address}/32"] = (NextHop(index),)
         return routes
 
