@@ -2,6 +2,8 @@
 
 import datetime
 import re
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import click
 
@@ -9,6 +11,11 @@ from hitless.orchestrator.policy import MAX_DURATION_S
 
 _UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
 _TERM = r"(\d+(?:\.\d+)?)(ms|s|m|h|d)"
+
+
+class Window(NamedTuple):
+    duration_s: float
+    end: float | None = None  # A Unix time, if the operator gave one.
 
 
 def parse_duration(text: str) -> float:
@@ -22,10 +29,10 @@ def parse_duration(text: str) -> float:
     return float(seconds)
 
 
-def parse_window(text: str, now: datetime.datetime) -> float:
+def parse_window(text: str, now: datetime.datetime) -> Window:
     """Accept a duration, the next HH:MM in local time, or an ISO 8601 date and time."""
     if ":" not in text:
-        return parse_duration(text)
+        return Window(parse_duration(text))
     try:
         if match := re.fullmatch(r"(\d{1,2}):(\d\d)", text):
             end = datetime.datetime.combine(now.date(), datetime.time(int(match[1]), int(match[2])))
@@ -38,23 +45,20 @@ def parse_window(text: str, now: datetime.datetime) -> float:
         raise ValueError(f"{text!r} is not a time such as 06:00 or 2030-01-31T06:00") from None
     if not 0 < seconds <= MAX_DURATION_S:
         raise ValueError(f"{text!r} is not within the next {MAX_DURATION_S // 86400} days")
-    return seconds
+    return Window(seconds, end.timestamp())
 
 
-class _SecondsType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
-    def __init__(self, name: str) -> None:
+class _ParsedType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
+    def __init__(self, name: str, parse: Callable[[str], object]) -> None:
         self.name = name
+        self._parse = parse
 
-    def convert(
-        self, value: str, param: click.Parameter | None, ctx: click.Context | None
-    ) -> float:
+    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> Any:
         try:
-            if self.name == "window":
-                return parse_window(value, datetime.datetime.now())
-            return parse_duration(value)
+            return self._parse(value)
         except ValueError as error:
             self.fail(str(error), param, ctx)
 
 
-DURATION = _SecondsType("duration")
-WINDOW = _SecondsType("window")
+DURATION = _ParsedType("duration", parse_duration)
+WINDOW = _ParsedType("window", lambda text: parse_window(text, datetime.datetime.now()))

@@ -10,6 +10,7 @@ from hitless.cli.formatting import (
     format_memory,
     format_names,
     format_table,
+    format_time,
     style,
     wrap_text,
 )
@@ -124,7 +125,10 @@ def _format_limits(plan: Plan) -> list[str]:
     hosts = f"{format_count(policy.max_hosts_in_maintenance, 'host')} in maintenance"
     if policy.max_hosts_in_maintenance_per_rack:
         hosts += f", {policy.max_hosts_in_maintenance_per_rack} in each rack"
-    lines = [f"{hosts}; a window of {format_duration(policy.window_s)}"]
+    window = f"a window of {format_duration(policy.window_s)}"
+    if policy.window_end:
+        window += f", until {format_time(policy.window_end)}"
+    lines = [f"{hosts}; {window}"]
     if len(plan.wave_sizes) > 1:
         sizes = ", ".join(
             str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes))

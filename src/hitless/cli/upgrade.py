@@ -40,7 +40,7 @@ def _parse_throttles(
         raise click.BadParameter(f"expected POOL=RATIO, got {list(values)}") from None
 
 
-# Each option's name is a field of Policy. None stands for "not given".
+# Each option's name but `window` is a field of Policy. None stands for "not given".
 _limit_options = _combine_options(
     click.option("--max-hosts-in-maintenance", type=int, metavar="N", help="Default: 1."),
     click.option("--max-hosts-in-maintenance-per-rack", type=int, metavar="N"),
@@ -48,7 +48,7 @@ _limit_options = _combine_options(
         "--soak", "soak_s", type=DURATION, help="Between waves. Default: 5m; 0 in a rollback."
     ),
     click.option(
-        "--window", "window_s", type=WINDOW, help="A duration or an end time. Default: 8h."
+        "--window", type=WINDOW, help="A duration or an end time. Default: 8h."
     ),
     click.option(
         "--throttle",
@@ -90,15 +90,21 @@ def _select_given(options: dict[str, Any]) -> dict[str, Any]:
 
 def _build_policy(options: dict[str, Any], direction: Direction) -> Policy:
     defaults = ApplyRequest("_").policy if direction == "upgrade" else RollbackRequest().policy
+    fields = msgspec.structs.asdict(defaults) | _select_given(options)
+    if window := fields.pop("window", None):
+        fields |= {"window_s": window.duration_s, "window_end": window.end}
     try:
-        return msgspec.convert(msgspec.structs.asdict(defaults) | _select_given(options), Policy)
+        return msgspec.convert(fields, Policy)
     except msgspec.ValidationError as error:
         raise click.UsageError(str(error)) from None
 
 
 def _build_change(options: dict[str, Any]) -> PolicyChange:
+    fields = _select_given(options)
+    if window := fields.pop("window", None):
+        fields["window_s"] = window.duration_s
     try:
-        return msgspec.convert(_select_given(options), PolicyChange)
+        return msgspec.convert(fields, PolicyChange)
     except msgspec.ValidationError as error:
         raise click.UsageError(str(error)) from None
 

@@ -167,9 +167,9 @@ class Orchestrator:
             if changes:
                 self._submit_policy(operation, changes, actor)
             if operation.pause:
-                self._recorder.submit(
-                    records.Resumed(self._get_window_end(operation.policy)), actor
-                )
+                has_window = changes and "window_s" in changes
+                window_end = operation.window_end if has_window else self._get_default_window_end()
+                self._recorder.submit(records.Resumed(window_end), actor)
                 self.restart_pass()
 
     async def change_policy(self, changes: Mapping[str, object], *, actor: str) -> None:
@@ -185,8 +185,7 @@ class Orchestrator:
                 return
             if not operation.is_ready:
                 raise RefusedError(f"cannot finalize in the state {operation.state}")
-            window_end = self._get_window_end(operation.policy)
-            self._recorder.submit(records.FinalizeRequested(window_end), actor)
+            self._recorder.submit(records.FinalizeRequested(self._get_default_window_end()), actor)
             self.restart_pass()
 
     def restart_pass(self) -> None:
@@ -237,14 +236,16 @@ class Orchestrator:
             raise RefusedError(f"cannot {verb}: the upgrade to release {release} is finalized")
         raise RefusedError(f"cannot {verb}: no upgrade is in progress")
 
-    def _get_window_end(self, policy: Policy) -> float:
-        return self.environment.clock.get_time() + policy.window_s
+    def _get_default_window_end(self) -> float:
+        return Policy().get_window_end(self.environment.clock.get_time())
 
     def _submit_policy(
         self, operation: Operation, changes: Mapping[str, object], actor: str
     ) -> None:
         policy = msgspec.structs.replace(operation.policy, **changes)
-        window_end = self._get_window_end(policy) if "window_s" in changes else operation.window_end
+        window_end = operation.window_end
+        if "window_s" in changes:
+            window_end = self.environment.clock.get_time() + policy.window_s
         self._recorder.submit(records.PolicyChanged(policy, window_end), actor)
 
     def _start_operation(self, plan: Plan, fingerprint: str, actor: str) -> None:
@@ -253,7 +254,9 @@ class Orchestrator:
                 "the plan is stale: the bundle, the policy or the set of nodes has changed;"
                 " run `hitless plan` again"
             )
-        window_end = self._get_window_end(plan.policy)
+        now = self.environment.clock.get_time()
+        if (window_end := plan.policy.get_window_end(now)) < now:
+            raise RefusedError(f"the plan's window ended {now - window_end:.0f} s ago")
         self._recorder.submit(records.OperationStarted(plan, window_end), actor)
 
     async def _get_upgrade(self, release: str) -> Transition:

@@ -86,24 +86,30 @@ class HealthMonitor:
     async def _find_blockers(self) -> list[Blocker]:
         context = self._context
         operation = context.operation
+        # A node can leave maintenance while the reply, which shows its switch, is on its way.
+        changing = self._list_changing_nodes()
         try:
             members = await context.driver.list_members(unreachable_only=True)
+            changing |= self._list_changing_nodes()
             # A rollback repairs the new release's failures, so it cannot wait for them to end.
             cloud_blockers = [] if operation.is_rollback else await context.driver.check_cloud()
         except ConnectionError:
             self._failing_since = None
             self._set_healthy(False)
             raise
-        members = [member for member in members if not self._is_exempt(member)]
+        members = [item for item in members if not (item.node in changing or self._is_exempt(item))]
         if members and operation.is_activated:
             reverted = await self._find_reverted({member.node for member in members})
             members = [member for member in members if member.node not in reverted]
         return describe_unreachable(members) + cloud_blockers
 
+    def _list_changing_nodes(self) -> set[str]:
+        """Their members restart on purpose, and their gates check them."""
+        return {node for node, item in self._context.state.maintenances.items() if item.has_actions}
+
     def _is_exempt(self, member: Member) -> bool:
         state, plan = self._context.state, self._context.operation.plan
-        maintenance = state.maintenances.get(member.node)
-        if member.node in state.deferred_hosts or (maintenance and maintenance.has_actions):
+        if member.node in state.deferred_hosts:
             return True
         return plan.direction == "rollback" and (
             member.release == plan.source_release

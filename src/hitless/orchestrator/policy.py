@@ -7,6 +7,7 @@ from msgspec import Meta
 from hitless.protocol.configuration import Strict
 
 MAX_DURATION_S = 30 * 86400
+DEFAULT_WINDOW_S = 8 * 3600.0
 HostCount = Annotated[int, Meta(ge=1, le=100_000)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 Ratio = Annotated[float, Meta(ge=0, le=1)]
@@ -17,7 +18,7 @@ class Policy(Strict, frozen=True):
     max_hosts_in_maintenance: HostCount = 1
     max_hosts_in_maintenance_per_rack: HostCount | None = None
     soak_s: Duration = 300
-    window_s: Duration = 8 * 3600  # Counted from `apply` or `resume`.
+    window_s: Duration = DEFAULT_WINDOW_S  # Counted from `apply` or `resume`.
     canary_hosts: tuple[str, ...] = ()  # The first wave. By default, one host.
     wave_ratios: tuple[Ratio, ...] = (0.05, 0.25, 0.5)  # Cumulative; the rest is the last wave.
     finalize: bool = False  # Contract without waiting for `hitless finalize`.
@@ -28,3 +29,8 @@ class Policy(Strict, frozen=True):
     create_reserve_ratio: Ratio = 0.02
     # Pools whose busy guests may be slowed during a migration, and by how much.
     max_throttle_ratios: dict[str, ThrottleRatio] = {}
+    # A Unix time that replaces `window_s`, so that a saved plan keeps its end time.
+    window_end: Annotated[float, Meta(gt=0, le=1e11)] | None = None
+
+    def get_window_end(self, now: float) -> float:
+        return self.window_end or now + self.window_s
