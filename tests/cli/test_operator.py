@@ -33,11 +33,15 @@ class Lab:
 
     def signal_process(self, node, component, signal_number):
         processes = json.loads(self.run("inventory", "--json"))["processes"]
-        [pid] = [p["pid"] for p in processes if (p["node"], p["component"]) == (node, component)]
-        os.kill(pid, signal_number)
+        for process in processes:  # The one that serves, and its idle successor.
+            if (process["node"], process["component"]) == (node, component):
+                os.kill(process["pid"], signal_number)
 
     def list_guest_pids(self):
-        return {item["id"]: item["pid"] for item in json.loads(self.run("inventory", "--json"))["guests"]}
+        return {
+            item["id"]: item["pid"]
+            for item in json.loads(self.run("inventory", "--json"))["guests"]
+        }
 
 
 @pytest.fixture

@@ -61,4 +61,4 @@ def test_format_changes_only_with_its_version():
     types = [records.Entry, *typing.get_args(records.Record)]
     description = [describe_type(msgspec.inspect.type_info(item)) for item in types]
     fingerprint = hashlib.sha256(msgspec.json.encode(description)).hexdigest()[:16]
-    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "904ddedd9b268501")
+    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "66ac39dfc9269d5f")

@@ -47,9 +47,7 @@ _limit_options = _combine_options(
     click.option(
         "--soak", "soak_s", type=DURATION, help="Between waves. Default: 5m; 0 in a rollback."
     ),
-    click.option(
-        "--window", type=WINDOW, help="A duration or an end time. Default: 8h."
-    ),
+    click.option("--window", type=WINDOW, help="A duration or an end time. Default: 8h."),
     click.option(
         "--throttle",
         "max_throttle_ratios",
