@@ -23,7 +23,6 @@ from hitless.lab.description import LabDescription, LabError, load_description
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.aim import LINGER_S, ProbeAim
-from hitless.lab.probes.capture import MessageCapture
 from hitless.lab.probes.database import DatabaseObserver
 from hitless.lab.probes.firewall import read_installed_rules
 from hitless.lab.probes.journal import JournalFollower
@@ -124,8 +123,12 @@ class Observation:
         """
         fault = Fault(fault_id, action, list(nodes), component, time.time(), network=network)
         self._history.faults.append(fault)
+        if action in ("restart_with_release", "drain_host", "reboot"):  # Outside any plan.
+            self._aim.manual_nodes[fault_id] = list(nodes)
+            self._aim_changed.set()
 
     def record_fault_end(self, fault_id: str) -> None:
+        self._aim.manual_nodes.pop(fault_id, None)
         for fault in self._history.faults:
             if fault.fault_id == fault_id and fault.ended is None:
                 fault.ended = time.time()
@@ -174,7 +177,6 @@ class Observation:
         )
         await asyncio.gather(
             self._traffic.call(ApiTraffic.finish),
-            self._capture.call(MessageCapture.finish),
             self._journal.call(JournalFollower.finish),
             *(shard.call(ProbeShard.finish) for shard in self._shards),
         )
@@ -211,7 +213,6 @@ class Observation:
         description, directory = self._description, self._directory
         volume_directory = description.get_nodes("storage")[0].volume_directory
         probes = description.scenario.probes
-        capture = asyncio.create_task(self._start_worker(MessageCapture, description))
         shards = asyncio.gather(
             *(
                 self._start_worker(ProbeShard, directory, f"guests-{i}", probes, volume_directory)
@@ -229,9 +230,8 @@ class Observation:
             self._start_worker(ApiTraffic, description),
             self._start_worker(ProcessWatcher, directory),
             self._start_worker(DatabaseObserver, directory, description.database),
-            self._start_worker(JournalFollower, directory, description.operator_config),
+            self._start_worker(JournalFollower, description),
         )
-        self._capture = await capture
 
     async def _wait_until_connected(self, timeout_s: float) -> list[str]:
         calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)

@@ -15,8 +15,17 @@ LINK_RECOVERY_S = 5.0
 STORAGE_RECOVERY_S = 10.0
 AGENT_RECOVERY_S = 10.0
 API_RECOVERY_S = 5.0
-_STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss", "reboot", "restart_with_release")
+_STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss")
+_ORDERLY_ACTIONS = ("reboot", "restart_with_release")  # On a host, guests must not notice these.
 _PARTITIONS = ("partition_control_network", "partition_network")
+_DISRUPTIVE_ACTIONS = (
+    *_STOPPING_ACTIONS,
+    *_ORDERLY_ACTIONS,
+    *_PARTITIONS,
+    "fill_disk",
+    "set_rack_uplink",
+    "reset_connections",
+)
 _DATABASE_COMPONENTS = ("", "database", "postgres", "patroni", "etcd")
 
 
@@ -44,7 +53,7 @@ class FaultModel:
         self.failover_windows: list[Interval] = []  # The primary's node may be lost.
         self.lost_guests: dict[str, float] = {}  # When an injected power loss ended each.
         for fault in timeline.history.faults:
-            if fault.action in (*_STOPPING_ACTIONS, *_PARTITIONS, "fill_disk", "set_rack_uplink"):
+            if fault.action in _DISRUPTIVE_ACTIONS:
                 for node in fault.nodes:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
         self.quorum_loss_windows = self._find_quorum_losses()
@@ -65,7 +74,7 @@ class FaultModel:
 
     def _add_fault(self, fault: Fault, node: str, role: str) -> None:
         network = fault.network or ("management" if fault.action in _PARTITIONS else "")
-        stops = fault.action in _STOPPING_ACTIONS
+        stops = fault.action in (*_STOPPING_ACTIONS, "reboot")
         if role == "host":
             self._add_host_fault(fault, node, network)
         elif role == "network":
@@ -124,7 +133,7 @@ class FaultModel:
             ):
                 windows[guest_id].append(window)
             serving = process in timeline.guest_chains[guest_id][-1:]
-            if fault.action in ("power_loss", "reboot") and serving and lifetime.end < math.inf:
+            if fault.action == "power_loss" and serving and lifetime.end < math.inf:
                 self.lost_guests[guest_id] = window.start
 
     def _get_node_faults(self, node: str) -> list[Interval]:

@@ -16,7 +16,7 @@ from hitless.lab.checker.limits import (
     SAMPLING_INTERVAL_S,
     WORK_WINDOW_S,
 )
-from hitless.lab.checker.timeline import Interval, Timeline, get_lifetime
+from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_lifetime
 
 STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.
 MAX_HANDOFF_DURATION_S = 2.0  # How far before the predecessor's exit a handoff can begin.
@@ -57,23 +57,25 @@ class PauseAnalysis:
         """Return each requested switch, aborted ones too, and any other that the processes show."""
         timeline = self._timeline
         chain = timeline.service_chains.get((host, "hypervisor"), [])
-        exits = [
-            earlier.exited
-            for earlier, later in itertools.pairwise(chain)
-            if earlier.exited
-            and later.started < earlier.exited
-            and later.release != earlier.release
+        overlaps = [
+            item.overlap
+            for item in map(Succession, chain, chain[1:])
+            if item.overlap.start < item.overlap.end
+            and item.predecessor.release != item.successor.release
         ]
         handoffs = []
         for maintenance in timeline.maintenances.get(host, []):
-            for start, end in maintenance.switches:
-                if exited := next(
-                    (t for t in exits if start <= t <= end + MAX_HANDOFF_PAUSE_S), None
-                ):
-                    exits.remove(exited)
-                    start, end = max(start, exited - MAX_HANDOFF_DURATION_S), min(end, exited)
-                handoffs.append(Interval(start, end))
-        return handoffs + [Interval(time - MAX_HANDOFF_DURATION_S, time) for time in exits]
+            for call in maintenance.switches:
+                if item := next((o for o in overlaps if call.widen().contains(o.end)), None):
+                    overlaps.remove(item)
+                    start = max(call.start, item.end - MAX_HANDOFF_DURATION_S)
+                    call = Interval(min(start, item.end, call.end), min(call.end, item.end))
+                handoffs.append(call)
+        # The successor of an unplanned switch needs most of its time to start.
+        return handoffs + [
+            Interval(max((start + end) / 2, end - MAX_HANDOFF_DURATION_S), end)
+            for start, end in overlaps
+        ]
 
     def _analyze_host(self, host: str) -> None:
         timeline, handoffs = self._timeline, self._list_handoffs(host)

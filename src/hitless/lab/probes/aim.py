@@ -23,6 +23,7 @@ LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list an
 class ProbeAim:
     def __init__(self, fast_interval_s: float, seed: int) -> None:
         self.hosts_by_guest: dict[str, list[str]] = {}
+        self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
         self._imminent_aim = Aim(fast_interval_s, True)
@@ -89,7 +90,8 @@ class ProbeAim:
                 aims |= dict.fromkeys(self._guests_by_host[host], Aim(self._slow_interval_s, False))
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
             aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
-        for host in (*next_hosts, *self._roles_in_maintenance):
+        manual_nodes = itertools.chain(*self.manual_nodes.values())
+        for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             aim = steady_aim if host in self._drained_hosts else self._imminent_aim
             aims |= dict.fromkeys(self._guests_by_host.get(host, ()), aim)
         aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)

@@ -14,17 +14,15 @@ import struct
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
-from hitless.lab.checker.history import HISTORY_DIRECTORY, CapturedMessage, History, save_history
+from hitless.lab.checker.history import HISTORY_DIRECTORY, CapturedMessage, Process
 from hitless.lab.description import CONDUCTOR_PORT, LabDescription, LabNode
 from hitless.lab.probes.sockets import create_socket, receive_data
 from hitless.lab.probes.tls import Stream, load_secrets
-from hitless.lab.probes.worker import ObserverTasks
-from hitless.lab.processes import ProcessTable
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.peer import Frame, FrameKind
 
@@ -59,26 +57,13 @@ def _format_endpoint(endpoint: Endpoint) -> str:
     return f"{int.from_bytes(endpoint[0], sys.byteorder):08X}:{endpoint[1]:04X}"
 
 
-def _list_descendants(pid: str) -> Iterator[str]:
-    """Yield the children and grandchildren: a node's units, and its node agent's services."""
-
-    def list_children(parent: str) -> Iterator[str]:
-        for path in Path(f"/proc/{parent}/task").glob("*/children"):
-            with contextlib.suppress(OSError):
-                yield from path.read_text().split()
-
-    for child in list_children(pid):
-        yield child
-        with contextlib.suppress(OSError):
-            yield from list_children(child)
-
-
 class MessageCapture:
-    def __init__(self, description: LabDescription) -> None:
+    def __init__(
+        self, description: LabDescription, services_by_node: Mapping[str, Sequence[Process]]
+    ) -> None:
+        """The caller keeps `services_by_node` up to date."""
         self._description = description
-        self._history = History()
-        self._tasks = ObserverTasks(self._history)
-        self._table = ProcessTable(description)
+        self._services_by_node = services_by_node
         hosts = description.get_local_nodes("host")
         step = max((len(hosts) - 1) // (SAMPLED_HOST_COUNT - 1), 1)
         self._nodes = (
@@ -93,26 +78,23 @@ class MessageCapture:
         self._unresolved: list[_Connection] = []
         self._code_paths: dict[int, Path] = {}
         self._captured_size = 0
-        self._tasks.spawn(self._keep_capturing())
 
-    async def finish(self) -> None:
-        await self._tasks.cancel()
+    def decode_messages(self) -> Iterator[CapturedMessage]:
         by_release: dict[int, list[tuple[Frame, CapturedMessage]]] = defaultdict(list)
         for connection in self._connections.values():
             for frame, message in self._decrypt_connection(connection):
                 if frame.kind is FrameKind.ERROR:
                     code, text = msgspec.msgpack.decode(frame.body, type=tuple[str, str])
                     if code == "unreadable":
-                        self._history.messages.append(msgspec.structs.replace(message, error=text))
+                        yield msgspec.structs.replace(message, error=text)
                 elif frame.version:  # Version 0 is the same in every release.
                     by_release[message.receiver_release].append((frame, message))
         for release, items in by_release.items():
             errors = self._decode_frames(release, [frame for frame, _ in items])
             for (_, message), error in zip(items, errors, strict=True):
-                self._history.messages.append(msgspec.structs.replace(message, error=error))
-        save_history(self._history, self._description.directory, "messages")
+                yield msgspec.structs.replace(message, error=error)
 
-    async def _keep_capturing(self) -> None:
+    async def keep_capturing(self) -> None:
         while self._captured_size < MAX_CAPTURED_BYTES:
             for node in self._nodes:
                 with contextlib.suppress(OSError):  # The node is off, or has no more packets.
@@ -148,7 +130,8 @@ class MessageCapture:
         if (connection := self._connections.get(key)) is None:
             if not all(address in self._nodes_by_address for address, _ in key):
                 return
-            connection = _Connection(*(_Side(self._nodes_by_address[end[0]], end) for end in key))
+            client, server = (_Side(self._nodes_by_address[end[0]], end) for end in key)
+            connection = _Connection(client, server)
             self._connections[key] = connection
             self._unresolved.append(connection)
         side = connection.client if from_client else connection.server
@@ -164,8 +147,6 @@ class MessageCapture:
                 if not side.release:
                     key = (_format_endpoint(side.endpoint), _format_endpoint(other.endpoint))
                     sides_by_node[side.node.name][key] = side
-        if sides_by_node:
-            self._table.refresh_nodes(self._description)
         for name, sides in sides_by_node.items():
             with contextlib.suppress(OSError):
                 self._resolve_node(self._description.get_node(name), sides)
@@ -179,17 +160,16 @@ class MessageCapture:
     def _resolve_node(self, node: LabNode, sides: dict[tuple[str, str], _Side]) -> None:
         rows = map(str.split, (node.init_directory / "net/tcp").read_text().splitlines()[1:])
         by_link = {f"socket:[{r[9]}]": sides[r[1], r[2]] for r in rows if (r[1], r[2]) in sides}
-        for pid in _list_descendants(node.init_directory.resolve().name):
-            process = self._table.describe_process(int(pid))
-            if process is None or not process.release or process.component in ("api", "scheduler"):
+        for process in self._services_by_node.get(node.name, ()):
+            if process.exited is not None or process.component in ("api", "scheduler"):
                 continue
-            for entry in os.scandir(f"/proc/{pid}/fd"):
+            for entry in os.scandir(f"/proc/{process.pid}/fd"):
                 with contextlib.suppress(FileNotFoundError):
                     if side := by_link.get(os.readlink(entry)):
-                        self._save_code(process.release, pid)
+                        self._save_code(process.release, process.pid)
                         side.component, side.release = process.component, process.release
 
-    def _save_code(self, release: int, pid: str) -> None:
+    def _save_code(self, release: int, pid: int) -> None:
         """Keep the archive that the process imports from, as its node may discard it."""
         if release in self._code_paths:
             return

@@ -3,21 +3,17 @@
 import asyncio
 
 from hitless.lab.checker.history import History, save_history
+from hitless.lab.clients import create_operator_client
+from hitless.lab.description import LabDescription
 from hitless.lab.probes.worker import ObserverTasks
 from hitless.orchestrator.records import Entry, Event, UpcomingNodes
-from hitless.protocol.configuration import load_toml
 from hitless.rpc.tasks import Signal
-from hitless.server.client import OperatorClient
-from hitless.server.config import OperatorConfig
 
 
 class JournalFollower:
-    def __init__(self, directory: str, operator_config_path: str) -> None:
-        config = load_toml(operator_config_path, OperatorConfig).client
-        if config is None:
-            raise ValueError(f"{operator_config_path} has no [client] table")
-        self._directory = directory
-        self._client = OperatorClient(config)
+    def __init__(self, description: LabDescription) -> None:
+        self._directory = description.directory
+        self._client = create_operator_client(description)
         self._history = History()
         self._tasks = ObserverTasks(self._history)
         self._events: list[Event] = []

@@ -11,6 +11,7 @@ import msgspec
 
 from hitless.lab.checker.history import History, PowerEvent, Process, save_history
 from hitless.lab.description import DESCRIPTION_FILE, load_description
+from hitless.lab.probes.capture import MessageCapture
 from hitless.lab.probes.worker import ObserverTasks
 from hitless.lab.processes import LabProcess, ProcessTable
 from hitless.rpc.tasks import Signal
@@ -45,9 +46,12 @@ class ProcessWatcher:
         self._guest_hosts: dict[str, list[str]] = {}
         self._changed_guest_ids: set[str] = set()
         self._guests_changed = Signal()
+        self._services_by_node: dict[str, list[Process]] = {}
+        self._capture = MessageCapture(self._description, self._services_by_node)
         self._scan()
         self._unidentified.clear()
         self._tasks.spawn(self._keep_scanning())
+        self._tasks.spawn(self._capture.keep_capturing())
 
     async def wait_for_guest_changes(self) -> dict[str, list[str]]:
         """Return the hosts with a process of each guest that changed since the previous call."""
@@ -71,6 +75,7 @@ class ProcessWatcher:
                 entry = msgspec.json.decode(line, type=_BootLine)
                 event = PowerEvent(node.name, entry.event, entry.monotonic_s + offset_s)
                 self._history.power_events.append(event)
+        self._history.messages += self._capture.decode_messages()
         save_history(self._history, self._directory, "processes")
 
     async def _keep_scanning(self) -> None:
@@ -110,6 +115,8 @@ class ProcessWatcher:
         if process.guest_id:
             self._guest_hosts.setdefault(process.guest_id, []).append(process.node)
             self._report_guest_change(process.guest_id)
+        else:
+            self._services_by_node.setdefault(process.node, []).append(process)
         try:
             descriptor = os.pidfd_open(found.pid)
         except ProcessLookupError:
