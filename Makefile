@@ -22,4 +22,4 @@ lint: setup
 test: lint
 	@scripts/setup.sh chromium fonts-dejavu-core prometheus
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
-	$(BIN)/pytest -q -m lab -n $$(( ($$(nproc) + 7) / 8 ))
+	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))

@@ -76,6 +76,14 @@ async def test_late_transaction_has_no_effect(database):
     assert await database.fetch("TABLE items") == []
 
 
+async def test_write_behind_a_lock_is_refused_with_a_known_outcome(database):
+    async with database.transaction(timeout_s=30) as connection:
+        await connection.execute("LOCK items")
+        with pytest.raises(DatabaseUnavailableError, match="lock timeout"):
+            await database.execute("INSERT INTO items VALUES (1)")
+    assert await database.fetch("TABLE items") == []
+
+
 async def test_statement_error_reaches_the_caller(database):
     await database.execute("INSERT INTO items VALUES (1)")
     with pytest.raises(asyncpg.UniqueViolationError):

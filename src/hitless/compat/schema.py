@@ -28,7 +28,7 @@ class BackfillPosition(NamedTuple):
 
 
 async def apply_step(connection: Connection, bundle: Bundle, step: SchemaStep) -> None:
-    """Run an expand or contract step. Raises asyncpg.LockNotAvailableError on a busy table."""
+    """Run an expand or contract step. It gives up on a busy table after `LOCK_TIMEOUT_MS`."""
     release = int(bundle.manifest.release)
     if (await _lock_progress(connection, release, step.name)).done:
         return

@@ -14,7 +14,12 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import asyncpg
 
-from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
+from hitless.database.config import (
+    DatabaseConfig,
+    DatabaseUnavailableError,
+    LockTimeoutError,
+    OutcomeUnknownError,
+)
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet
 
@@ -31,6 +36,8 @@ _BARRIER_SQL = "SELECT pg_logical_emit_message(true, 'b', '')"
 _SESSION_SETTINGS = {
     # Bounds how long a stopped or partitioned client holds its locks.
     "idle_in_transaction_session_timeout": "2s",
+    # Below the operation's timeout, so that a write behind such a client has a known outcome.
+    "lock_timeout": "1s",
     "client_connection_check_interval": "1s",
     "default_transaction_isolation": "read committed",
     "jit": "off",
@@ -39,10 +46,10 @@ _SERVER_FAILURES = (
     asyncpg.PostgresConnectionError,
     asyncpg.OperatorInterventionError,
     asyncpg.InsufficientResourcesError,
-    asyncpg.TransactionRollbackError,
     asyncpg.ReadOnlySQLTransactionError,
     asyncpg.IdleInTransactionSessionTimeoutError,
 )
+_LOCK_FAILURES = (asyncpg.LockNotAvailableError, asyncpg.TransactionRollbackError)
 
 
 def _is_failure(connection: Connection, error: Exception) -> bool:
@@ -112,6 +119,10 @@ class Database:
             try:
                 await connection.execute("BEGIN")
                 yield connection
+            except _LOCK_FAILURES as error:
+                with contextlib.suppress(Exception):
+                    await connection.execute("ROLLBACK")
+                raise LockTimeoutError(str(error)) from error
             except Exception as error:
                 if _is_failure(connection, error):
                     raise DatabaseUnavailableError(f"transaction aborted: {error}") from error
@@ -166,6 +177,8 @@ class Database:
         async with self._acquire(timeout_s) as (primary, connection):
             try:
                 rows = await connection.fetch(sql, *arguments)
+            except _LOCK_FAILURES as error:
+                raise LockTimeoutError(str(error)) from error
             except Exception as error:
                 if _is_failure(connection, error):
                     raise failure(f"statement failed on {primary.address}: {error}") from error

@@ -16,5 +16,9 @@ class DatabaseUnavailableError(ConnectionError):
     """The operation had no effect, and can be retried."""
 
 
+class LockTimeoutError(DatabaseUnavailableError):
+    """The statement was rolled back, because it waited too long for a lock or was in a deadlock."""
+
+
 class OutcomeUnknownError(ConnectionError):
     """The commit was sent and not confirmed. It may or may not survive."""

@@ -7,6 +7,8 @@ import re
 from collections.abc import Sequence
 from typing import Any
 
+import msgspec
+
 from hitless.protocol.openapi import Document, DocumentBuilder
 from hitless.server.messages import ErrorReply
 from hitless.server.routing import STATUS_CODES, Endpoint, PathName, SequenceNumber
@@ -44,5 +46,7 @@ def _describe_endpoint(endpoint: Endpoint, builder: DocumentBuilder) -> Document
         },
     }
     if endpoint.request_type is not None:
-        description["requestBody"] = builder.describe_content(endpoint.request_type)
+        is_required = any(field.required for field in msgspec.structs.fields(endpoint.request_type))
+        content = builder.describe_content(endpoint.request_type)
+        description["requestBody"] = {"required": is_required, **content}
     return description

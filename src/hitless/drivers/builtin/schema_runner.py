@@ -9,6 +9,7 @@ import asyncpg
 
 from hitless.compat import schema
 from hitless.database.client import Connection
+from hitless.database.config import LockTimeoutError
 from hitless.orchestrator.driver import BlockedError, Blocker, SchemaProgress
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
@@ -50,7 +51,7 @@ class SchemaRunner:
             try:
                 async with self._transaction() as connection:
                     return await function(connection, bundle, step)
-            except asyncpg.LockNotAvailableError:
+            except LockTimeoutError:
                 await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
             except (asyncpg.PostgresError, schema.SchemaOrderError) as error:
                 raise BlockedError(Blocker("step_failed", step.name, str(error))) from None

@@ -1,0 +1,57 @@
+import asyncio
+import hashlib
+import hmac
+import json
+import types
+
+from hitless.database.client import Database
+from hitless.orchestrator import records
+from hitless.orchestrator.driver import Blocker
+from hitless.server.config import Webhook
+from hitless.server.notifications import WebhookSender
+from hitless.server.store import JournalStore
+from tests.support.waiting import wait_until
+
+
+async def test_events_arrive_signed_and_in_order_across_failures(database_config, tmp_path):
+    statuses, deliveries = [500, 200, 500], []
+
+    async def receive(reader, writer):
+        lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().splitlines()
+        headers = dict(line.split(": ") for line in lines[1:-1])
+        body = await reader.readexactly(int(headers["content-length"]))
+        signature = hmac.new(b"secret", body, hashlib.sha256).hexdigest()
+        assert headers["x-hitless-signature"] == f"sha256={signature}"
+        deliveries.append(json.loads(body))
+        writer.write(b"HTTP/1.1 %d X\r\n\r\n" % (statuses.pop(0) if statuses else 200))
+        writer.close()
+
+    receiver = await asyncio.start_server(receive, "127.0.0.1", 0)
+    (tmp_path / "url").write_text(f"http://127.0.0.1:{receiver.sockets[0].getsockname()[1]}/\r\n")
+    (tmp_path / "secret").write_text("secret\n")
+    webhook = Webhook("pager", str(tmp_path / "url"), str(tmp_path / "secret"))
+    database = Database(database_config)
+    store = JournalStore(database)
+    await store.create_tables()
+    leadership = types.SimpleNamespace(
+        database=database, store=store, has_tables=asyncio.Event(), get_term=lambda: True
+    )
+    leadership.has_tables.set()
+    sender = asyncio.create_task(WebhookSender(webhook, leadership).run())
+    await wait_until(lambda: database.fetch("TABLE webhook_cursors"))
+
+    pause = records.Paused((Blocker("member_unreachable", "host-1/agent", "silent"),), False)
+    journal = [pause, records.StepStarted("step"), records.OperationFinished("finalized")]
+    now = (await database.fetch("SELECT extract(epoch FROM now())::float8"))[0][0]
+    await store.append(0, [records.Entry(i, now, 0, item) for i, item in enumerate(journal, 1)])
+    await wait_until(lambda: len(deliveries) == 3)
+    sender.cancel()  # The next leader goes on with the event that was not accepted.
+    sender = asyncio.create_task(WebhookSender(webhook, leadership).run())
+    await wait_until(lambda: len(deliveries) == 4)
+
+    expected_events = [(1, "paused")] * 2 + [(3, "finalized")] * 2
+    assert [(item["id"], item["event"]) for item in deliveries] == expected_events
+    assert "hitless host defer" in deliveries[0]["blockers"][0]["remedy"]
+    sender.cancel()
+    receiver.close()
+    await database.close()
