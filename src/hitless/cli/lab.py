@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import secrets
 import sys
+from importlib import resources
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import click
 import msgspec
@@ -18,6 +20,8 @@ from hitless.lab.launcher import lifecycle
 from hitless.lab.launcher.control import get_supervisor_pid
 from hitless.lab.launcher.credentials import create_credentials, load_credentials, save_credentials
 from hitless.lab.launcher.lifecycle import LaunchOptions
+from hitless.lab.launcher.logs import summarize_logs
+from hitless.lab.report import Report, format_report, write_report
 from hitless.lab.scenario import Scenario, load_scenario
 from hitless.protocol.configuration import ConfigurationError
 
@@ -64,9 +68,7 @@ def lab() -> None:
 
 def _create_progress_printer() -> Callable[[str], None]:
     started_at = time.monotonic()
-    return lambda message: click.echo(
-        f"{time.monotonic() - started_at:6.1f} s  {message}", err=True
-    )
+    return lambda message: print(f"{time.monotonic() - started_at:6.1f} s  {message}", file=sys.stderr)
 
 
 def _read_scenario(path: Path, seed: int | None) -> Scenario:
@@ -153,6 +155,95 @@ def print_inventory(directory: Path, as_json: bool) -> None:
         click.echo(f"{process.node:<12}{process.pid:>8}  {process.component}{release}")
     for guest in inventory.guests:
         click.echo(f"{guest.host:<12}{guest.pid:>8}  guest {guest.id} at {guest.address}")
+
+
+_report_option = click.option("--report", "report_path", type=_FILE, help="Write the report here.")
+_run_directory_option = click.option(
+    "--directory",
+    type=_DIRECTORY,
+    help="Keeps the lab's logs and history. Default: a temporary one, kept unless the run passes.",
+)
+
+
+def _check_report_path(report_path: Path | None) -> None:
+    if report_path and not os.access(report_path.absolute().parent, os.W_OK):
+        raise LabError(f"cannot write the report: {report_path.parent} is not a writable directory")
+
+
+def _finish_run(report: Report, report_path: Path | None) -> NoReturn:
+    if report_path:
+        write_report(report, report_path)
+    click.echo(format_report(report))
+    sys.exit(0 if report.result == "pass" else 1)
+
+
+def _run_and_report(
+    scenario: Scenario, report_path: Path | None, directory: Path | None, **arguments: Any
+) -> NoReturn:
+    # Imported here, so that `lab exec` starts quickly.
+    from rich.console import Console
+    from rich.live import Live
+
+    from hitless.lab.display import render_progress
+    from hitless.lab.run import run_scenario
+
+    _check_report_path(report_path)
+    temporary_directory = _DEFAULT_DIRECTORY.with_name(f"hitless-run-{secrets.token_hex(4)}")
+    options = _create_options(directory or temporary_directory, **arguments)
+    console = Console(stderr=True)
+    with Live(console=console, transient=True, auto_refresh=False) as live:
+
+        def show_status(*figures: Any) -> None:
+            live.update(render_progress(*figures), refresh=True)
+
+        try:
+            display = show_status if console.is_terminal else None
+            report = asyncio.run(run_scenario(scenario, options, display))
+        except KeyboardInterrupt:
+            lifecycle.remove_directory(temporary_directory)
+            raise
+    if report.result == "pass":
+        lifecycle.remove_directory(temporary_directory)
+    else:
+        click.echo(summarize_logs(options.directory), err=True)
+    _finish_run(report, report_path)
+
+
+@lab.command("run")
+@_scenario_argument
+@_report_option
+@_run_directory_option
+@_seed_option
+@_add_machine_options
+def run_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
+    """Start SCENARIO, upgrade it under load and faults, check the promises, and stop it.
+
+    Exits with 0 only if the result is "pass".
+    """
+    _run_and_report(_read_scenario(scenario_path, seed), **arguments)
+
+
+@lab.command("demo")
+@_report_option
+@_run_directory_option
+def run_demo(report_path: Path | None, directory: Path | None) -> None:
+    """Upgrade a small cloud under load, and check that no guest noticed."""
+    with resources.as_file(resources.files("hitless.lab") / "demo.toml") as path:
+        scenario = load_scenario(path)
+    _run_and_report(scenario, report_path, directory, machines="", machine=0, credentials=None)
+
+
+@lab.command("simulate")
+@_scenario_argument
+@_report_option
+@_seed_option
+@click.option("--directory", expose_value=False, help="Ignored: a simulation has no state.")
+def simulate_lab(scenario_path: Path, report_path: Path | None, seed: int | None) -> None:
+    """Run SCENARIO with the production planner and executor on a virtual clock and fleet."""
+    from hitless.lab.simulator.run import simulate_scenario
+
+    _check_report_path(report_path)
+    _finish_run(simulate_scenario(_read_scenario(scenario_path, seed)), report_path)
 
 
 @lab.command("credentials")

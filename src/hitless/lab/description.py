@@ -50,6 +50,11 @@ class LabNode(msgspec.Struct, frozen=True):
         return self.init_directory / "ns/net"
 
     @property
+    def proc_directory(self) -> Path:
+        """The node's own /proc, which lists only its processes."""
+        return self.init_directory / "root/proc"
+
+    @property
     def command_prefix(self) -> list[str]:
         """Runs the command that follows it in the node's network namespace."""
         return ["nsenter", f"--net={self.network_namespace}", "--"]
@@ -70,8 +75,11 @@ class LabNode(msgspec.Struct, frozen=True):
 
     @property
     def volume_directory(self) -> Path:
-        """On a storage node: one sparse file for each NBD export, named after it."""
-        return self.disk_directory / "volumes"
+        """On a storage node: one sparse file for each NBD export, named after it.
+
+        The path leads through the node's mounts, so it is valid only while the node is on.
+        """
+        return self.init_directory / "root" / self.disk_directory.relative_to("/") / "volumes"
 
     @property
     def log_directory(self) -> Path:

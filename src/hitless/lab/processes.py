@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.description import LabDescription
+from hitless.lab.description import LabDescription, LabNode
 
 _NS_GET_PARENT = 0xB702
 _SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
@@ -74,20 +74,32 @@ def list_processes(description: LabDescription, node: str | None = None) -> list
     return ProcessTable(description).list_processes(node)
 
 
-def _identify_process(node: str, pid: int) -> LabProcess | None:
-    fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+def list_node_processes(node: LabNode) -> list[LabProcess]:
+    """Return all but init, with the PIDs of the node's own namespace. Empty while it is off."""
+    processes = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+        for name in os.listdir(node.proc_directory):
+            if name.isdigit() and name != "1":
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    processes.append(_identify_process(node.name, int(name), node.proc_directory))
+    return [process for process in processes if process]
+
+
+def _identify_process(node: str, pid: int, proc_directory: Path = Path("/proc")) -> LabProcess | None:
+    directory = proc_directory / str(pid)
+    fields = (directory / "stat").read_bytes().rpartition(b") ")[2].split()
     if fields[0] == b"Z":
         return None
     start_ticks, has_called_exec = int(fields[19]), not int(fields[6]) & 0x40  # PF_FORKNOEXEC
     if not has_called_exec:
         return LabProcess(node, pid, start_ticks, "")
-    command = Path(f"/proc/{pid}/cmdline").read_bytes()
+    command = (directory / "cmdline").read_bytes()
     if match := _SERVICE_COMMAND.search(command):
         return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
     for component, pattern in _OTHER_COMMANDS.items():
         if pattern.search(command):
             return LabProcess(node, pid, start_ticks, component)
-    entries = Path(f"/proc/{pid}/environ").read_bytes().decode(errors="replace").split("\0")
+    entries = (directory / "environ").read_bytes().decode(errors="replace").split("\0")
     environment = dict(entry.partition("=")[::2] for entry in entries)
     if guest_id := environment.get("HITLESS_GUEST_ID"):
         address = environment.get("HITLESS_GUEST_ADDRESS", "")

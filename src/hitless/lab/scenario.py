@@ -407,6 +407,9 @@ class Scenario(Strict, frozen=True):
         for fault in self.faults:
             _check_references(self, fault)
 
+    def uses_action(self, action: Action) -> bool:
+        return any(fault.action == action for fault in self.faults)
+
     def get_created_sizes_mib(self) -> tuple[int, ...]:
         smallest_mib = min((size.memory_mib for size in self.guests.sizes), default=8)
         return self.churn.created_sizes_mib or (smallest_mib,)

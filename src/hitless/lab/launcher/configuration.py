@@ -19,9 +19,9 @@ from hitless.database.config import DatabaseConfig
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.lab import description as constants
 from hitless.lab.description import LabDescription, LabNode, LabTenant
-from hitless.lab.launcher import bundles, database, network, proxy, topology
+from hitless.lab.launcher import bundles, clock, database, network, proxy, topology
 from hitless.lab.launcher.credentials import LabCredentials
-from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
+from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE, NODE_MOUNT
 from hitless.lab.launcher.units import BootFile, Unit
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
@@ -34,6 +34,7 @@ from hitless.server.config import ClientConfig, OperatorConfig, ServerConfig, Us
 GUEST_PROGRAM = "hitless-guest"
 NODE_AGENT_WATCHDOG_S = 30
 _HITLESS_COMMAND = (sys.executable, "-P", "-m", "hitless")
+_VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
 _EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
 
 
@@ -128,7 +129,7 @@ def configure_node(
     if node.role == "client":
         units = [proxy.configure_balancer(description, node)]
     elif node.role == "storage":
-        commands.append(("mkdir", "-p", str(node.volume_directory)))
+        commands.append(("mkdir", "-p", _VOLUME_DIRECTORY))
         units = [_describe_nbd_server(node, port) for port in topology.list_nbd_ports(description)]
     else:
         commands.append((bundles.KERNEL_TOOL_PATH, "load", str(release)))
@@ -143,7 +144,7 @@ def configure_node(
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
-    boot = BootFile(node.name, {}, sysctls, commands, units)
+    boot = BootFile(node.name, clock.configure_clock(description, node), sysctls, commands, units)
     Path(node.directory, BOOT_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(boot)))
 
 
@@ -161,7 +162,7 @@ def _issue_node_certificate(
 def _describe_nbd_server(node: LabNode, port: int) -> Unit:
     command = (
         *("nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"),
-        *(f"--port={port}", "ondemand", f"dir={node.volume_directory}", f"size={_EXPORT_SIZE}"),
+        *(f"--port={port}", "ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
         *("share=true", 'command=exec truncate -s $size "$disk"'),
     )
     return Unit(f"nbdkit-{port}", command)

@@ -11,6 +11,7 @@ import msgspec
 
 from hitless.lab.description import LabError
 from hitless.lab.launcher.commands import open_descriptor
+from hitless.lab.scenario import Network
 
 LOCK_FILE = "supervisor.lock"  # Holds the supervisor's PID, and is locked while the lab exists.
 LOG_FILE = "supervisor.log"
@@ -18,11 +19,15 @@ LOG_FILE = "supervisor.log"
 
 class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     command: Literal[
-        "power_on", "power_off", "reboot", "extend_reboot", "set_rack_uplink", "save_disk", "stop"
+        "power_on", "power_off", "reboot", "extend_reboot", "set_rack_uplink", "save_disk", "replace_disk", "fill_disk", "free_disk", "cut_link", "restore_link", "set_clock_offset", "stop",
     ]
     names: tuple[str, ...] = ()  # Of nodes, or of racks.
-    value: float = 0  # Seconds for extend_reboot, MiB/s for set_rack_uplink.
-    disk: Literal["intact", "old", "empty"] = "intact"  # For power_on.
+    value: float = 0  # MiB/s for set_rack_uplink, otherwise seconds.
+    disk: Literal["intact", "old", "empty"] = "intact"  # For replace_disk.
+    # For cut_link and restore_link.
+    network: Network = "management"
+    direction: Literal["both", "inbound", "outbound"] = "both"
+    cut_id: str = ""
 
 
 @contextlib.contextmanager

@@ -221,5 +221,18 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
         options[f"{prefix}cert-file"] = tls.certificate
         options[f"{prefix}key-file"] = tls.key
         options[f"{prefix}client-cert-auth"] = "true"
-    command = ("etcd", *(f"--{name}={value}" for name, value in options.items()))
-    return Unit("etcd", command, {"GOMAXPROCS": "2"})
+    environment = {f"ETCD_{key.upper().replace('-', '_')}": value for key, value in options.items()}
+    endpoints = [
+        f"https://{peer.addresses['management']}:{_ETCD_CLIENT_PORT}"
+        for peer in description.get_nodes("control")
+        if peer.name != node.name
+    ]
+    environment |= {
+        "ETCDCTL_ENDPOINTS": ",".join(endpoints),
+        "ETCDCTL_CACERT": tls.authority,
+        "ETCDCTL_CERT": tls.certificate,
+        "ETCDCTL_KEY": tls.key,
+        "GOMAXPROCS": "2",
+    }
+    Path(options["data-dir"]).mkdir(mode=0o700)  # Without it, the member counts as having lost data.
+    return Unit("etcd", ("sh", str(Path(__file__).with_name("start_etcd.sh"))), environment)

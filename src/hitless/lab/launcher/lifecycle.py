@@ -15,20 +15,22 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.description import LabDescription, LabError, save_description
+from hitless.lab.description import LabDescription, LabError, load_description, save_description
 from hitless.lab.guest.build import build_guest
 from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
 from hitless.lab.launcher.bundles import build_bundles
+from hitless.lab.launcher.clock import build_skew_library
+from hitless.lab.launcher.topology import create_node
 from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
 from hitless.lab.launcher.control import ControlRequest, send_request
-from hitless.lab.launcher.credentials import LabCredentials, create_credentials, save_credentials
+from hitless.lab.launcher.credentials import LabCredentials, create_credentials, load_credentials, save_credentials
 from hitless.lab.launcher.database import seed_databases
 from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.launcher.network import create_trunk
 from hitless.lab.launcher.preflight import check_machine
-from hitless.lab.layout import Layout, expand_scenario
-from hitless.lab.scenario import Scenario
+from hitless.lab.layout import Layout, expand_scenario, plan_added_host
+from hitless.lab.scenario import AddedHost, Scenario
 from hitless.linux import libc
 
 CREDENTIALS_FILE = "credentials.json"
@@ -160,6 +162,7 @@ async def _boot_nodes(
     configuration.configure_clients(description, credentials)
     await asyncio.gather(
         seed_databases(description, credentials),
+        build_skew_library(description),
         asyncio.to_thread(build_guest, directory),
         asyncio.to_thread(build_bundles, description, credentials.release_keys.private),
     )
@@ -184,6 +187,20 @@ async def _populate_cloud(
         save_description(description)
         await readiness.wait_for_guests(description, timeout_s)
     await readiness.wait_for_orchestrator(description, timeout_s)
+    return description
+
+
+async def add_host(directory: Path, host: AddedHost, release: int) -> LabDescription:
+    """Boot one more host on this machine. It is the last node of the returned description."""
+    description = load_description(directory)
+    index = len(description.get_nodes("host"))
+    plan = plan_added_host(description.scenario, index, host)
+    node = create_node(directory, "host", index, description.machine, plan)
+    description = msgspec.structs.replace(description, nodes=(*description.nodes, node))
+    credentials = load_credentials(directory / CREDENTIALS_FILE)
+    configuration.configure_node(description, credentials, node, release)
+    save_description(description)
+    await send_request(directory, ControlRequest("power_on", (node.name,)))
     return description
 
 

@@ -192,6 +192,31 @@ class Fabric:
         if node.host:
             await self._run_on_switch(node.host.rack, "ip", [line])
 
+    async def cut_link(self, node: LabNode, network: Network, direction: str, cut_id: str) -> None:
+        """Drop packets silently. Those of the clients pass, so that they can observe the node."""
+        name = get_link_name(node, network)
+        clients = ", ".join(n.addresses["management"] for n in self._description.get_nodes("client"))
+        rules = {
+            "outbound": f'prerouting priority 0; iifname "{name}" ip daddr != {{ {clients} }}',
+            "inbound": f'postrouting priority 0; oifname "{name}" ip saddr != {{ {clients} }}',
+        }
+        chains = [
+            f"chain {key} {{ type filter hook {rule} drop; }}"
+            for key, rule in rules.items()
+            if direction in ("both", key)
+        ]
+        await self._run_nft(node, network, [f"table ip cut-{cut_id}-{name} {{", *chains, "}"])
+
+    async def restore_link(self, node: LabNode, network: Network, cut_id: str) -> None:
+        line = f"delete table ip cut-{cut_id}-{get_link_name(node, network)}"
+        await self._run_nft(node, network, [line])
+
+    async def _run_nft(self, node: LabNode, network: Network, lines: list[str]) -> None:
+        """Run `lines` in the namespace where the node's link to `network` ends."""
+        rack = node.host.rack if node.host and network == "migration" else None
+        prefix = ("nsenter", f"--net={self._switches[rack]}") if rack else ()
+        await run_program(*prefix, "nft", "-f", "-", lines=lines)
+
     async def set_rack_uplink(self, rack: str, mib_per_s: float) -> None:
         await run_program("tc", "-batch", "-", lines=[format_shaper(rack, mib_per_s)])
         await self._run_on_switch(rack, "tc", [format_shaper("uplink", mib_per_s)])

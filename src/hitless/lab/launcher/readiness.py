@@ -2,19 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
 import httpx
 
 from hitless.database.client import Database
 from hitless.lab.clients import create_api_client, create_operator_client
-from hitless.lab.description import LabDescription, LabError
+from hitless.lab.description import LabDescription, LabError, LabNode
 from hitless.lab.guests import find_silent_addresses
 from hitless.lab.launcher.bundles import get_bundle_path
 from hitless.protocol.bundle import load_bundle
 from hitless.server.client import ApiError
 
 _POLL_INTERVAL_S = 0.2
+_RECENT_MEMBERS_SQL = """SELECT node, component FROM members JOIN heartbeats USING (incarnation)
+WHERE NOT exited AND received_at > now() - make_interval(secs => $1)"""
 
 
 async def wait_until_resolved(get_problem: Callable[[], Awaitable[str]], timeout_s: float) -> None:
@@ -36,39 +38,49 @@ def _format_subjects(subjects: Collection[str], statement: str) -> str:
     return f"{len(subjects)} {statement}: {', '.join(sorted(subjects)[:8])}" if subjects else ""
 
 
-async def wait_for_services(description: LabDescription, timeout_s: float) -> None:
-    """Wait until every member is registered, each replica streams, and each proxy answers."""
+async def wait_for_members(
+    description: LabDescription, nodes: Iterable[LabNode], timeout_s: float
+) -> None:
+    """Wait until each component of `nodes` has sent a heartbeat since this call began."""
     bundle_path = get_bundle_path(description, description.scenario.upgrade.releases[0])
     manifest = load_bundle(bundle_path, description.release_key).manifest
-    expected_members = {
-        f"{node.name}/{component.name}"
-        for node in description.nodes
-        for component in manifest.get_components(node.role)
-    }
-    control_nodes = description.get_nodes("control")
+    missing = {f"{n.name}/{item.name}" for n in nodes for item in manifest.get_components(n.role)}
+    started_at = time.monotonic()
+
+    async def check_members() -> str:
+        rows = await database.fetch(_RECENT_MEMBERS_SQL, time.monotonic() - started_at)
+        missing.difference_update(f"{row['node']}/{row['component']}" for row in rows)
+        return _format_subjects(missing, "members send no heartbeat")
+
     database = Database(description.database)
+    try:
+        await wait_until_resolved(check_members, timeout_s)
+    finally:
+        await database.close()
+
+
+async def wait_for_services(description: LabDescription, timeout_s: float) -> None:
+    """Wait until each replica streams, every member is registered, and each proxy answers."""
+    control_nodes = description.get_nodes("control")
 
     async def check_database() -> str:
         rows = await database.fetch("SELECT application_name FROM pg_stat_replication")
         missing_count = len(control_nodes) - 1 - len(rows)
         return f"{missing_count} database replicas do not stream" if missing_count > 0 else ""
 
-    async def check_members() -> str:
-        rows = await database.fetch("SELECT node, component FROM member_status WHERE reachable")
-        missing = expected_members - {f"{row['node']}/{row['component']}" for row in rows}
-        return _format_subjects(missing, "members have not registered")
-
     async def check_api() -> str:
         for url in (*(f"https://{n.addresses['public']}" for n in control_nodes), ""):
             (await api.get(f"{url}/health/database")).raise_for_status()
         return ""
 
+    database = Database(description.database)
     try:
-        async with create_api_client(description) as api:
-            for check in (check_database, check_members, check_api):
-                await wait_until_resolved(check, timeout_s)
+        await wait_until_resolved(check_database, timeout_s)
     finally:
         await database.close()
+    await wait_for_members(description, description.nodes, timeout_s)
+    async with create_api_client(description) as api:
+        await wait_until_resolved(check_api, timeout_s)
 
 
 async def wait_for_guests(description: LabDescription, timeout_s: float) -> None:

@@ -22,7 +22,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.lab.description import LabError, LabNode, load_description
-from hitless.lab.launcher import node_init
+from hitless.lab.launcher import clock, disks, node_init
 from hitless.lab.launcher.commands import (
     create_namespaces,
     open_descriptor,
@@ -97,7 +97,7 @@ class Supervisor:
         async def run_command(node: LabNode) -> None:
             match request.command:
                 case "power_on":
-                    await self._power_on(node, request.disk)
+                    await self._power_on(node)
                 case "power_off":
                     await self._power_off(node)
                 case "reboot" if boot := self._boots.get(node.name):
@@ -106,15 +106,27 @@ class Supervisor:
                 case "extend_reboot":
                     self._reboot_extensions_s[node.name] += request.value
                 case "save_disk":
-                    await run_program("cp", "-aT", node.disk_directory, _get_old_disk(node))
+                    await disks.save_disk(node)
+                case "replace_disk":
+                    await disks.replace_disk(node, request.disk)
+                case "fill_disk":
+                    disks.fill_disk(node)
+                case "free_disk":
+                    disks.free_disk(node)
+                case "set_clock_offset":
+                    clock.set_clock_offset(node, request.value)
+                case "cut_link":
+                    await self._fabric.cut_link(node, request.network, request.direction, request.cut_id)
+                case "restore_link":
+                    await self._fabric.restore_link(node, request.network, request.cut_id)
 
         await _run_on_nodes(run_command, map(self._description.get_node, request.names))
 
-    async def _power_on(self, node: LabNode, disk: str = "intact") -> None:
+    async def _power_on(self, node: LabNode) -> None:
         if node.name in self._boots or self.stop_requested.is_set():
             return
-        if disk != "intact":
-            await _replace_disk(node, disk)
+        if self._description.scenario.uses_action("fill_disk"):
+            await disks.mount_limited_disk(node)
         boot_id = str(uuid.uuid4())
         arguments = (node.directory, self._description.directory, boot_id)
         with open(node.log_directory / "init.log", "ab") as log, create_namespaces():
@@ -126,6 +138,7 @@ class Supervisor:
             )
         watcher = self._tasks.spawn(self._watch_node(node, process))
         self._boots[node.name] = _Boot(process, boot_id, watcher)
+        node.init_directory.unlink(missing_ok=True)  # Left by a machine that lost power.
         node.init_directory.symlink_to(self._proc_directory / str(process.pid))
         _record_power_event(node, "boot", boot_id)
         await self._fabric.connect_node(node, process.pid)
@@ -180,17 +193,6 @@ async def _run_on_nodes(
             await function(node)
 
     await asyncio.gather(*map(run_on_node, list(nodes)))
-
-
-def _get_old_disk(node: LabNode) -> Path:
-    return Path(node.directory, "old-disk")
-
-
-async def _replace_disk(node: LabNode, disk: str) -> None:
-    for path in node.disk_directory.iterdir():
-        await asyncio.to_thread(shutil.rmtree if path.is_dir() else os.unlink, path)
-    if disk == "old":
-        await run_program("cp", "-aT", _get_old_disk(node), node.disk_directory)
 
 
 def _record_power_event(node: LabNode, event: str, boot_id: str) -> None:

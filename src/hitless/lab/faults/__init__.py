@@ -1,0 +1,1 @@
+"""Turns the events of an upgrade into the faults that a scenario asks for."""

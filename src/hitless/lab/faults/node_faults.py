@@ -1,0 +1,137 @@
+"""The mechanisms of the faults that act inside one node."""
+
+import contextlib
+import os
+import signal
+import socket
+import ssl
+import asyncio
+import asyncpg
+import uuid
+from collections.abc import AsyncIterator, Iterator, Sequence
+from pathlib import Path
+
+from hitless.database.client import Database
+from hitless.database.config import DatabaseConfig
+from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabNode
+from hitless.lab.faults.targets import ProcessHandles, Victim
+from hitless.lab.launcher.bundles import get_bundle_path
+from hitless.lab.launcher.commands import run_program
+from hitless.lab.launcher.control import ControlRequest, send_request
+from hitless.lab.launcher.node_init import HOLD_FILE_PREFIX
+from hitless.lab.processes import LabProcess, list_node_processes
+from hitless.node.client import NodeClient
+from hitless.protocol.bundle import load_bundle
+from hitless.rpc.tls import TlsConfig, create_context
+
+_UNITS = frozenset(("node_agent", "server", "patroni", "etcd", "haproxy", "nbdkit"))
+_TCP_ESTABLISHED = "01"
+
+
+@contextlib.contextmanager
+def prevent_restart(victim: Victim) -> Iterator[None]:
+    """Keep the processes of `victim` from being restarted during the block.
+
+    The node's init holds its own units back. Any other supervisor is stopped meanwhile.
+    """
+    names = {process.component for process in victim.processes}
+    root = victim.node.init_directory / "root"
+    hold_paths = [Path(f"{root}{HOLD_FILE_PREFIX}{name}") for name in names & _UNITS]
+    supervisor_names = {"patroni"} if "postgres" in names else set()
+    if any(process.release for process in victim.processes):
+        supervisor_names.add("node_agent")
+    processes = list_node_processes(victim.node)
+    supervisors = ProcessHandles(victim.node, (p for p in processes if p.component in supervisor_names))
+    supervisors.send_signal(signal.SIGSTOP)
+    for path in hold_paths:
+        path.touch()
+    try:
+        yield
+    finally:
+        supervisors.send_signal(signal.SIGCONT)
+        supervisors.close()
+        for path in hold_paths:
+            path.unlink(missing_ok=True)
+
+
+async def reset_connections(node: LabNode, processes: Sequence[LabProcess] | None) -> None:
+    """Abort the TCP connections of `processes`, or all of those on the management network."""
+    inodes = set()
+    for process in processes or ():
+        for path in (node.proc_directory / str(process.pid)).glob("fd/*"):
+            with contextlib.suppress(OSError):
+                inodes.add(os.readlink(path).removeprefix("socket:[").removesuffix("]"))
+    terms = []
+    for line in (node.init_directory / "net/tcp").read_text().splitlines()[1:]:
+        fields = line.split()
+        local, remote = map(_parse_endpoint, fields[1:3])
+        is_management = local.partition(":")[0] == node.addresses.get("management")
+        is_selected = is_management if processes is None else fields[9] in inodes
+        if fields[3] == _TCP_ESTABLISHED and is_selected:
+            terms.append(f"( src {local} dst {remote} )")
+    # The kernel limits the size of one filter.
+    for start in range(0, len(terms), 100):
+        expression = " or ".join(terms[start : start + 100])
+        await run_program(*node.command_prefix, "ss", "--kill", "--tcp", "--numeric", expression)
+
+
+def _parse_endpoint(field: str) -> str:
+    address, port = field.split(":")
+    return f"{socket.inet_ntoa(bytes.fromhex(address)[::-1])}:{int(port, 16)}"
+
+
+async def switch_release(description: LabDescription, node: LabNode, release: int, epoch: int) -> int:
+    """Switch `node` behind the orchestrator's back, and return the release that it had selected."""
+    directory = description.get_local_nodes("control")[0].config_directory
+    tls = TlsConfig(*(str(directory / name) for name in ("authority.crt", "server.crt", "server.key")))
+    address = f"{node.addresses['management']}:{NODE_AGENT_PORT}"
+    client = NodeClient(
+        lambda _: asyncio.sleep(0, address),
+        create_context(tls, server_side=False),
+        lambda: asyncio.sleep(0, epoch),
+    )
+    try:
+        previous = max((await client.get_status(node.name)).selected.values())
+        bundle = load_bundle(get_bundle_path(description, release), description.release_key)
+        await client.stage(node.name, bundle)
+        await client.switch(node.name, f"fault-{uuid.uuid4()}", str(release))
+    finally:
+        client.close()
+    return int(previous)
+
+
+@contextlib.asynccontextmanager
+async def hold_table_lock(config: DatabaseConfig) -> AsyncIterator[None]:
+    """Keep a read transaction open on the table that every release changes, as a backup would."""
+    database = Database(config)
+    try:
+        (row,) = await database.fetch("SELECT host(inet_server_addr()), inet_server_port()")
+    finally:
+        await database.close()
+    connection = await asyncpg.connect(
+        host=row[0],
+        port=row[1],
+        user=config.user,
+        password=Path(config.password_file).read_text().strip(),
+        database=config.name,
+        ssl=ssl.create_default_context(cafile=config.authority),
+    )
+    try:
+        await connection.execute("BEGIN; SELECT FROM servers LIMIT 1")
+        yield
+    finally:
+        connection.terminate()
+
+
+async def save_old_disks(description: LabDescription) -> None:
+    """Copy every node's disk. A control node is stopped meanwhile, so its copy is consistent."""
+    directory = description.directory
+    for node in description.get_local_nodes("control"):
+        with contextlib.closing(ProcessHandles(node, list_node_processes(node))) as handles:
+            handles.send_signal(signal.SIGSTOP)
+            try:
+                await send_request(directory, ControlRequest("save_disk", (node.name,)))
+            finally:
+                handles.send_signal(signal.SIGCONT)
+    names = tuple(node.name for node in description.get_local_nodes() if node.role != "control")
+    await send_request(directory, ControlRequest("save_disk", names))

@@ -1,0 +1,190 @@
+"""Finds the nodes and processes that a fault's target names."""
+
+import contextlib
+import os
+import random
+import signal
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from hitless.database.client import Database
+from hitless.lab.description import LabDescription, LabNode
+from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
+from hitless.lab.processes import LabProcess, list_node_processes
+from hitless.lab.scenario import Fault, Target
+from hitless.server.client import OperatorClient
+
+WHOLE_NODE = "node"  # As a component: every process of the node but its guests.
+_COMPONENT_ROLES = {
+    **dict.fromkeys(("compute_agent", "storage_agent", "hypervisor"), ("host",)),
+    **dict.fromkeys(("storage", "nbdkit"), ("storage",)),
+    "network_agent": ("network", "host"),
+    "node_agent": ("control", "network", "host"),
+    WHOLE_NODE: ("control", "network", "host", "storage"),
+}
+_PROCESS_NAMES = {ORCHESTRATOR: "server", DATABASE: "postgres", "storage": "nbdkit"}
+
+
+class Victim(NamedTuple):
+    node: LabNode
+    component: str
+    processes: list[LabProcess]  # PIDs are those of the node's own namespace.
+
+
+class ProcessHandles:
+    """Signals reach these very processes, even after their PIDs are reused."""
+
+    def __init__(self, node: LabNode, processes: Iterable[LabProcess]) -> None:
+        self._descriptors = []
+        for process in processes:
+            with contextlib.suppress(FileNotFoundError):
+                path = node.proc_directory / str(process.pid)
+                self._descriptors.append(os.open(path, os.O_RDONLY))
+
+    def send_signal(self, number: int) -> bool:
+        """Return whether any of the processes still existed."""
+        is_delivered = False
+        for descriptor in self._descriptors:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(descriptor, number)
+                is_delivered = True
+        return is_delivered
+
+    def close(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.pop())
+
+
+class TargetResolver:
+    def __init__(
+        self,
+        description: LabDescription,
+        translator: EventTranslator,
+        operator: OperatorClient,
+        database: Database,
+    ) -> None:
+        self.description = description
+        self._translator = translator
+        self._operator = operator
+        self._database = database
+        self._generator = random.Random(f"targets-{description.scenario.seed}")
+
+    def get_release(self, release: int | str) -> int:
+        """Resolve "old" and "new", which keep their meaning in a rollback."""
+        if isinstance(release, int):
+            return release
+        plan, releases = self._translator.plan, self.description.scenario.upgrade.releases[:2]
+        if plan:
+            releases = (int(plan.source_release), int(plan.target_release))
+        return min(releases) if release == "old" else max(releases)
+
+    async def find_nodes(self, fault: Fault, event: LabEvent) -> list[LabNode]:
+        """Return a whole rack if the target names only that, and otherwise at most one node."""
+        target = fault.target or Target()
+        if target.release and (victim := await self.find_victim(fault, event)):
+            return [victim.node]
+        nodes = [] if target.release else await self._list_candidates(target, event)
+        is_whole_rack = target.rack is not None and target == Target(rack=target.rack)
+        return nodes if is_whole_rack else nodes[:1]
+
+    async def find_victim(self, fault: Fault, event: LabEvent) -> Victim | None:
+        target = fault.target or Target()
+        release = self.get_release(target.release) if target.release else None
+        component = _get_component(target, event)
+        for node in await self._list_candidates(target, event):
+            processes = [item for item in list_node_processes(node) if item.component != "guest"]
+            if component == WHOLE_NODE:
+                return Victim(node, "", processes)
+            name = _PROCESS_NAMES.get(component, component)
+            matches = [
+                process
+                for process in processes
+                if process.component
+                and name in ("", process.component)
+                and release in (None, process.release)
+            ]
+            if matches:
+                return self._choose_process(node, matches, processes)
+        return None
+
+    def _choose_process(
+        self, node: LabNode, matches: list[LabProcess], processes: list[LabProcess]
+    ) -> Victim:
+        name = self._generator.choice(sorted({process.component for process in matches}))
+        matches = [process for process in matches if process.component == name]
+        if name == "postgres":
+            return Victim(node, DATABASE, [p for p in processes if _is_postgres(node, p)])
+        if name == "nbdkit":
+            return Victim(node, "storage", [self._generator.choice(matches)])
+        # Of a process and its successor, the older one serves.
+        chosen = min(matches, key=lambda process: process.start_ticks)
+        if name == "hypervisor" and any(
+            item.component == name and item.start_ticks < chosen.start_ticks for item in processes
+        ):
+            name = "successor"
+        return Victim(node, ORCHESTRATOR if name == "server" else name, [chosen])
+
+    async def _list_candidates(self, target: Target, event: LabEvent) -> list[LabNode]:
+        """Return the matching nodes in the order in which to try them."""
+        component = _get_component(target, event)
+        nodes = [node for node in self.description.get_local_nodes() if node.role != "client"]
+        if component:
+            roles = _COMPONENT_ROLES.get(component, ("control",))
+            nodes = [node for node in nodes if node.role in roles]
+        for role, index in (
+            ("host", target.host),
+            ("network", target.network_node),
+            ("control", target.control_node),
+            ("storage", target.storage_node),
+        ):
+            nodes = [node for node in nodes if index is None or node.name == f"{role}-{index}"]
+        if target.rack is not None:
+            nodes = [node for node in nodes if node.host and node.host.rack == f"rack-{target.rack}"]
+        if target.guest:
+            hosts = self._find_guest_hosts(target.guest)
+            nodes = [node for node in nodes if node.name in hosts]
+        if component in (ORCHESTRATOR, DATABASE) and target.control_node is None:
+            name = await (self._find_primary() if component == DATABASE else self._find_leader())
+            nodes = [node for node in nodes if node.name == name]
+        self._generator.shuffle(nodes)
+        completed, is_rollback = self._translator.completed_nodes, self._is_rollback()
+        expects_completed = (target.release == "new") != is_rollback
+
+        def get_rank(node: LabNode) -> tuple[bool, bool]:
+            is_unlikely = bool(target.release) and (node.name in completed) != expects_completed
+            # The subject of a *_done_ratio is already done, so a target does not prefer it.
+            is_subject = node.name == event.node and (target == Target() or "_done_" not in event.name)
+            return not is_subject, is_unlikely
+
+        return sorted(nodes, key=get_rank)
+
+    def _is_rollback(self) -> bool:
+        return self._translator.operation == "rollback"
+
+    async def _find_leader(self) -> str:
+        return (await self._operator.get_leader()).name
+
+    async def _find_primary(self) -> str:
+        (row,) = await self._database.fetch("SELECT host(inet_server_addr())")
+        nodes = self.description.get_nodes("control")
+        return next(node.name for node in nodes if node.addresses["management"] == row[0])
+
+    def _find_guest_hosts(self, name: str) -> set[str]:
+        guest_ids = {item.guest_id for item in self.description.guests if item.plan.named_guest == name}
+        return {
+            process.node
+            for node in self.description.get_local_nodes("host")
+            for process in list_node_processes(node)
+            if process.guest_id in guest_ids
+        }
+
+
+def _is_postgres(node: LabNode, process: LabProcess) -> bool:
+    try:
+        return (node.proc_directory / f"{process.pid}/comm").read_text() == "postgres\n"
+    except OSError:
+        return False
+
+
+def _get_component(target: Target, event: LabEvent) -> str:
+    return event.component if target == Target() else target.component or ""
