@@ -4,9 +4,9 @@ import asyncio
 import os
 import secrets
 import sys
-from importlib import resources
 import time
 from collections.abc import Callable
+from importlib import resources
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -68,7 +68,9 @@ def lab() -> None:
 
 def _create_progress_printer() -> Callable[[str], None]:
     started_at = time.monotonic()
-    return lambda message: print(f"{time.monotonic() - started_at:6.1f} s  {message}", file=sys.stderr)
+    return lambda message: print(
+        f"{time.monotonic() - started_at:6.1f} s  {message}", file=sys.stderr
+    )
 
 
 def _read_scenario(path: Path, seed: int | None) -> Scenario:

@@ -85,7 +85,9 @@ def list_node_processes(node: LabNode) -> list[LabProcess]:
     return [process for process in processes if process]
 
 
-def _identify_process(node: str, pid: int, proc_directory: Path = Path("/proc")) -> LabProcess | None:
+def _identify_process(
+    node: str, pid: int, proc_directory: Path = Path("/proc")
+) -> LabProcess | None:
     directory = proc_directory / str(pid)
     fields = (directory / "stat").read_bytes().rpartition(b") ")[2].split()
     if fields[0] == b"Z":

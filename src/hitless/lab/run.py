@@ -18,7 +18,6 @@ from hitless.lab.faults.node_faults import save_old_disks
 from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
 from hitless.lab.launcher import readiness
-from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
@@ -67,7 +66,9 @@ class _ScenarioRun:
     async def aclose(self) -> None:
         await self._tasks.cancel()
         await self._schedule.close()
-        await asyncio.gather(self._observation.close(), self._client.close(), self._database.close())
+        await asyncio.gather(
+            self._observation.close(), self._client.close(), self._database.close()
+        )
 
     async def execute(self, show_status: ShowStatus | None) -> Report:
         description, schedule = self._description, self._schedule
@@ -89,7 +90,9 @@ class _ScenarioRun:
         report = await self._observation.finish(final_state, schedule.list_outcomes(), unfired_ids)
         violations += report.violations
         invalid_reasons = schedule.errors + report.invalid_reasons
-        result = decide_result(violations, invalid_reasons) if report.result != "invalid" else "invalid"
+        result = (
+            decide_result(violations, invalid_reasons) if report.result != "invalid" else "invalid"
+        )
         return msgspec.structs.replace(
             report, result=result, violations=violations, invalid_reasons=invalid_reasons
         )

@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from hitless.database.client import Database
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults import node_faults
 from hitless.lab.faults.events import LabEvent
@@ -47,9 +46,8 @@ class FaultInjector:
         return self._targets.description
 
     async def inject_fault(self, fault: Fault, event: LabEvent) -> Injection | None:
-        method: Callable[[Fault, LabEvent], Awaitable[Injection | None]]
-        method = getattr(self, f"_inject_{fault.action}")
-        return await method(fault, event)
+        injection: Injection | None = await getattr(self, f"_inject_{fault.action}")(fault, event)
+        return injection
 
     def _record_start(
         self, fault: Fault, nodes: Sequence[LabNode] = (), component: str = "", network: str = ""
@@ -208,7 +206,9 @@ class FaultInjector:
             return None
         self._record_start(fault, nodes)
         await self._send_request("set_clock_offset", nodes, value=fault.offset_s)
-        return self._finish_later(fault, lambda: self._send_request("set_clock_offset", nodes), nodes)
+        return self._finish_later(
+            fault, lambda: self._send_request("set_clock_offset", nodes), nodes
+        )
 
     async def _inject_restart_with_release(self, fault: Fault, event: LabEvent) -> Injection | None:
         nodes = await self._targets.find_nodes(fault, event)

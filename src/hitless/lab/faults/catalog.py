@@ -42,7 +42,9 @@ def _draw_faults(scenario: Scenario) -> list[Fault]:
         action, target, options = choice = generator.choice(choices)
         may_reduce_quorum = may_reduce_quorum and choice not in quorum_choices
         if action not in ("sigkill", "reset_connections"):
-            options = {"duration_s": round(generator.uniform(*settings.duration_range_s), 1)} | options
+            options = {
+                "duration_s": round(generator.uniform(*settings.duration_range_s), 1)
+            } | options
         trigger = _draw_trigger(generator, (index + generator.random()) / settings.count)
         name = f"random-{index}-{action}-{target.component or 'node'}"
         faults.append(Fault(name, trigger, action, target, **options))

@@ -1,15 +1,16 @@
 """The mechanisms of the faults that act inside one node."""
 
+import asyncio
 import contextlib
 import os
 import signal
 import socket
 import ssl
-import asyncio
-import asyncpg
 import uuid
 from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
+
+import asyncpg
 
 from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
@@ -41,7 +42,9 @@ def prevent_restart(victim: Victim) -> Iterator[None]:
     if any(process.release for process in victim.processes):
         supervisor_names.add("node_agent")
     processes = list_node_processes(victim.node)
-    supervisors = ProcessHandles(victim.node, (p for p in processes if p.component in supervisor_names))
+    supervisors = ProcessHandles(
+        victim.node, (p for p in processes if p.component in supervisor_names)
+    )
     supervisors.send_signal(signal.SIGSTOP)
     for path in hold_paths:
         path.touch()
@@ -80,10 +83,14 @@ def _parse_endpoint(field: str) -> str:
     return f"{socket.inet_ntoa(bytes.fromhex(address)[::-1])}:{int(port, 16)}"
 
 
-async def switch_release(description: LabDescription, node: LabNode, release: int, epoch: int) -> int:
+async def switch_release(
+    description: LabDescription, node: LabNode, release: int, epoch: int
+) -> int:
     """Switch `node` behind the orchestrator's back, and return the release that it had selected."""
     directory = description.get_local_nodes("control")[0].config_directory
-    tls = TlsConfig(*(str(directory / name) for name in ("authority.crt", "server.crt", "server.key")))
+    tls = TlsConfig(
+        *(str(directory / name) for name in ("authority.crt", "server.crt", "server.key"))
+    )
     address = f"{node.addresses['management']}:{NODE_AGENT_PORT}"
     client = NodeClient(
         lambda _: asyncio.sleep(0, address),

@@ -72,7 +72,9 @@ class FaultSchedule:
                     self._tasks.spawn(self._run_fault(state, event))
 
     def is_waiting_for(self, name: EventName) -> bool:
-        return any(item.is_armed and item.fault.when.event == name for item in self._states.values())
+        return any(
+            item.is_armed and item.fault.when.event == name for item in self._states.values()
+        )
 
     @property
     def is_settled(self) -> bool:

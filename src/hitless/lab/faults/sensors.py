@@ -41,7 +41,9 @@ async def watch_migration(
             ratio = byte_count / (record.memory_mib << 20)
             guest_id = record.move.guest_id
             schedule.publish_event(
-                LabEvent("migration_copied_ratio", source.name, "hypervisor", ratio, guest_id=guest_id)
+                LabEvent(
+                    "migration_copied_ratio", source.name, "hypervisor", ratio, guest_id=guest_id
+                )
             )
 
 

@@ -139,7 +139,9 @@ class TargetResolver:
         ):
             nodes = [node for node in nodes if index is None or node.name == f"{role}-{index}"]
         if target.rack is not None:
-            nodes = [node for node in nodes if node.host and node.host.rack == f"rack-{target.rack}"]
+            nodes = [
+                node for node in nodes if node.host and node.host.rack == f"rack-{target.rack}"
+            ]
         if target.guest:
             hosts = self._find_guest_hosts(target.guest)
             nodes = [node for node in nodes if node.name in hosts]
@@ -153,7 +155,9 @@ class TargetResolver:
         def get_rank(node: LabNode) -> tuple[bool, bool]:
             is_unlikely = bool(target.release) and (node.name in completed) != expects_completed
             # The subject of a *_done_ratio is already done, so a target does not prefer it.
-            is_subject = node.name == event.node and (target == Target() or "_done_" not in event.name)
+            is_subject = node.name == event.node and (
+                target == Target() or "_done_" not in event.name
+            )
             return not is_subject, is_unlikely
 
         return sorted(nodes, key=get_rank)
@@ -170,7 +174,9 @@ class TargetResolver:
         return next(node.name for node in nodes if node.addresses["management"] == row[0])
 
     def _find_guest_hosts(self, name: str) -> set[str]:
-        guest_ids = {item.guest_id for item in self.description.guests if item.plan.named_guest == name}
+        guest_ids = {
+            item.guest_id for item in self.description.guests if item.plan.named_guest == name
+        }
         return {
             process.node
             for node in self.description.get_local_nodes("host")

@@ -2,9 +2,11 @@
 
 from pathlib import Path
 
+import msgspec
+
 from hitless.lab.description import LabDescription
 from hitless.lab.launcher.node_init import NODE_MOUNT
-from hitless.protocol.bundle import pack_bundle
+from hitless.protocol.bundle import MANIFEST_PATH, pack_bundle
 from hitless.protocol.manifest import Reboot
 from hitless.releases.build import collect_bundle_files, list_release_numbers
 
@@ -22,6 +24,14 @@ reboot) kill -INT 1 ;;
 *) exit 2 ;;
 esac
 """
+_DEFECTS = {
+    "fails_to_start": ("compute_agent", "import os\nos._exit(1)\n"),
+    "drops_packets": (
+        "hypervisor",
+        "from hitless.cloud.hypervisor.relay import PacketPath\n"
+        "PacketPath.inject = lambda self, packet: None\n",
+    ),
+}
 _BOOT_ALLOWANCE_S = 2  # Between the end of reboot_duration_s and the services being ready.
 _REBOOT_TIMEOUT_MARGIN_S = 60
 
@@ -34,7 +44,20 @@ def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
     Path(description.bundle_directory).mkdir()
     for release in list_release_numbers():
         files = collect_bundle_files(release, _plan_reboot(description, release))
+        upgrade = description.scenario.upgrade
+        if upgrade.defect and release == upgrade.releases[1]:
+            _add_defect(files, *_DEFECTS[upgrade.defect])
         get_bundle_path(description, release).write_bytes(pack_bundle(files, private_key_pem))
+
+
+def _add_defect(files: dict[str, bytes], component_name: str, source: str) -> None:
+    """Make that component's interpreter run `source` at its start."""
+    files["defect/sitecustomize.py"] = source.encode()
+    manifest = msgspec.toml.decode(files[MANIFEST_PATH])
+    for component in manifest["components"]:
+        if component["name"] == component_name:
+            component["environment"]["PYTHONPATH"] += ":{bundle}/defect"
+    files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
 
 
 def _plan_reboot(description: LabDescription, release: int) -> Reboot | None:

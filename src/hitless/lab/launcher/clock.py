@@ -1,4 +1,4 @@
-"""Skews the wall clock of a node's dynamically linked programs, which is all but etcd and guests."""
+"""Skews the wall clock of a node's dynamically linked programs."""
 
 import os
 import struct
@@ -17,7 +17,11 @@ async def build_skew_library(description: LabDescription) -> None:
         await run_program(
             *("gcc", "-O2", "-shared", "-fPIC", "-D_GNU_SOURCE", "-Wall", "-Wextra"),
             f'-DOFFSET_FILE="{NODE_MOUNT}/config/{_OFFSET_FILE}"',
-            *("-o", Path(description.directory, _LIBRARY), Path(__file__).with_name("clock_skew.c")),
+            *(
+                "-o",
+                Path(description.directory, _LIBRARY),
+                Path(__file__).with_name("clock_skew.c"),
+            ),
         )
 
 

@@ -19,7 +19,19 @@ LOG_FILE = "supervisor.log"
 
 class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     command: Literal[
-        "power_on", "power_off", "reboot", "extend_reboot", "set_rack_uplink", "save_disk", "replace_disk", "fill_disk", "free_disk", "cut_link", "restore_link", "set_clock_offset", "stop",
+        "power_on",
+        "power_off",
+        "reboot",
+        "extend_reboot",
+        "set_rack_uplink",
+        "save_disk",
+        "replace_disk",
+        "fill_disk",
+        "free_disk",
+        "cut_link",
+        "restore_link",
+        "set_clock_offset",
+        "stop",
     ]
     names: tuple[str, ...] = ()  # Of nodes, or of racks.
     value: float = 0  # MiB/s for set_rack_uplink, otherwise seconds.

@@ -58,7 +58,9 @@ async def seed_databases(description: LabDescription, credentials: LabCredential
             "pass_fds": [descriptor],
         }
         initdb_options = ("--no-sync", "--locale=C", "--encoding=UTF8", "--auth=reject")
-        await run_program(POSTGRES_BIN_DIRECTORY / "initdb", data_option, *initdb_options, **options)
+        await run_program(
+            POSTGRES_BIN_DIRECTORY / "initdb", data_option, *initdb_options, **options
+        )
         for database, statements in _list_seed_statements(description, credentials).items():
             # With -j, a semicolon and an empty line end a statement.
             await run_program(
@@ -198,7 +200,9 @@ def _get_postgres_settings(
 def configure_etcd(description: LabDescription, credentials: LabCredentials, node: LabNode) -> Unit:
     address, authority = node.addresses["management"], credentials.etcd_authority
     credential = issue_certificate(authority, node.name, "etcd", [address])
-    tls = write_credential(node.config_directory / "etcd", "etcd", credential, authority.certificate)
+    tls = write_credential(
+        node.config_directory / "etcd", "etcd", credential, authority.certificate
+    )
     peer_urls = {
         peer.name: f"https://{peer.addresses['management']}:{_ETCD_PEER_PORT}"
         for peer in description.get_nodes("control")
@@ -234,5 +238,7 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
         "ETCDCTL_KEY": tls.key,
         "GOMAXPROCS": "2",
     }
-    Path(options["data-dir"]).mkdir(mode=0o700)  # Without it, the member counts as having lost data.
+    Path(options["data-dir"]).mkdir(
+        mode=0o700
+    )  # Without it, the member counts as having lost data.
     return Unit("etcd", ("sh", str(Path(__file__).with_name("start_etcd.sh"))), environment)

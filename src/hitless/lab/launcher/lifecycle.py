@@ -21,14 +21,19 @@ from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
 from hitless.lab.launcher.bundles import build_bundles
 from hitless.lab.launcher.clock import build_skew_library
-from hitless.lab.launcher.topology import create_node
 from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
 from hitless.lab.launcher.control import ControlRequest, send_request
-from hitless.lab.launcher.credentials import LabCredentials, create_credentials, load_credentials, save_credentials
+from hitless.lab.launcher.credentials import (
+    LabCredentials,
+    create_credentials,
+    load_credentials,
+    save_credentials,
+)
 from hitless.lab.launcher.database import seed_databases
 from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.launcher.network import create_trunk
 from hitless.lab.launcher.preflight import check_machine
+from hitless.lab.launcher.topology import create_node
 from hitless.lab.layout import Layout, expand_scenario, plan_added_host
 from hitless.lab.scenario import AddedHost, Scenario
 from hitless.linux import libc

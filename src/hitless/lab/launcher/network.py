@@ -195,7 +195,9 @@ class Fabric:
     async def cut_link(self, node: LabNode, network: Network, direction: str, cut_id: str) -> None:
         """Drop packets silently. Those of the clients pass, so that they can observe the node."""
         name = get_link_name(node, network)
-        clients = ", ".join(n.addresses["management"] for n in self._description.get_nodes("client"))
+        clients = ", ".join(
+            n.addresses["management"] for n in self._description.get_nodes("client")
+        )
         rules = {
             "outbound": f'prerouting priority 0; iifname "{name}" ip daddr != {{ {clients} }}',
             "inbound": f'postrouting priority 0; oifname "{name}" ip saddr != {{ {clients} }}',

@@ -9,7 +9,6 @@ import collections
 import contextlib
 import json
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -26,7 +25,6 @@ from hitless.lab.launcher import clock, disks, node_init
 from hitless.lab.launcher.commands import (
     create_namespaces,
     open_descriptor,
-    run_program,
     wait_for_exit,
 )
 from hitless.lab.launcher.control import ControlRequest
@@ -116,7 +114,9 @@ class Supervisor:
                 case "set_clock_offset":
                     clock.set_clock_offset(node, request.value)
                 case "cut_link":
-                    await self._fabric.cut_link(node, request.network, request.direction, request.cut_id)
+                    await self._fabric.cut_link(
+                        node, request.network, request.direction, request.cut_id
+                    )
                 case "restore_link":
                     await self._fabric.restore_link(node, request.network, request.cut_id)
 
