@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from hitless.cloud.hypervisor.messages import WatchGuests
+from hitless.cloud.hypervisor.migration.stream import CONGESTION_CONTROL
 from hitless.lab.guest.build import build_guest
 from hitless.lab.guest.protocol import Operation, Workload
 from hitless.linux.namespaces import enter_network_namespace
@@ -39,7 +40,9 @@ def measure_plain_tls(source, destination, size_mib):
     receiver = multiprocessing.Process(target=receive_plain_tls, args=arguments)
     receiver.start()
     with listener, enter_network_namespace(source.namespace):
-        connection = socket.create_connection(listener.getsockname())
+        connection = socket.socket()  # After the fork: the receiver's copy would withhold the EOF.
+        connection.setsockopt(socket.SOL_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
+        connection.connect(listener.getsockname())
     context = create_context(source.config.tls, server_side=False)
     content = bytes(MIB)
     with context.wrap_socket(connection, server_hostname=destination.name) as stream:
@@ -96,7 +99,9 @@ async def measure_pauses(guest_path, migration_count):
                     raise SystemExit(f"the migration failed: {outcome}")
                 for guest, client in ((spec, load), (neighbour, other_load)):
                     trips = client.round_trips_s.items()
-                    recent = (trip for index, trip in trips if client.ping_times[index] > start_time)
+                    recent = (
+                        trip for index, trip in trips if client.ping_times[index] > start_time
+                    )
                     pauses_ms[guest].append(max(recent) * 1000)
         for name, values in zip(("migrating", "neighbour"), pauses_ms.values(), strict=True):
             median = statistics.median(values)
@@ -105,7 +110,7 @@ async def measure_pauses(guest_path, migration_count):
 
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--memory-mib", type=int, default=2048)
+    parser.add_argument("--memory-mib", type=int, default=1024)
     parser.add_argument("--repeat-count", type=int, default=4)
     parser.add_argument("--pause-count", type=int, default=40)
     arguments = parser.parse_args()

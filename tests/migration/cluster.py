@@ -38,7 +38,7 @@ MIGRATION_PORT = 7200
 PATCHED_PROGRAM = """
 import os, runpy, signal
 from hitless.cloud.hypervisor import guests
-from hitless.cloud.hypervisor.migration import destination, forwarding, record, sockets, switchover
+from hitless.cloud.hypervisor.migration import destination, parking, record, sockets
 from hitless.linux import tcp_repair
 
 def intercept(owner, name, action, after=False):

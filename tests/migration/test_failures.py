@@ -41,7 +41,7 @@ FAILURES = {
     ),
     "destination dies before the resume": (
         DESTINATION,
-        "destination, 'resume_guest', die",
+        "parking, 'resume_guest', die",
         "switched",
     ),
 }

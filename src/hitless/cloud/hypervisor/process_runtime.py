@@ -18,6 +18,7 @@ from hitless.cloud.hypervisor import transfer
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GUEST_KEY_PREFIX, GuestTable
 from hitless.cloud.hypervisor.migration.engine import MigrationEngine
+from hitless.cloud.hypervisor.migration.process import ProcessMethod
 from hitless.cloud.hypervisor.nbd import CONNECTION_KEY_PREFIX
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import (
@@ -38,7 +39,7 @@ class ProcessRuntime:
     def __init__(self, context: RuntimeContext, command: Sequence[str]) -> None:
         self._codec = context.state_codec
         self._table = GuestTable(context, command)
-        self._migrations = MigrationEngine(self._table)
+        self._migrations = MigrationEngine(self._table, ProcessMethod(self._table))
         self._adopted = False  # The table came from another process, and has not run yet.
         for version in self._codec.formats_by_version:  # The first use of a type is slow.
             for value in (GuestInventory(()), VolumeSnapshot(())):

@@ -9,17 +9,12 @@ import ssl
 
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
-from hitless.cloud.hypervisor.migration import pages, sockets
 from hitless.cloud.hypervisor.migration.messages import (
-    Accepted,
-    Checkpoint,
-    EndRound,
     Forward,
     Hello,
-    Pages,
     Refused,
 )
-from hitless.cloud.hypervisor.migration.parking import park_guest, resume_guest
+from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.record import get_record, save_stage
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.messages import MigrationReport
@@ -28,11 +23,10 @@ from hitless.rpc.tls import Identity, create_context
 
 MAX_HANDSHAKE_COUNT = 32
 _MAX_HELLO_BYTES = 1024
-_PARK_TIMEOUT_S = 5.0
 _log = logging.getLogger(__name__)
 
 
-def start_incoming_guest(table: GuestTable, guest: Guest) -> None:
+def start_incoming_guest(table: GuestTable, method: MigrationMethod, guest: Guest) -> None:
     """Act on the source's decision to switch. Repeating this has no effect."""
     record = get_record(guest)
     if record is None or record.stage != "ready":
@@ -40,7 +34,7 @@ def start_incoming_guest(table: GuestTable, guest: Guest) -> None:
     guest.state = "running"
     guest.migration_report = MigrationReport(record.migration_id, "switched")
     save_stage(table, guest, "running")
-    resume_guest(guest)
+    method.resume_guest(guest)
     guest.outbound.release()
     guest.inbound.release()
 
@@ -48,8 +42,9 @@ def start_incoming_guest(table: GuestTable, guest: Guest) -> None:
 class Receiver:
     """Listens while this host is the destination of a migration."""
 
-    def __init__(self, table: GuestTable) -> None:
+    def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
         self._table = table
+        self._method = method
         self._listeners: dict[str, socket.socket] = {}
         self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
         self._tls_context: ssl.SSLContext | None = None
@@ -98,12 +93,14 @@ class Receiver:
             self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
             stream.disable_timeout()
             if hello.purpose == "copy":
-                await self._receive_guest(stream, guest)
+                save_stage(self._table, guest, "receiving")
+                await self._method.receive_guest(stream, guest)
+                save_stage(self._table, guest, "ready")
             while True:
-                request = await stream.run(functools.partial(_accept_and_receive, stream))
+                request = await stream.run(stream.accept_and_receive)
                 if not isinstance(request, Forward):
                     raise ValueError(f"expected Forward, received {type(request).__name__}")
-                start_incoming_guest(self._table, guest)
+                start_incoming_guest(self._table, self._method, guest)
                 for packet in request.packets:
                     guest.inbound.inject(packet)
         except ConnectionError as error:
@@ -138,31 +135,3 @@ class Receiver:
         ):
             raise ValueError(f"cannot {hello.purpose} in stage {record.stage}")
         return guest
-
-    async def _receive_guest(self, stream: Stream, guest: Guest) -> None:
-        save_stage(self._table, guest, "receiving")
-        async with asyncio.timeout(_PARK_TIMEOUT_S):
-            await park_guest(guest)  # It has started, so that takes no time in the pause.
-        await stream.run(functools.partial(_receive_state, stream, guest))
-        async with asyncio.timeout(_PARK_TIMEOUT_S):
-            await park_guest(guest)  # It has installed the sockets.
-        save_stage(self._table, guest, "ready")
-
-
-def _accept_and_receive(stream: Stream) -> object:
-    stream.send(Accepted())
-    return stream.receive()
-
-
-def _receive_state(stream: Stream, guest: Guest) -> None:
-    buffer = memoryview(bytearray(pages.MAX_BATCH_BYTES))
-    request = _accept_and_receive(stream)
-    while not isinstance(request, Checkpoint):
-        if isinstance(request, Pages):
-            pages.receive_pages(stream, guest.memory, request, buffer)
-            request = stream.receive()
-        elif isinstance(request, EndRound):
-            request = _accept_and_receive(stream)
-        else:
-            raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
-    sockets.install_sockets(guest, request.sockets)

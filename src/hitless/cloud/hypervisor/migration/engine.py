@@ -8,13 +8,11 @@ from collections.abc import Iterable
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration.destination import Receiver, start_incoming_guest
-from hitless.cloud.hypervisor.migration.dirty import ActivityMonitor
 from hitless.cloud.hypervisor.migration.link import Link
-from hitless.cloud.hypervisor.migration.parking import resume_guest
+from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.record import Decision, Record, get_record, save_record
 from hitless.cloud.hypervisor.migration.source import Source
 from hitless.cloud.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
-from hitless.protocol.guest import INCOMING_VARIABLE
 from hitless.rpc.tasks import TaskSet
 
 QUIESCE_TIMEOUT_S = 1.0  # A handoff aborts the copies that take longer.
@@ -27,11 +25,11 @@ _log = logging.getLogger(__name__)
 class MigrationEngine:
     """The calls for one guest must not overlap, and none may follow `quiesce` before `resume`."""
 
-    def __init__(self, table: GuestTable) -> None:
+    def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
         self._table = table
+        self._method = method
         self._link = Link(table.context)
-        self._monitor = ActivityMonitor(table)
-        self._receiver = Receiver(table)
+        self._receiver = Receiver(table, method)
         self._sources: dict[str, Source] = {}
         self._copies: dict[str, asyncio.Task[None]] = {}
         self._absent_reports: dict[str, GuestReport] = {}
@@ -63,11 +61,13 @@ class MigrationEngine:
             if record.stage == "copying":
                 source.recover()
         elif record.stage == "running":
-            resume_guest(guest)
+            self._method.resume_guest(guest)
 
     def resume(self) -> None:
         """Start, or continue after `quiesce`."""
-        self._monitor_task = self._monitor_task or self._tasks.spawn(self._monitor.run())
+        self._monitor_task = self._monitor_task or self._tasks.spawn(
+            self._method.monitor_activity()
+        )
         for guest_id, source in self._sources.items():
             if (guest := self._table.guests[guest_id]).state == "departed":
                 source.forwarder.start(None, [])
@@ -92,7 +92,7 @@ class MigrationEngine:
 
     def close(self) -> None:
         """Call once another process has the guests, so after `quiesce` or before `resume`."""
-        self._monitor.close()
+        self._method.close()
         self._sources.clear()
 
     async def cancel(self, guest: Guest) -> None:
@@ -137,7 +137,7 @@ class MigrationEngine:
             await self._prepare_destination(spec, migration)
         if migration.phase in ("switched", "completed"):
             if guest is not None:
-                start_incoming_guest(self._table, guest)
+                start_incoming_guest(self._table, self._method, guest)
             if guest is None or guest.state == "incoming":  # This host lost what it had received.
                 self._absent_reports[spec.guest_id] = GuestReport(spec.guest_id, "exited")
                 await self._finish(spec.guest_id)
@@ -152,8 +152,7 @@ class MigrationEngine:
         if guest is None or get_record(guest) is None:
             if guest is not None:  # Left by an earlier migration, or by a failed attempt.
                 await self._table.destroy(guest)
-            guest = await self._table.create(spec, "incoming")
-            await self._table.launch(guest, environment={INCOMING_VARIABLE: "1"})
+            guest = await self._method.launch_incoming(spec)
             peer, address = migration.source, migration.destination_address
             record = Record(migration.migration_id, "destination", "listening", peer, address)
             save_record(self._table, guest, record)
@@ -169,7 +168,7 @@ class MigrationEngine:
         record = None if guest is None else get_record(guest)
         if guest is not None and record and record.migration_id != migration.migration_id:
             if is_source:  # The guest's row names this host, so an earlier arrival was committed.
-                start_incoming_guest(self._table, guest)
+                start_incoming_guest(self._table, self._method, guest)
             await self._finish(guest_id)
 
     async def _finish(self, guest_id: str) -> None:
@@ -217,7 +216,7 @@ class MigrationEngine:
             await asyncio.wait([task])
 
     def _create_source(self, guest: Guest, record: Record) -> Source:
-        source = Source(self._table, self._link, self._monitor, guest, record)
+        source = Source(self._table, self._link, self._method, guest, record)
         self._sources[guest.spec.guest_id] = source
         return source
 

@@ -81,5 +81,11 @@ class Refused(Strict, frozen=True):
     detail: str
 
 
+class MachineState(Strict, frozen=True):
+    """A part of a virtual machine's own migration stream, in place of `Pages` and sockets."""
+
+    content: bytes
+
+
 # A message's index here is its kind in the frame header: append only.
-STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused)
+STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)

@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 MAX_MESSAGE_BYTES = 256 << 20
 STALL_TIMEOUT_S = 10.0
+CONGESTION_CONTROL = b"cubic"
 _HEADER = struct.Struct("!BHI")  # Kind, format version, size.
 _SO_SNDBUFFORCE = 32
 _SO_MAX_PACING_RATE = 47
@@ -70,6 +71,8 @@ class Stream:
             self._tls.close()
 
     def connect(self, address: str, node: str, context: ssl.SSLContext) -> None:
+        # Whatever the host's default: BBR's pacing halved the throughput of a fast link.
+        self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
         self._socket.connect(split_address(address))
         self._tls = context.wrap_socket(self._socket.dup(), server_hostname=node)
         self._tls.settimeout(STALL_TIMEOUT_S)
@@ -126,6 +129,11 @@ class Stream:
         if not isinstance(reply, Accepted):
             detail = reply.detail if isinstance(reply, Refused) else type(reply).__name__
             raise ConnectionError(f"the destination refused {type(request).__name__}: {detail}")
+
+    def accept_and_receive(self) -> object:
+        """Accept the last request, and return the next."""
+        self.send(Accepted())
+        return self.receive()
 
     def _break_connection(self) -> None:
         with contextlib.suppress(OSError):
