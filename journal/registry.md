@@ -27,3 +27,12 @@ cancelled commit wait reports success without replication. The pool here termina
 dedicated connection commits the barrier for all readers, and every other connection is discarded
 with it, so a read and its barrier are always on one life of one server. A transaction that raises
 (a 404, a conflict) also passes the barrier, since the refusal is a result too.
+
+A write that waited behind a stopped process's lock hit the 2 s termination and was answered
+"outcome unknown", although neither the API nor the database had a fault. `lock_timeout` is now 1 s,
+which rolls the statement back first.
+
+## Nagle's algorithm
+Of three concurrent gate queries the first was answered in 2 ms and the others in 47 ms: asyncio sets
+`TCP_NODELAY` only on sockets whose `proto` is TCP, and `socket.create_server` leaves it 0. Setting it
+on the listener took gate plus uncordon from p50 57-65 ms to 24-42 ms (40 hosts, loaded machine).

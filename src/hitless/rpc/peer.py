@@ -180,6 +180,9 @@ async def serve(
     listening_socket: socket.socket, handler: Handler, context: ssl.SSLContext | None
 ) -> Listener:
     """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
+    if context is not None:
+        # Accepted sockets inherit it; asyncio sets it only if the socket's `proto` is TCP.
+        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     peers: set[Peer] = set()
     server = await asyncio.get_running_loop().create_server(
         lambda: Peer(handler, peers),

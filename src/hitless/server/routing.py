@@ -148,9 +148,16 @@ async def _read_body(request: Request, body_type: type[T]) -> T:
         if len(content) > MAX_BODY_BYTES:
             raise RequestError("invalid_request", f"the body exceeds {MAX_BODY_BYTES} bytes")
     try:
-        return msgspec.json.decode(content or b"{}", type=body_type)
+        document = msgspec.json.Decoder(float_hook=_parse_number).decode(content or b"{}")
+        return msgspec.convert(document, body_type)
     except (ValueError, RecursionError) as error:
         raise RequestError("invalid_request", f"invalid body: {error}") from None
+
+
+def _parse_number(text: str) -> float:
+    """JSON Schema counts 4.0 as an integer."""
+    number = float(text)
+    return int(number) if number.is_integer() else number
 
 
 def _convert(name: str, text: str, value_type: Any) -> Any:
