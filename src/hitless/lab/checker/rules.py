@@ -52,14 +52,15 @@ def _check_installed_rules(
     timeline: Timeline, faults: FaultModel, open_ids: set[str], unknown_ids: set[str]
 ) -> Iterator[Finding]:
     history, end = timeline.history, timeline.run.finished
-    deleted_ids = {call.server_id for call in history.calls if call.kind == "delete"}
+    deleted_at = {call.server_id: call.finished for call in history.calls if call.kind == "delete"}
     translations, rules_by_host = set[str](), defaultdict[str, set[str]](set)
-    ignored_addresses = set[str]()
+    ignored_addresses, settled_before = set[str](), end - MAX_RULE_DELAY_S
     for guest_id, guest in timeline.guests.items():
         processes = timeline.guest_processes.get(guest_id, [])
         hosts = [item.node for item in processes if item.exited is None]
-        if guest_id in unknown_ids or (guest_id not in deleted_ids) != len(hosts):
-            ignored_addresses |= {guest.address, guest.floating_address}  # A2 judges this guest.
+        in_transition = guest_id in unknown_ids or deleted_at.get(guest_id, 0) > settled_before
+        if in_transition or len(hosts) != (0 if guest_id in deleted_at else 1):  # See A2.
+            ignored_addresses |= {guest.address, guest.floating_address}
         elif hosts:
             translations.add(format_translation(guest.address, guest.floating_address))
             translations.add(format_translation(guest.floating_address, guest.address))
