@@ -32,23 +32,23 @@ GUEST_JSON = """json_build_object(
 _HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
-    'claimed_mib', coalesce(claimed_mib, 0), 'cordons', cordons, 'preferred', preferred,
+    'claimed_mib', (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE host = n.name)
+        + (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE spare_host = n.name),
+    'cordons', cordons, 'preferred', preferred, 'revision', ledger_revision,
     'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
-    'revision', ledger_revision,
     'guests', coalesce(guests, '[]'), 'incoming', coalesce(incoming, '[]'))
 FROM nodes n JOIN node_state USING (name), LATERAL (
-    SELECT sum(memory_mib) AS claimed_mib,
-           json_agg(guest) FILTER (WHERE is_listed AND NOT is_incoming) AS guests,
-           json_agg(guest) FILTER (WHERE is_listed AND is_incoming) AS incoming
+    SELECT json_agg(guest) FILTER (WHERE destination IS DISTINCT FROM n.name) AS guests,
+           json_agg(guest) FILTER (WHERE destination = n.name) AS incoming
     FROM (
-        SELECT g.memory_mib, is_listed, CASE WHEN is_listed THEN {GUEST_JSON} END AS guest,
-               g.migration_id IS NOT NULL
-                   AND n.name = (SELECT destination FROM migrations WHERE id = g.migration_id)
-                   AS is_incoming
-        FROM guests g, LATERAL (SELECT $2::uuid[] IS NULL OR g.group_id = ANY ($2)) f (is_listed)
-        WHERE g.host = n.name OR g.spare_host = n.name ORDER BY g.key
-    ) claims
-) totals
+        SELECT {GUEST_JSON} AS guest,
+               (SELECT destination FROM migrations WHERE id = g.migration_id)
+        FROM guests g
+        WHERE cardinality($2::uuid[]) IS DISTINCT FROM 0 AND ($2 IS NULL OR g.group_id = ANY ($2))
+          AND (g.host = n.name OR g.spare_host = n.name)
+        ORDER BY g.key
+    ) listed
+) lists
 WHERE role = 'host' AND NOT removed AND ($1::text[] IS NULL OR name = ANY ($1))
 ORDER BY name"""
 
