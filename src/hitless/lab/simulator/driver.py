@@ -87,7 +87,6 @@ class SimulatedDriver:
         def commit() -> None:
             self._world.order_checker.observe_contract(int(release))
             self._world.version = replace(self._world.version, contracted=release)
-            self._world.emit("contract_committed")
 
         await self._write("commit_contract", commit)
 
@@ -103,8 +102,6 @@ class SimulatedDriver:
             count = world.converted_row_counts[key] = min(count, total)
             if count == total:
                 world.order_checker.observe_schema_step(int(key[0]), step.phase, step.name)
-            if total:
-                world.emit("rows_migrated_ratio", ratio=count / total)
             return SchemaProgress(count == total, count, total)
 
         duration_s = timings.BACKFILL_BATCH_S if total else timings.SCHEMA_STATEMENT_S
@@ -191,7 +188,6 @@ class SimulatedDriver:
                 self._add_cordon(cordon, owner)
                 is_reboot = cordon in self._world.reboot_nodes
                 self._world.capacity_checker.observe_drain_start(cordon, is_reboot)
-                self._world.emit("drain_started", cordon)
             return True
 
         return await self._write(f"reserve {cordon}", claim_destinations)

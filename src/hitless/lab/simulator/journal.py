@@ -37,7 +37,7 @@ class SimulatedJournal:
                 self._world.findings.require(is_valid, "O1", f"the journal refuses {entry}")
                 if entry.sequence > len(stored):
                     stored.append(entry)
-            self._world.emit("journal_appended")
+                    self._world.publish_event(entry)
 
         label = "journal " + "+".join(type(entry.record).__name__ for entry in entries)
         await self._session.write(label, commit, timings.DATABASE_CALL_S)

@@ -14,6 +14,7 @@ from hitless.lab.simulator.session import Interceptor, Session
 from hitless.lab.simulator.world import World
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.records import Entry, Event
 from hitless.protocol.node_api import StaleEpochError
 from hitless.rpc.tasks import TaskSet
 
@@ -31,6 +32,7 @@ class Leader:
             bundles=session.world.bundles,
             create_drain_planner=create_drain_planner,
         )
+        self.orchestrator.subscribe(self._publish_notice)
         self.tasks = TaskSet()
         self.is_replaced = False
         self.tasks.spawn(self._run())
@@ -38,6 +40,10 @@ class Leader:
     async def stop(self) -> None:
         self.session.is_dead = self.is_replaced = True
         await self.tasks.cancel()
+
+    def _publish_notice(self, event: Event) -> None:
+        if not isinstance(event, Entry) and not self.is_replaced:
+            self.session.world.publish_event(event)
 
     async def _run(self) -> None:
         try:

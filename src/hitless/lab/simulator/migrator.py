@@ -25,29 +25,26 @@ AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
 
 class Migrator:
-    def __init__(
-        self,
-        ledger: Ledger,
-        network: Network,
-        checker: CapacityChecker,
-        report_progress: Callable[[Move, float], None],
-    ) -> None:
-        """`report_progress` receives the copied share of a guest during the first round."""
+    def __init__(self, ledger: Ledger, network: Network, checker: CapacityChecker) -> None:
         self._ledger = ledger
         self._network = network
         self._checker = checker
-        self._report_progress = report_progress
+        self._report_progress: Callable[[Move, float], None] = lambda move, ratio: None
         self._copy_tasks: dict[str, asyncio.Task[bool]] = {}  # Until the switchover is decided.
         self._abort_reasons: dict[str, AbortReason] = {}
         self._copied_mib: dict[str, float] = collections.defaultdict(float)
         self._tasks: set[asyncio.Task[None]] = set()
-        self.progress_step_count = 1
+        self._progress_step_count = 1
         self.unfinished: dict[str, Migration] = {}
         self.finished: dict[str, Migration] = {}
         self.pauses_ms: list[float] = []
         self.migrated_mib = 0
         self.change_count = 0
         self.changed = Signal()
+
+    def follow_progress(self, report: Callable[[Move, float], None], step_count: int) -> None:
+        """Call `report` with the copied share of a guest, in steps of its first round."""
+        self._report_progress, self._progress_step_count = report, step_count
 
     def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         finished_ids = sorted(self.finished.keys() & migration_ids)
@@ -132,7 +129,7 @@ class Migrator:
 
     async def _copy_round(self, move: Move, mib: float, is_first: bool = False) -> float:
         start_time, plans = get_time(), self._ledger.plans
-        step_count = self.progress_step_count if is_first else 1
+        step_count = self._progress_step_count if is_first else 1
         for index in range(step_count):
             if is_first:
                 self._report_progress(move, index / step_count)

@@ -26,9 +26,8 @@ class SimulatedNode:
         role: str,
         manifest: Manifest,
         checker: OrderChecker,
-        notify: Callable[["SimulatedNode", str], None],
+        report_members: Callable[["SimulatedNode"], None],
     ) -> None:
-        """`notify` receives "members_changed", "switch_started" and "reboot_started"."""
         self.name, self.role, self.rack = name, role, ""
         self.reboot_duration_s = 0.0
         self.components = [component.name for component in manifest.get_components(role)]
@@ -37,13 +36,12 @@ class SimulatedNode:
         self.staged = {manifest.release: f"digest-{manifest.release}"}
         self.epoch = 0
         self.boot_count = self.start_count = 0
-        self.is_powered = self.are_services_up = True
-        self.partition_count = 0
+        self.is_powered = True
         self.stopped_components: list[str] = []  # "node_agent" too; once for each fault.
         self.unacknowledged_components: set[str] = set()
         self.unstartable_release = self.defective_release = ""
         self._checker = checker
-        self._notify = notify
+        self._report_members = report_members
         self._lock = asyncio.Lock()
         self._outcomes: dict[str, StepOutcome] = {}
         self._tasks: dict[str, asyncio.Task[StepOutcome]] = {}
@@ -56,12 +54,10 @@ class SimulatedNode:
 
     @property
     def is_reachable(self) -> bool:
-        is_stopped = "node_agent" in self.stopped_components
-        return self.is_powered and not self.partition_count and not is_stopped
+        return self.is_member_reachable("node_agent")
 
     def is_member_reachable(self, component: str) -> bool:
-        is_stopped = component in self.stopped_components
-        return self.are_services_up and not self.partition_count and not is_stopped
+        return self.is_powered and component not in self.stopped_components
 
     def update_members(self) -> list[Member]:
         """Let each reachable member acknowledge the cap, and return all members."""
@@ -80,13 +76,12 @@ class SimulatedNode:
         ]
 
     def get_status(self) -> NodeStatus:
-        phase = "serving" if self.are_services_up else "starting"
+        incarnation = f"{self.name}-{self.start_count}"
         processes = [
-            ProcessStatus(name, release, f"{self.name}-{self.start_count}", index, phase)  # type: ignore[arg-type]
-            for release, phase in ((self.release, phase), (self.successor_release, "idle"))
-            for index, name in enumerate(self.components, 100)
-            if release
+            ProcessStatus(c, self.release, incarnation, 1, "serving") for c in self.components
         ]
+        if release := self.successor_release:
+            processes += [ProcessStatus(c, release, "", 2, "idle") for c in self.components]
         selected = dict.fromkeys(self.components, self.release)
         return NodeStatus(
             self.name,
@@ -129,7 +124,6 @@ class SimulatedNode:
             if release == self.unstartable_release:
                 return StepOutcome("failed", self.components[0], "it exited at its start")
             self._checker.observe_node_effect(self.name, "switch", int(release))
-            self._notify(self, "switch_started")
             await asyncio.sleep(timings.SWITCH_S)
             self._run_release(release)
             return SUCCEEDED
@@ -165,9 +159,8 @@ class SimulatedNode:
 
     async def _reboot(self, step_id: str, boot_release: str) -> None:
         await asyncio.sleep(timings.COMMAND_S)
-        self.is_powered = self.are_services_up = False
-        self._notify(self, "members_changed")
-        self._notify(self, "reboot_started")
+        self.is_powered = False
+        self._report_members(self)
         elapsed_s = 0.0
         while (remaining_s := self.reboot_duration_s - elapsed_s) > 0:  # A fault may extend it.
             elapsed_s = self.reboot_duration_s
@@ -176,14 +169,14 @@ class SimulatedNode:
         self.booted_release, self.epoch = self.installed_release, 0
         self._outcomes[step_id] = SUCCEEDED
         await asyncio.sleep(timings.SERVICE_START_S)
-        self.is_powered = self.are_services_up = True
+        self.is_powered = True
         self._run_release(boot_release)
 
     def _run_release(self, release: str) -> None:
         self._checker.observe_release(self.name, int(release))
         self.release, self.successor_release = release, ""
         self.start_count += 1
-        self._notify(self, "members_changed")
+        self._report_members(self)
 
     async def _start_successors(self, release: str) -> None:
         if release not in (self.release, self.successor_release):

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.report import Operation
 from hitless.lab.simulator.leaders import Leaders
 from hitless.lab.simulator.loop import get_time
@@ -31,9 +32,7 @@ class Operator:
         self._start_time = 0.0
         self.state = JournalState()  # Replayed from the stored journal, as a new leader would.
         self.operations: list[Operation] = []
-        self.record_listeners: list[Callable[[records.Record], None]] = []
-        self.pending_request_count = 0  # Of faults that have triggered and will still request.
-        world.listeners.append(self._follow_journal)
+        world.event_listeners.append(self._follow_journal)
 
     def get_state(self) -> str:
         return self.state.operation.state if self.state.operation else "idle"
@@ -43,19 +42,22 @@ class Operator:
         self._requests.append(action)
         self._changed.notify()
 
-    async def run(self) -> None:
+    async def run(self, faults: FaultSchedule) -> None:
         """Return in the last state that the scenario leads to."""
         scenario, resume_count = self._world.scenario, 0
         await self._apply()
         while True:
+            await asyncio.sleep(0)  # Faults that the last event triggered come first.
             operation, state = self.state.operation, self.get_state()
             needs_resume = bool(operation and operation.pause and operation.pause.needs_resume)
             is_last = int(self._world.version.contracted) == scenario.upgrade.releases[-1]
             if self._requests:
                 is_rollback = self._requests.pop(0) == "request_rollback"
                 await (self._roll_back() if is_rollback else self._apply())
-            elif self.pending_request_count or state in ("running", "rolling_back"):
+            elif state in ("running", "rolling_back"):
                 await self._changed.wait(60)
+            elif not faults.is_settled or (needs_resume and not faults.is_idle):
+                await self._changed.wait(0.1)
             elif state == "finalized" and not is_last:
                 await self._apply()
             elif state == "ready_to_finalize" and self._should_finalize():
@@ -64,9 +66,10 @@ class Operator:
                 return
             elif not needs_resume:
                 await self._changed.wait(60)
-            elif (resume_count := resume_count + 1) > _MAX_RESUME_COUNT:
+            elif resume_count == _MAX_RESUME_COUNT:
                 return
             elif not await self._changed.wait(_REACTION_S):
+                resume_count += 1
                 await self._send(lambda leader: leader.resume(actor=_ACTOR))
 
     def _should_finalize(self) -> bool:
@@ -106,14 +109,12 @@ class Operator:
             self._world.findings.require(is_repeated, "O1", f"a command was refused: {error}")
             await asyncio.sleep(_REACTION_S)
 
-    def _follow_journal(self, event: str, node: str, ratio: float) -> None:
-        if event != "journal_appended":
-            return
-        for entry in self._world.journal[self.state.sequence :]:
+    def _follow_journal(self, event: records.Event) -> None:
+        if isinstance(event, records.Entry):
             previous_state = self.get_state()
-            apply_entry(self.state, entry)
-            self._observe_record(entry.record)
-            if self.get_state() != previous_state or isinstance(entry.record, records.Paused):
+            apply_entry(self.state, event)
+            self._observe_record(event.record)
+            if self.get_state() != previous_state or isinstance(event.record, records.Paused):
                 self._changed.notify()
 
     def _observe_record(self, record: records.Record) -> None:
@@ -128,5 +129,3 @@ class Operator:
         if self.operations:
             last = self.operations[-1]
             self.operations[-1] = Operation(last.kind, last.release, get_time() - self._start_time)
-        for listener in self.record_listeners:
-            listener(record)

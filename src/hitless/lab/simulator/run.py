@@ -7,8 +7,10 @@ from hitless.lab.layout import Layout, expand_scenario
 from hitless.lab.report import Report, decide_result, summarize_values
 from hitless.lab.scenario import Scenario
 from hitless.lab.simulator.bound import compute_drained_mib, compute_lower_bound_s
+from hitless.lab.simulator.expectations import Delays, check_expectations, measure_delays
+from hitless.lab.simulator.faults import Faults
 from hitless.lab.simulator.leaders import Leaders
-from hitless.lab.simulator.loop import get_time, run_virtual
+from hitless.lab.simulator.loop import VirtualClock, get_time, run_virtual
 from hitless.lab.simulator.operator import Operator
 from hitless.lab.simulator.session import Interceptor
 from hitless.lab.simulator.tenants import Tenants
@@ -50,6 +52,7 @@ class Simulation:
         self.policy = scenario.upgrade.create_policy(finalize=False)
         self.operator = Operator(self.world, self.leaders, self.policy)
         self.tenants = Tenants(self.world)
+        self.faults = Faults(self.world, self.leaders, self.operator, self.tenants).schedule
 
     async def run(self) -> Report:
         self.tenants.start()
@@ -58,17 +61,20 @@ class Simulation:
         start_time = get_time()
         try:
             async with asyncio.timeout(self.scenario.deadline_s):
-                await self.operator.run()
+                await self.operator.run(self.faults)
         except TimeoutError:
             status = self.leaders.current.orchestrator.get_status()
             detail = f"not done after deadline_s={self.scenario.deadline_s:g}: {status.blockers}"
             self.world.findings.require(False, "S2", detail)
         makespan_s = get_time() - start_time
+        delays = measure_delays(self.world.journal, VirtualClock().get_time())
+        final_state = self.operator.get_state()
+        await self.faults.close()
         await self.tenants.tasks.cancel()
         await asyncio.sleep(_SETTLE_S)
         await self.leaders.stop()
-        self._check_end()
-        return self._build_report(makespan_s, forecast)
+        self._check_end(final_state)
+        return self._build_report(final_state, makespan_s, delays, forecast)
 
     async def _compute_forecast(self) -> Forecast | None:
         release = str(self.scenario.upgrade.releases[1])
@@ -77,8 +83,8 @@ class Simulation:
             return compute_forecast(plan, self.world.ledger.hosts)
         return None
 
-    def _check_end(self) -> None:
-        world, state = self.world, self.operator.get_state()
+    def _check_end(self, state: str) -> None:
+        world = self.world
         if state not in ("finalized", "rolled_back", "ready_to_finalize"):
             return
         release = str(self.operator.operations[-1].release)
@@ -92,7 +98,9 @@ class Simulation:
         unfinished = [*self.operator.state.maintenances, *self.operator.state.migrations]
         world.findings.require(not unfinished, "O1", f"the journal leaves {unfinished} unfinished")
 
-    def _build_report(self, makespan_s: float, forecast: Forecast | None) -> Report:
+    def _build_report(
+        self, final_state: str, makespan_s: float, delays: Delays, forecast: Forecast | None
+    ) -> Report:
         world, migrator = self.world, self.world.migrator
         drained_mib = sum(compute_drained_mib(world.layout).values())
         extra: dict[str, float] = {
@@ -105,16 +113,20 @@ class Simulation:
         }
         if forecast:
             extra["forecast_s"] = round(forecast.duration_s, 1)
-        return Report(
-            result=decide_result(world.findings.violations, []),
-            final_state=self.operator.get_state(),
+        unfired_ids = self.faults.list_unfired_required_ids()
+        report = Report(
+            result="invalid",
+            final_state=final_state,
             host_count=len(world.layout.hosts),
             guest_count=len(world.layout.guests),
             makespan_s=round(makespan_s, 3),
-            soak_s=self.operator.state.operation.soak_s,
-            paused_s=self.operator.state.operation.paused_s,
+            soak_s=delays.soak_s,
+            paused_s=delays.paused_s,
             lower_bound_s=compute_lower_bound_s(self.scenario, world.layout),
-            violations=world.findings.violations,
+            invalid_reasons=self.faults.errors
+            + [f"fault {name} never fired" for name in unfired_ids],
+            pauses=delays.pauses,
+            faults=self.faults.list_outcomes(),
             operations=self.operator.operations,
             migration_pause_ms=summarize_values(migrator.pauses_ms),
             migrated_to_drained_memory_ratio=(
@@ -125,3 +137,7 @@ class Simulation:
             seed=self.scenario.seed,
             simulated=True,
         )
+        expected = self.scenario.expected
+        report.violations = [*world.findings.violations, *check_expectations(expected, report)]
+        report.result = decide_result(report.violations, report.invalid_reasons)
+        return report

@@ -118,14 +118,14 @@ class _ScheduledRun:
         self._simulation = Simulation(
             scenario, expand_scenario(scenario), intercept=self._intercept
         )
-        self._simulation.operator.record_listeners.append(self._observe_record)
+        self._simulation.world.event_listeners.append(self._observe_event)
         self._must_roll_back = schedule.seed % 2 == 1
 
     async def run(self) -> Outcome:
         report = await self._simulation.run()
         # A lost message costs a timeout, which may pause the operation until its next check.
         may_pause = "lose" in self._disruptions.values()
-        violations = [item for item in report.violations if item.promise != "expected"]
+        violations = list(self._simulation.world.findings.violations)
         violations += [
             Violation("O4", f"paused without a cause: {entry.record.blockers}")
             for entry in self._simulation.world.journal
@@ -136,7 +136,8 @@ class _ScheduledRun:
             violations.append(Violation("O1", f"the run ended in the state {report.final_state}"))
         return Outcome(violations, self._points)
 
-    def _observe_record(self, record: records.Record) -> None:
+    def _observe_event(self, event: records.Event) -> None:
+        record = event.record if isinstance(event, records.Entry) else None
         if self._must_roll_back and isinstance(record, records.ReadyToFinalize):
             self._simulation.operator.request("request_rollback")
         if self._must_roll_back and record == records.OperationFinished("rolled_back"):

@@ -17,12 +17,10 @@ from hitless.lab.simulator.migrator import Migrator
 from hitless.lab.simulator.network import Network
 from hitless.lab.simulator.node import SimulatedNode
 from hitless.orchestrator.driver import CloudVersion, Member
-from hitless.orchestrator.records import Entry
+from hitless.orchestrator.records import Entry, Event
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 
-# The event's name, the node that it concerns, and a ratio for the events that have one.
-Listener = Callable[[str, str, float], None]
 _SCHEMA_STEPS = (
     "expand_servers",
     "expand_volumes",
@@ -38,15 +36,11 @@ class World:
         self.findings = Findings()
         self.capacity_checker = CapacityChecker(scenario, self.findings)
         self.order_checker = OrderChecker(scenario, self.findings, self.capacity_checker)
-        self.listeners: list[Listener] = []
+        # Each receives every committed entry once, and the notices of every leader.
+        self.event_listeners: list[Callable[[Event], None]] = []
         self.network = Network(timings.MIGRATION_STALL_TIMEOUT_S)
         self.ledger = Ledger(self.capacity_checker, scenario.migration.rack_uplink_mib_per_s)
-        self.migrator = Migrator(
-            self.ledger,
-            self.network,
-            self.capacity_checker,
-            lambda move, ratio: self.emit("migration_copied_ratio", move.source, ratio),
-        )
+        self.migrator = Migrator(self.ledger, self.network, self.capacity_checker)
         self.nodes: dict[str, SimulatedNode] = {}
         self.reboot_nodes = {host.name for host in layout.hosts if host.reboot_required}
         first = str(scenario.upgrade.releases[0])
@@ -59,9 +53,9 @@ class World:
         self._unreachable_members: dict[str, list[Member]] = {}
         self._build_cloud(first)
 
-    def emit(self, event: str, node: str = "", ratio: float = 0) -> None:
-        for listener in self.listeners:
-            listener(event, node, ratio)
+    def publish_event(self, event: Event) -> None:
+        for listener in self.event_listeners:
+            listener(event)
 
     def add_host(self, plan: PlannedHost, release: str) -> None:
         self.ledger.add_host(plan)
@@ -110,15 +104,10 @@ class World:
 
     def _add_node(self, name: str, role: str, release: str) -> SimulatedNode:
         manifest = self.bundles[release].manifest
-        node = SimulatedNode(name, role, manifest, self.order_checker, self._handle_node_event)
+        node = SimulatedNode(name, role, manifest, self.order_checker, self.update_members)
         self.nodes[name] = node
         self.update_members(node)
         return node
-
-    def _handle_node_event(self, node: SimulatedNode, event: str) -> None:
-        if event == "members_changed":
-            self.update_members(node)
-        self.emit(event, node.name)
 
     def _create_bundle(self, number: int) -> Bundle:
         """The built-in cloud's roles and components, with commands that are never run."""

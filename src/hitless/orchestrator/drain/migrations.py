@@ -164,7 +164,9 @@ class Migrations:
         transfer.throttle_ratio = self._busy_guests.get_throttle_ratio(guest, now)
         rate = get_path_rate(transfer.path)
         demand = compute_demand(guest, rate, transfer.throttle_ratio)
-        return rate * demand.link_share if demand.converges else 0
+        if not demand.converges:
+            return 0
+        return rate if guest.guest_id in self._busy_guests else rate * demand.link_share
 
     def _mark_running(self, transfer: Transfer) -> None:
         copy_s = transfer.guest.memory_mib / (transfer.link_mib_per_s or float("inf"))

@@ -8,8 +8,6 @@ from collections.abc import Iterator, Sequence
 
 # Fragments and creates take some of the preferred hosts' free memory.
 _PREFERRED_USABLE_RATIO = 0.9
-# How many of its last hosts each slot can choose by their duration.
-_ALIGNED_ROUND_COUNT = 3
 
 
 def compute_memory_budget_s(preferred_free_mib: float, link_mib_per_s: float) -> float:
@@ -69,7 +67,7 @@ class HostQueue:
         A slot idles from its last host until the soak. `remaining_times_s` are those of the hosts
         in maintenance. The last wave has no choice of hosts, and takes the longest first.
         """
-        if not 0 < wave_remaining_count <= min(_ALIGNED_ROUND_COUNT * host_limit, len(self) - 1):
+        if not 0 < wave_remaining_count <= min(host_limit, len(self) - 1):
             return math.inf
         if wave_remaining_count == 1:
             return max(remaining_times_s, default=0) - reboot_s
