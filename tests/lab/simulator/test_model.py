@@ -1,0 +1,128 @@
+"""The simulator's own parts, and that its checker notices a broken planner or cloud."""
+
+import asyncio
+import tomllib
+
+import pytest
+from msgspec.structs import replace
+
+from hitless.lab.layout import PlannedHost, expand_scenario
+from hitless.lab.scenario import convert_scenario
+from hitless.lab.simulator.driver import SimulatedDriver
+from hitless.lab.simulator.export import format_scenario
+from hitless.lab.simulator.loop import DeadlockError, get_time, run_virtual
+from hitless.lab.simulator.network import Network
+from hitless.lab.simulator.run import Simulation, simulate_scenario
+from hitless.orchestrator.drain.planner import Planner
+from hitless.placement import rules
+from tests.support.simulation import build_scenario
+
+
+def test_the_loop_reports_a_deadlock():
+    with pytest.raises(DeadlockError):
+        run_virtual(asyncio.Event().wait())
+
+
+def test_links_are_shared_by_max_min_fairness():
+    async def measure_transfers():
+        network, hosts = Network(stall_timeout_s=10), {}
+        for name, mib_per_s in {"a": 100, "b": 100, "slow": 20}.items():
+            hosts[name] = PlannedHost(name, "rack", "general", 1, mib_per_s, 0, False)
+            network.set_capacity(name, mib_per_s)
+
+        async def transfer(destination, mib):
+            await network.transfer(hosts["a"], hosts[destination], mib)
+            return get_time()
+
+        return await asyncio.gather(transfer("slow", 20), transfer("b", 180))
+
+    assert run_virtual(measure_transfers()) == pytest.approx([1, 2])
+
+
+def ignore_refusals(*ignored):
+    def apply_defect(monkeypatch):
+        def find_refusal(guest, host, free_mib, occupied_domains):
+            host = replace(host, cordons=()) if "cordons" in ignored else host
+            domains = () if "groups" in ignored else occupied_domains
+            return rules.find_refusal(guest, host, free_mib, domains)
+
+        for module in ("orchestrator.drain.destinations", "lab.simulator.ledger"):
+            monkeypatch.setattr(f"hitless.{module}.find_refusal", find_refusal)
+
+    return apply_defect
+
+
+def ignore_bandwidth(monkeypatch):
+    monkeypatch.setattr("hitless.orchestrator.drain.migrations._add_rate", lambda *_: None)
+
+
+def skip_drains(monkeypatch):
+    async def do_nothing(*_):
+        return True
+
+    monkeypatch.setattr(Planner, "drain", do_nothing)
+    monkeypatch.setattr(SimulatedDriver, "prepare_reboot", do_nothing)
+
+
+def ignore_host_limit(monkeypatch):
+    def create_policy(upgrade, **options):
+        return replace(real(upgrade, **options), max_hosts_in_maintenance=3)
+
+    real = type(build_scenario().upgrade).create_policy
+    monkeypatch.setattr("hitless.lab.scenario.Upgrade.create_policy", create_policy)
+
+
+@pytest.mark.parametrize(
+    ("apply_defect", "expected_detail"),
+    [
+        (ignore_refusals("groups"), "share a host"),
+        (ignore_refusals("cordons"), "was placed on cordoned"),
+        (ignore_bandwidth, "are admitted on"),
+        (skip_drains, "during its reboot"),
+        (ignore_host_limit, "host nodes are in maintenance"),
+    ],
+)
+def test_the_checker_reports_a_defect(monkeypatch, apply_defect, expected_detail):
+    scenario = build_scenario(
+        12,
+        guests={"anti_affinity_groups": [{"group_count": 10, "member_count": 4}]},
+        churn={"creates_per_minute": 120, "created_sizes_mib": [8]},
+    )
+    assert simulate_scenario(scenario).result == "pass"
+    apply_defect(monkeypatch)
+    report = simulate_scenario(scenario)
+    assert report.result == "fail"
+    assert any(expected_detail in item.detail for item in report.violations)
+
+
+def test_an_unmodelled_fault_makes_the_run_invalid():
+    fault = {"id": "full", "when": {"event": "drain_started"}, "action": "fill_disk"}
+    report = simulate_scenario(build_scenario(faults=[fault]))
+    assert report.result == "invalid"
+    assert "does not model action='fill_disk'" in report.invalid_reasons[0]
+
+
+def test_an_exported_fleet_is_the_same_fleet():
+    def describe_fleet(scenario):
+        layout = expand_scenario(scenario)
+        return layout.hosts, {
+            (item.host, item.memory_mib, item.dirty_mib_per_s, item.group, item.group_scope)
+            for item in layout.guests
+        }
+
+    async def export_scenario():
+        simulation = Simulation(original, expand_scenario(original))
+        plan = await simulation.leaders.call(lambda item: item.create_plan("2", simulation.policy))
+        plan = replace(plan, reboot_duration_s=original.fleet.reboot_duration_s)
+        return format_scenario(plan, simulation.world.ledger.hosts.values())
+
+    original = build_scenario(
+        12,
+        upgrade={"max_hosts_in_maintenance": 3, "max_throttle_ratios": {"general": 0.2}},
+        fleet={"racks": [{"count": 3, "host_count": 4}], "reboot_required_ranges": [[2, 10]]},
+        guests={"anti_affinity_groups": [{"group_count": 5, "member_count": 2, "scope": "rack"}]},
+    )
+    exported = convert_scenario(tomllib.loads(run_virtual(export_scenario())))
+    assert describe_fleet(exported) == describe_fleet(original)
+    assert exported.upgrade == original.upgrade
+    assert simulate_scenario(exported).result == "pass"
