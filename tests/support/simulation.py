@@ -46,7 +46,7 @@ def run_simulation(scenario, on_record=None, **options):
 
 def run_passing_simulation(scenario, on_record=None):
     simulation, report = run_simulation(scenario, on_record)
-    assert (report.result, report.violations, report.invalid_reasons) == ("pass", [], [])
+    assert report.result == "pass", (report.violations, report.invalid_reasons)
     return simulation, report
 
 

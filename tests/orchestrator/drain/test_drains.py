@@ -97,7 +97,9 @@ def test_pauses_until_the_named_host_is_added():
             4,
             guests={"sizes": [{"memory_mib": 128, "count": 28}]},
             faults=[create_remedy("add_host", host={"memory_mib": memory_mib})],
-            expected={"required_pauses": [{"reason": "insufficient_capacity", "subject": "general"}]},
+            expected={
+                "required_pauses": [{"reason": "insufficient_capacity", "subject": "general"}]
+            },
         )
         simulation, _ = run_passing_simulation(scenario)
         return list_records(simulation, records.Paused)[0].blockers[0].detail
@@ -196,12 +198,16 @@ def test_keeps_the_cordon_while_a_draining_host_is_silent():
     """harvester/harvester#9595."""
     when = {"event": "migration_copied_ratio", "value": 0.5}
     scenario = build_scenario(
-        faults=[{"id": "cut", "when": when, "action": "partition_control_network", "duration_s": 20}],
+        faults=[
+            {"id": "cut", "when": when, "action": "partition_control_network", "duration_s": 20}
+        ],
         churn={"creates_per_minute": 60, "created_sizes_mib": [8]},
         expected={"required_pauses": ["member_unreachable"]},
     )
     simulation, _ = run_passing_simulation(scenario)
-    assert {end.result for end in list_records(simulation, records.MaintenanceEnded)} == {"completed"}
+    assert {end.result for end in list_records(simulation, records.MaintenanceEnded)} == {
+        "completed"
+    }
 
 
 def test_a_failed_migration_leaves_no_constraint():
@@ -231,7 +237,12 @@ def test_pauses_when_the_migrations_of_a_guest_keep_failing():
 def test_a_repeated_drain_migrates_each_guest_once():
     """apache/cloudstack#14026. Each new leader repeats the drain."""
     when = {"event": "migration_copied_ratio", "value": 0.5}
-    fault = {"id": "kill", "when": when, "action": "sigkill", "target": {"component": "orchestrator"}}
+    fault = {
+        "id": "kill",
+        "when": when,
+        "action": "sigkill",
+        "target": {"component": "orchestrator"},
+    }
     scenario = build_scenario(
         fleet={"reboot_required_ranges": [[0, 0]]},
         guests={"sizes": [{"memory_mib": 64, "count": 48}]},
@@ -241,4 +252,6 @@ def test_a_repeated_drain_migrates_each_guest_once():
     simulation, _ = run_passing_simulation(scenario)
     finished = simulation.world.migrator.finished.values()
     expected = [guest.name for guest in simulation.world.layout.guests if guest.host == "host-0"]
-    assert collections.Counter(item.move.guest_id for item in finished) == dict.fromkeys(expected, 1)
+    assert collections.Counter(item.move.guest_id for item in finished) == dict.fromkeys(
+        expected, 1
+    )
