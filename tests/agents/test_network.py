@@ -7,6 +7,7 @@ import pytest
 
 from hitless.cloud.messages import ReportPorts, ReportRoutes, Route, RouteState, SecurityRule
 from hitless.cloud.network import agent as network_agent
+from hitless.cloud.network import gateway as gateway_agent
 from tests.agents.overlay import (
     ALLOW_ECHO,
     CLIENT_ADDRESS,
@@ -261,3 +262,17 @@ def test_interface_that_is_down_does_not_block_other_ports(overlay):
     host.conductor.update_state(ports=(first.build_port(), second.build_port(ALLOW_ECHO, 2)))
     wait_until(lambda: ReportPorts({second.guest_id: 2}) in host.conductor.reports)
     assert host.query_problems() == ()
+
+
+@pytest.mark.parametrize("fault", ["stopped", "fenced"])
+def test_traffic_leaves_a_network_node_that_learns_no_routes(overlay, fault, monkeypatch):
+    monkeypatch.setattr(gateway_agent, "HEALTH_LIFETIME_S", 2)
+    first, second = overlay.gateways
+    first.switch_agent(first.prepare_agent(1))
+    with assert_no_loss(*list_paths(overlay)):
+        if fault == "stopped":
+            first.stop_agent()
+        else:
+            first.call(first.agent.link.fenced.set)
+        wait_until(lambda: list_uplinks(overlay.hosts[0]) == [second.tunnel_address])
+    assert "192.0.2.111" not in first.execute("ip", "address")

@@ -45,6 +45,7 @@ _NEXT_HOP_HEADER = struct.Struct("=HBBi")  # rtnexthop: length, flags, weight - 
 _NEIGHBOUR_HEADER = struct.Struct("=BxxxiHBB")  # ndmsg: family, index, state, flags, type.
 _INTERFACE_REQUEST = struct.Struct("=16si20x")  # ifreq with an integer.
 _SIOCGIFFLAGS, _SIOCGIFINDEX = 0x8913, 0x8933
+_IFA_CACHEINFO = 6
 _VNI = 1
 
 
@@ -207,6 +208,12 @@ def set_permanent_neighbour(netlink: Netlink, index: int, address: str, mac: byt
         + pack_attribute(_NDA_LLADDR, mac)
     )
     netlink.execute(Message(_RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, payload))
+
+
+def limit_address_lifetime(message: Message, lifetime_s: int) -> Message:
+    """Make the kernel remove the address of an RTM_NEWADDR `message` after `lifetime_s`."""
+    lifetimes = pack_attribute(_IFA_CACHEINFO, struct.pack("=II8x", lifetime_s, lifetime_s))
+    return message._replace(payload=message.payload + lifetimes)
 
 
 def execute_tolerating(netlink: Netlink, messages: list[Message], *tolerated_codes: int) -> None:

@@ -84,12 +84,12 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.gateways: tuple[Gateway, ...] = ()
         self.serving = False
         self.applied_revision = -1  # What packets see; set only while serving.
+        self.failure = ""  # Why the view is not applied.
         self.converged = Signal()
         self._generation = self._create_generation()
         self._ruleset_outdated = True
         self._loaded = asyncio.Event()
         self._audit_due = asyncio.Event()
-        self._failure = ""
         self._view_path = Path(context.runtime_directory, "network-view")
 
     @abc.abstractmethod
@@ -188,18 +188,18 @@ class NetworkAgent(AgentBase, abc.ABC):
                 self._generation.abandon()
                 self._generation = self._create_generation()
                 self._ruleset_outdated = True
-            if str(error) != self._failure and self.revision >= 0:
+            if str(error) != self.failure and self.revision >= 0:
                 _log.warning("the desired state is not applied: %s", error)
-            self._failure = str(error)
+            self.failure = str(error)
         else:
-            self._failure = ""
+            self.failure = ""
             self.converged.notify()
 
     def _apply_view(self, *, audit: bool) -> None:
         if self.revision < 0:
             raise UnusableViewError("no conductor has sent the desired state")
         generation = self._generation
-        if self._failure and audit:
+        if self.failure and audit:
             self._configure_node()
         if self._ruleset_outdated:
             generation.update(self.build_ruleset(generation.prefix))
@@ -233,7 +233,7 @@ class NetworkAgent(AgentBase, abc.ABC):
             )
 
     async def _audit(self) -> None:
-        if self._failure:
+        if self.failure:
             await asyncio.sleep(0.2)
         elif await wait_for_event(self._audit_due, AUDIT_INTERVAL_S):
             await asyncio.sleep(self.audit_delay_s)
@@ -242,8 +242,8 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._apply(audit=True)
 
     async def _find_problems(self) -> list[str]:
-        if self._failure:
-            return [self._failure]
+        if self.failure:
+            return [self.failure]
         try:
             self._generation.verify()
         except NftablesError as error:

@@ -1,7 +1,9 @@
 """The network agent of a network node: stateless 1:1 NAT, and a route to each guest's host."""
 
+import asyncio
 import errno
 import socket
+from collections.abc import Mapping
 
 from hitless.cloud.messages import ReportRoutes, WatchRoutes
 from hitless.cloud.network.agent import (
@@ -15,6 +17,7 @@ from hitless.cloud.network.agent import (
 )
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.retry import repeat_forever
 from hitless.compat.codec import Codec
 from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
 from hitless.linux.routes import (
@@ -22,10 +25,12 @@ from hitless.linux.routes import (
     NextHop,
     ensure_policy_rule,
     execute_tolerating,
+    limit_address_lifetime,
 )
 from hitless.protocol.configuration import ConfigurationError
-from hitless.protocol.service import ServiceContext
+from hitless.protocol.service import ServiceContext, StoredEntry
 
+HEALTH_LIFETIME_S = 6
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
 
 
@@ -42,8 +47,12 @@ class GatewayNetworkAgent(NetworkAgent):
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
         self._draining = False
-        self._announced: bool | None = None
+        self._announced_draining: bool | None = None
         self._reported_revision = -1
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        await super().start(stored)
+        self.tasks.spawn(repeat_forever(self._renew_health))
 
     def configure_role(self) -> None:
         network = self.config.network
@@ -95,8 +104,8 @@ class GatewayNetworkAgent(NetworkAgent):
             self.guest_table.delete([key for key in changed if key not in self._routes])
             self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
         self._changed_destinations = set()
-        if reread or self._announced != (not self._draining):
-            self._announce_health(healthy=not self._draining)
+        if self._announced_draining != self._draining:
+            self._announce_health()
 
     def find_route_problems(self) -> list[str]:
         return compare_routes(self.guest_table.read(), self._routes)
@@ -108,8 +117,17 @@ class GatewayNetworkAgent(NetworkAgent):
         else:
             await self.converged.wait(60)
 
-    def _announce_health(self, *, healthy: bool) -> None:
-        """The kernel answers the probes, so a restart of this agent moves no traffic."""
+    async def _renew_health(self) -> None:
+        await asyncio.sleep(HEALTH_LIFETIME_S / 3)
+        if not self.failure:
+            self._announce_health()
+
+    def _announce_health(self) -> None:
+        """The kernel answers the probes, so a restart of this agent moves no traffic.
+
+        The addresses expire unless they are renewed: without its agent a node learns no routes.
+        """
+        healthy = not self._draining and not self.link.fenced.is_set()
         network = self.config.network
         for interface, address in (
             (network.tunnel_interface, self.config.node.health_address),
@@ -117,5 +135,6 @@ class GatewayNetworkAgent(NetworkAgent):
         ):
             kind = RTM_NEWADDR if healthy else RTM_DELADDR
             message = build_address_change(kind, socket.if_nametoindex(interface), address)
+            message = limit_address_lifetime(message, HEALTH_LIFETIME_S)
             execute_tolerating(self.netlink, [message], errno.EADDRNOTAVAIL)
-        self._announced = healthy
+        self._announced_draining = self._draining
