@@ -156,6 +156,11 @@ async def stage_release(client: OperatorClient, release: str) -> None:
 @_limit_options
 @_upgrade_options
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Save the plan.")
+@click.option(
+    "--export-scenario",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Write the live fleet as a scenario for `lab simulate`.",
+)
 @click.option("--details", is_flag=True, help="List every node.")
 @json_option
 @pass_client
@@ -164,6 +169,7 @@ async def show_plan(
     release: str | None,
     rollback: bool,
     out: Path | None,
+    export_scenario: Path | None,
     details: bool,
     as_json: bool,
     **options: Any,
@@ -183,6 +189,11 @@ async def show_plan(
         out.write_bytes(msgspec.json.format(msgspec.json.encode(plan)) + b"\n")
         command = "rollback" if rollback else "apply"
         click.echo(f"Saved. To run it: hitless {command} --plan {out}", err=True)
+    if export_scenario:
+        from hitless.lab.simulator.export import format_scenario  # Other commands need no lab.
+
+        export_scenario.write_text(format_scenario(plan, await client.get_inventory()))
+        click.echo(f"Exported. To rehearse it: hitless lab simulate {export_scenario}", err=True)
     if plan.blockers and not rollback:
         raise click.exceptions.Exit(EXIT_BLOCKED)
 

@@ -178,7 +178,7 @@ class PassContext:
             self.is_ending.set()
             raise
         except Exception as error:
-            if self.is_ending.is_set():
+            if self.is_ending.is_set() or self.recorder.is_closed:
                 return
             _log.exception("%s failed", subject)
             self.pause([Blocker("step_failed", subject, f"{type(error).__name__}: {error}")])

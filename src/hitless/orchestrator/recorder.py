@@ -39,7 +39,7 @@ class Recorder:
         self._has_waiters = asyncio.Event()
         self._changed = Signal()
         self._subscribers: list[Subscriber] = []
-        self._is_closed = False
+        self.is_closed = False
 
     @property
     def epoch(self) -> int:
@@ -68,7 +68,7 @@ class Recorder:
 
     async def commit(self) -> None:
         """Wait until every record submitted so far is durable."""
-        if self._is_closed:
+        if self.is_closed:
             raise ConnectionError(f"the leader of epoch {self.epoch} has stopped")
         if self.committed_sequence < self.state.sequence:
             waiter = asyncio.get_running_loop().create_future()
@@ -109,7 +109,7 @@ class Recorder:
                 entries, self._queue = self._queue, []
                 await self._append(entries)
         finally:
-            self._is_closed = True
+            self.is_closed = True
             for _, waiter in self._waiters:
                 if not waiter.done():
                     waiter.set_exception(ConnectionError("the leader stopped before the commit"))

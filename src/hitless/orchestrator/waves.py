@@ -7,6 +7,8 @@ from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_co
 from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker
 
+_MAX_CREATE_WAIT_S = 15.0
+
 
 class Waves:
     def __init__(self, context: PassContext) -> None:
@@ -49,16 +51,27 @@ class Waves:
         return soak_end - self._context.clock.get_time()
 
     async def _needs_guests(self) -> bool:
-        """A drained canary is empty and proves nothing; the next drain moves guests onto it."""
-        operation, driver = self._context.operation, self._context.driver
+        """A drained canary is empty and proves nothing. Tenants' creates go to it first; without
+        any, one more drain moves guests onto it."""
+        operation, loop = self._context.operation, asyncio.get_running_loop()
         next_size = operation.plan.wave_sizes[operation.wave_index + 1]
         if operation.policy.soak_s == 0 or len(operation.completed_hosts) >= next_size:
             return False
-        for name in sorted(operation.completed_hosts):
-            host = await call_with_retry(lambda: driver.get_host(name))  # noqa: B023
-            if host and host.guests:
-                return False
-        return any(node.guest_count for node in operation.plan.nodes)
+        if not any(node.guest_count for node in operation.plan.nodes):
+            return False
+        deadline = loop.time() + min(operation.policy.soak_s / 20, _MAX_CREATE_WAIT_S)
+        while not await call_with_retry(self._has_running_guest):
+            if loop.time() >= deadline:
+                return True
+            await asyncio.sleep(0.5)
+        return False
+
+    async def _has_running_guest(self) -> bool:
+        for name in sorted(self._context.operation.completed_hosts):
+            host = await self._context.driver.get_host(name)
+            if host and any(guest.running for guest in host.guests):
+                return True
+        return False
 
     def _list_hosts_to_check(self) -> list[str]:
         context = self._context

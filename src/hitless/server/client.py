@@ -17,6 +17,7 @@ from hitless.orchestrator.driver import Member
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.records import Entry, Event, Heartbeat
 from hitless.orchestrator.status import HostStatus, ReleaseStatus, Status
+from hitless.placement.model import Host
 from hitless.protocol.node_api import NodeStatus
 from hitless.server.config import ClientConfig
 from hitless.server.messages import (
@@ -117,6 +118,9 @@ class OperatorClient:
 
     async def list_hosts(self) -> list[HostStatus]:
         return await self.request("GET", "/v1/hosts", list[HostStatus])
+
+    async def get_inventory(self) -> list[Host]:
+        return await self.request("GET", "/v1/inventory", list[Host])
 
     async def run_host_action(self, host: str, action: HostAction) -> None:
         """Return once the action is complete: for "drain", once the host is empty."""
