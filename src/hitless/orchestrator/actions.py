@@ -55,6 +55,14 @@ class NodeActions:
                 break
         return outcome
 
+    async def has_any_started(self) -> bool:
+        """An intent alone does not show that the node received it."""
+        intent = self._maintenance.pending
+        if self.is_first_action_unsent or self._maintenance.succeeded or intent is None:
+            return bool(self._maintenance.succeeded)
+        outcome = await self.call(lambda: self._context.nodes.observe(self._node, intent.step_id))
+        return outcome.state != "unknown"
+
     async def cancel_pending(self) -> None:
         """Make sure that the journaled action has either ended or will never start."""
         if (intent := self._maintenance.pending) is None:

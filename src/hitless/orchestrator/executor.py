@@ -207,6 +207,7 @@ class Executor:
         await context.wait_until(lambda: context.may_start)
 
     async def _hold(self) -> None:
+        self._remaining = []
         if not self._operation.is_ready:
             self._context.recorder.submit(records.ReadyToFinalize())
         await asyncio.Event().wait()  # `finalize` starts a new pass, which repeats the preflight.

@@ -97,7 +97,7 @@ class HealthMonitor:
             self._failing_since = None
             self._set_healthy(False)
             raise
-        members = [item for item in members if not (item.node in changing or self._is_exempt(item))]
+        members = [member for member in members if not self._is_exempt(member, changing)]
         if members and operation.is_activated:
             reverted = await self._find_reverted({member.node for member in members})
             members = [member for member in members if member.node not in reverted]
@@ -107,9 +107,14 @@ class HealthMonitor:
         """Their members restart on purpose, and their gates check them."""
         return {node for node, item in self._context.state.maintenances.items() if item.has_actions}
 
-    def _is_exempt(self, member: Member) -> bool:
-        state, plan = self._context.state, self._context.operation.plan
-        if member.node in state.deferred_hosts:
+    def _is_exempt(self, member: Member, changing_nodes: set[str]) -> bool:
+        plan, pause = self._context.operation.plan, self._context.operation.pause
+        if member.node in self._context.state.deferred_hosts:
+            return True
+        subject = f"{member.node}/{member.component}"
+        if pause and any(blocker.subject == subject for blocker in pause.blockers):
+            return False  # A step needs it, so the pause lasts until it is back.
+        if member.node in changing_nodes:
             return True
         return plan.direction == "rollback" and (
             member.release == plan.source_release

@@ -53,6 +53,8 @@ class NodeMaintenance:
         await context.recorder.commit()
         if is_adopted and not await self._is_registered():
             return await self._end("abandoned", is_removed=True)
+        if self._node in context.state.deferred_hosts and not self._maintenance.has_actions:
+            return await self._end("abandoned")
         is_overtaken = self._maintenance.operation_id != context.operation.operation_id
         if self._maintenance.failure or is_overtaken:
             return await self._restore(is_overtaken=is_overtaken)
@@ -75,16 +77,13 @@ class NodeMaintenance:
         return await self._end("completed")
 
     async def _is_registered(self) -> bool:
-        if not self._start.runs_guests:
-            return True
-        return (
-            await self.actions.call(lambda: self._context.driver.get_host(self._node)) is not None
-        )
+        nodes = await self.actions.call(self._context.driver.list_nodes)
+        return any(node.name == self._node for node in nodes)
 
     async def _change(self, *, is_adopted: bool) -> None:
         context, target = self._context, self._context.transition.target
         await self._cordon(is_adopted=is_adopted)
-        if not self._maintenance.succeeded:
+        if self._start.runs_guests and not await self.actions.has_any_started():
             await self._evacuate()
         if self.actions.is_first_action_unsent:
             await self._require_reachable()
@@ -113,9 +112,6 @@ class NodeMaintenance:
 
     async def _evacuate(self) -> None:
         context, node, scope = self._context, self._node, self._scope
-        has_drained = scope is not None and self._maintenance.has_actions
-        if has_drained or not self._start.runs_guests:
-            return
         if blockers := await self._run_hooks("before_host"):
             raise _AbandonedError(*blockers)
         if scope is None:

@@ -85,6 +85,8 @@ class ManualOperations:
 
     async def remove_host(self, host: str, *, powered_off: bool, actor: str) -> list[str]:
         """Can be repeated for a removed host, to confirm that it is powered off."""
+        if host not in self._recorder.state.removed_nodes:
+            await self._require_node(host)
         record = records.ManualCommand("host remove", host, f"powered_off={powered_off}")
         await self._recorder.record(record, actor)
         guest_ids = await self._driver.remove_host(host, powered_off=powered_off)
@@ -101,8 +103,7 @@ class ManualOperations:
         await self._driver.remove_member(node, component)
 
     async def get_node_status(self, node: str) -> NodeStatus:
-        if all(item.name != node for item in await self._driver.list_nodes()):
-            raise NotFoundError(f"no node is named {node!r}")
+        await self._require_node(node)
         return await call_with_retry(lambda: self._nodes.get_status(node), node, node_retry_s=0)
 
     async def stage_node(self, node: str, release: str, *, actor: str) -> NodeStatus:
@@ -154,6 +155,10 @@ class ManualOperations:
             raise RefusedError(
                 f"cannot {action} while {operation.state}; run `hitless pause` first"
             )
+
+    async def _require_node(self, node: str) -> None:
+        if all(item.name != node for item in await self._driver.list_nodes()):
+            raise NotFoundError(f"no node is named {node!r}")
 
     async def _require_host(self, host: str) -> None:
         if await self._driver.get_host(host) is None:

@@ -95,6 +95,7 @@ class JournalState:
     migrations: dict[str, records.MigrationStarted] = dataclasses.field(default_factory=dict)
     platforms: dict[str, Platform] = dataclasses.field(default_factory=dict)
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
+    removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
 
     def get_unfinished_operation(self) -> Operation | None:
         return self.operation if self.operation and not self.operation.result else None
@@ -117,6 +118,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             start = state.migrations.pop(move.migration_id, None)
             if operation and start and outcome == "completed":
                 operation.migrated_mib += start.memory_mib
+        case records.ManualCommand("host remove", node):
+            state.removed_nodes.add(node)
         case records.ManualCommand():
             pass
         case _ if operation is None:
