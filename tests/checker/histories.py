@@ -187,7 +187,7 @@ def create_history():
         SchemaSample(0, 6, 1, 1, OLD_COLUMNS),
         SchemaSample(6.1, 30, 1, 1, both_columns),
         SchemaSample(30.1, 35, 2, 1, both_columns),
-        SchemaSample(35.1, END, 2, 2, NEW_COLUMNS),
+        SchemaSample(35.1, END, 2, 2, [*NEW_COLUMNS]),
     ]
     history.row_comparisons.append(RowComparison(20, 100, 0))
     history.archive_checksums = [ArchiveChecksum(0, 1, 100, 7), ArchiveChecksum(END, 2, 100, 7)]

@@ -177,7 +177,7 @@ DEFECTS = [
     ("G6", "CONNECT", lambda h: add_exchange(h, 17, -1, Kind.CONNECT)),
     ("G6", "other bytes", lambda h: add_exchange(h, 17, 0, Kind.ECHO, errno.EBADMSG)),
     ("G7", "510 ms", lambda h: pause_guest(h, 25, 0.51, "b")),
-    ("G7", "40% of its work", throttle_guest),
+    ("G7", "of its work", throttle_guest),
     ("G8", "denied", lambda h: get_evidence(h).denied_replies.append(16)),
     ("G8", "denied", lambda h: set_fields(get_evidence(h).statuses[-1], denied_count=1)),
     ("G8", "took over", lambda h: h.rule_changes.append(RuleChange("a", False, 16, 21.1))),

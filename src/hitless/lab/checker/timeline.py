@@ -164,9 +164,12 @@ class Timeline:
                 for item in processes
                 if get_lifetime(item).end > exited and item.started >= powered_off
             ]
-            if fault := self.find_process_fault(chain[-1], exited):
+            fault = self.find_process_fault(chain[-1], exited)
+            maintenances = self.maintenances.get(chain[-1].node, [])
+            if fault or not any(item.interval.widen().contains(exited) for item in maintenances):
                 # A killed process is restarted, although an idle successor may be waiting.
-                restart = Interval(fault.started, max(exited, fault.ended or 0) + RESTART_TIMEOUT_S)
+                healed = max(exited, (fault.ended or 0) if fault else 0)
+                restart = Interval(exited, healed + RESTART_TIMEOUT_S)
                 candidates.sort(
                     key=lambda item: (
                         not (

@@ -90,7 +90,9 @@ class MessageCapture:
                 elif frame.version:  # Version 0 is the same in every release.
                     by_release[message.receiver_release].append((frame, message))
         for release, items in by_release.items():
-            errors = self._decode_frames(release, [frame for frame, _ in items])
+            errors = decode_frames(
+                self._code_paths[release], release, [frame for frame, _ in items]
+            )
             for (_, message), error in zip(items, errors, strict=True):
                 yield msgspec.structs.replace(message, error=error)
 
@@ -203,13 +205,15 @@ class MessageCapture:
                 )
                 yield frame, message
 
-    def _decode_frames(self, release: int, frames: list[Frame]) -> list[str]:
-        entries = [(f.method, f.kind is FrameKind.REPLY, f.version, f.body) for f in frames]
-        result = subprocess.run(
-            [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(release)],
-            input=msgspec.msgpack.encode(entries),
-            env=os.environ | {"PYTHONPATH": str(self._code_paths[release])},
-            stdout=subprocess.PIPE,
-            check=True,
-        )
-        return msgspec.msgpack.decode(result.stdout, type=list[str])
+
+def decode_frames(code_path: Path, release: int, frames: Sequence[Frame]) -> list[str]:
+    """Return each frame's error from the decoder in the archive `code_path`, or ""."""
+    entries = [(f.method, f.kind is FrameKind.REPLY, f.version, f.body) for f in frames]
+    result = subprocess.run(
+        [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(release)],
+        input=msgspec.msgpack.encode(entries),
+        env=os.environ | {"PYTHONPATH": str(code_path)},
+        stdout=subprocess.PIPE,
+        check=True,
+    )
+    return msgspec.msgpack.decode(result.stdout, type=list[str])

@@ -31,7 +31,7 @@ BLOCK_COUNT = 8  # Few, so that most writes overwrite acknowledged data.
 ECHOES_PER_NEW_CONNECTION = 5
 FAST_DISK_READ_INTERVAL_S = 0.05
 STATUS_INTERVAL_S = 0.5
-FINAL_CHECK_TIMEOUT_S = 30
+FINAL_CHECK_TIMEOUT_S = 10
 _SAMPLING_INTERVAL_US = round(SAMPLING_INTERVAL_S * 1e6)
 _KINDS = {item: ExchangeKind.__members__.get(item.name, ExchangeKind.CONTROL) for item in Operation}
 

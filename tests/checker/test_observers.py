@@ -1,0 +1,129 @@
+"""The parts of the observers that interpret what they collect."""
+
+import os
+import socket
+import ssl
+import subprocess
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from hitless.cloud.messages import ReportPorts
+from hitless.lab.probes.aim import ProbeAim
+from hitless.lab.probes.capture import decode_frames
+from hitless.lab.probes.sockets import create_socket, receive_data
+from hitless.lab.probes.tls import Stream, load_secrets
+from hitless.orchestrator import records
+from hitless.orchestrator.plan import PlanStep
+from hitless.releases.build import CODE_ARCHIVE, collect_bundle_files
+from hitless.releases.v2.messages import CODEC
+from hitless.rpc.peer import Frame, FrameKind
+from tests.checker.histories import create_plan
+
+
+def test_arrival_time_does_not_include_the_readers_delay():
+    with create_socket(socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        time.sleep(0.1)  # The kernel enables timestamps asynchronously.
+        receiver.sendto(b"ping", receiver.getsockname())
+        time.sleep(0.05)
+        read_at = time.time()
+        data, received = receive_data(receiver, 16)
+
+    assert data == b"ping"
+    assert read_at - 10 < received < read_at
+
+
+def test_release_decodes_only_its_own_formats(tmp_path):
+    code_path = tmp_path / CODE_ARCHIVE
+    code_path.write_bytes(collect_bundle_files(1)[CODE_ARCHIVE])
+    bodies = {version: CODEC.encode(ReportPorts({"a": 1}), version) for version in (1, 2)}
+    frames = [
+        Frame(FrameKind.REQUEST, 0, "ReportPorts", stated, bodies[actual])
+        for stated, actual in ((1, 1), (2, 2), (1, 2))
+    ]
+
+    readable, newer, mislabelled = decode_frames(code_path, 1, frames)
+
+    assert readable == ""
+    assert "version 2 is not among" in newer
+    assert "does not match version 1" in mislabelled
+
+
+@pytest.fixture
+def tls_flight(tmp_path):
+    """Return the client's writes on a real TLS connection, its frames, and the key log."""
+    key_path, key_log = tmp_path / "key.pem", tmp_path / "keys.log"
+    subprocess.run(
+        [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "ed25519",
+            "-nodes",
+            "-subj",
+            "/CN=test",
+            "-keyout",
+            key_path,
+            "-out",
+            tmp_path / "certificate.pem",
+        ],
+        check=True,
+        capture_output=True,
+    )
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(tmp_path / "certificate.pem", key_path)
+    client_context = ssl.create_default_context(cafile=tmp_path / "certificate.pem")
+    client_context.keylog_filename = key_log
+    client_output, server_input, server_output = (ssl.MemoryBIO() for _ in range(3))
+    client = client_context.wrap_bio(server_output, client_output, server_hostname="test")
+    server = server_context.wrap_bio(server_input, server_output, server_side=True)
+    with pytest.raises(ssl.SSLWantReadError):
+        client.do_handshake()
+    writes = [client_output.read()]
+    server_input.write(writes[0])
+    with pytest.raises(ssl.SSLWantReadError):
+        server.do_handshake()
+    client.do_handshake()
+    writes.append(client_output.read())
+    frames = [b"\x95" + os.urandom(size) for size in (10, 20, 40_000, 30)]
+    for frame in frames:
+        client.write(len(frame).to_bytes(4) + frame)
+        writes.append(client_output.read())
+    return writes, frames, key_log
+
+
+@pytest.mark.parametrize(("skipped_write_count", "skipped_frame_count"), [(0, 0), (3, 1)])
+def test_stream_is_decrypted_from_any_write(tls_flight, skipped_write_count, skipped_frame_count):
+    writes, frames, key_log = tls_flight
+    content, stream = b"".join(writes[skipped_write_count:]), Stream()
+    for offset in range(0, len(content), 1000):
+        for _ in range(2):  # Each segment is retransmitted, and the sequence numbers wrap.
+            stream.add_segment(0, (offset - 5000) % (1 << 32), content[offset : offset + 1000])
+
+    secrets = [bytes(48), *load_secrets(key_log, "CLIENT_TRAFFIC_SECRET_0")]
+
+    assert [frame for _, frame in stream.decrypt_frames(secrets)] == frames[skipped_frame_count:]
+
+
+def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
+    aim = ProbeAim(0.001, seed=1)
+    aim.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(9)})
+    plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
+    for event in (
+        records.OperationStarted(plan, 0),
+        records.UpcomingNodes("host", tuple(f"host-{index}" for index in range(9))),
+        records.MaintenanceStarted("host-0", "host", "switch"),
+        records.MaintenanceEnded("host-0", "completed"),
+        records.MaintenanceStarted("host-1", "host", "switch"),
+    ):
+        aim.apply_event(event)
+
+    intervals = {guest_id: item.interval_s for guest_id, item in aim.compute_aims(0).items()}
+    aim.apply_event(records.MaintenanceEnded("host-1", "completed"))
+    aim.apply_event(records.ReadyToFinalize())
+
+    assert intervals == {"guest-1": 0.001, "guest-2": 0.001, "guest-3": 0.01, "guest-4": 0.01}
+    assert aim.compute_aims(1) == {}
