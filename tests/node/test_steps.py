@@ -114,6 +114,13 @@ async def test_bundle_with_another_signature_is_refused(node):
         await node.client.stage(node.name, Bundle(bundle.manifest, "other", content))
 
 
+async def test_staging_names_each_unmet_requirement(node):
+    requires = {"programs": ["sh", "absent-program"], "paths": ["/absent"], "min_kernel": [999]}
+    component = {"name": "plain", "roles": ["host"], "command": ["true"], "requires": requires}
+    with pytest.raises(NodeRefusedError, match=r"program absent-program.*path /absent.*Linux 999"):
+        await node.client.stage(node.name, node.build_bundle("2", components=[component]))
+
+
 async def test_running_release_cannot_be_replaced_by_another_bundle(node):
     with pytest.raises(NodeRefusedError, match="in use"):
         await node.client.stage(node.name, node.build_bundle("1", reboot=REBOOT))

@@ -14,6 +14,7 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from hitless.linux.files import write_file
+from hitless.node.requirements import find_unmet_requirements
 from hitless.protocol.bundle import Bundle, BundleError, load_bundle, open_bundle
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component, Manifest
@@ -84,6 +85,11 @@ class ReleaseStore:
             _log.error("cannot restore %s: %s", path, error)
 
     def _install(self, bundle: Bundle) -> StagedRelease:
+        manifest = bundle.manifest
+        problems = find_unmet_requirements(manifest.get_components(self._config.role))
+        # A reboot's install command may supply them, and its verify command checks that.
+        if problems and not (self.staged and manifest.requires_reboot(self._config.name)):
+            raise BundleError(f"release {manifest.release} cannot run here: {'; '.join(problems)}")
         self._save(bundle)
         return self._extract(bundle)
 

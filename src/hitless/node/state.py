@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from hitless.linux.files import write_file
+from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.node_api import StepOutcome
 
 RETAINED_STEP_COUNT = 1000
@@ -30,7 +31,7 @@ class StepRecord(msgspec.Struct, tag=True, forbid_unknown_fields=True, omit_defa
 _Record = Header | Selection | StepRecord
 
 
-class NodeStateError(ValueError):
+class NodeStateError(ConfigurationError):
     pass
 
 

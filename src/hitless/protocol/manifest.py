@@ -26,6 +26,15 @@ class Role(Strict, frozen=True):
     after: tuple[Name, ...] = ()  # Roles that are upgraded completely before this one starts.
 
 
+class Requirements(Strict, frozen=True):
+    """What a node must have. Its node agent refuses to stage or first start a release without."""
+
+    root: bool = False
+    programs: tuple[str, ...] = ()
+    paths: tuple[str, ...] = ()
+    min_kernel: tuple[int, ...] = ()
+
+
 class Component(Strict, frozen=True):
     name: Name
     roles: tuple[Name, ...]
@@ -36,6 +45,7 @@ class Component(Strict, frozen=True):
     after: tuple[Name, ...] = ()  # Components on the same node that are switched first.
     # Exits 0 once the service is ready. Without it the service speaks the supervision protocol.
     readiness_command: tuple[str, ...] = ()
+    requires: Requirements = Requirements()
     start_timeout_s: Seconds = 30
     stop_timeout_s: Seconds = 30
     watchdog_s: Seconds = 120  # A supervised process that is silent for this long is replaced.

@@ -1,0 +1,30 @@
+"""The files that the deployment guide copies, and the manifest guide's example, stay valid."""
+
+from pathlib import Path
+
+import pytest
+
+from hitless.cloud.config import CloudConfig
+from hitless.protocol.configuration import NodeConfig, decode_toml, load_toml
+from hitless.protocol.manifest import Manifest
+from hitless.server.config import OperatorConfig
+from hitless.server.drivers import load_driver_factory
+
+REPOSITORY = Path(__file__).parents[2]
+EXAMPLES = REPOSITORY / "deploy/examples"
+
+
+@pytest.mark.parametrize("role", ["control", "network", "host"])
+def test_cloud_example_loads(role):
+    assert load_toml(EXAMPLES / f"cloud-{role}.toml", CloudConfig).node.role == role
+
+
+def test_daemon_and_client_examples_load():
+    assert load_toml(EXAMPLES / "node.toml", NodeConfig).role == "host"
+    assert load_toml(EXAMPLES / "client.toml", OperatorConfig).client.urls
+    assert load_driver_factory(load_toml(EXAMPLES / "server.toml", OperatorConfig).server)
+
+
+def test_manifest_example_loads():
+    example = (REPOSITORY / "docs/manifest.md").read_text().split("```toml")[1].split("```")[0]
+    assert decode_toml(example.encode(), Manifest, "example").requires_reboot("host-7")
