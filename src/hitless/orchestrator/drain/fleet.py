@@ -8,15 +8,12 @@ from collections.abc import Iterator, Mapping
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import find_occupied_domains, get_failure_domain, get_free_mib
 
-# The reserve for creates counts only blocks that fit this share of a pool's guests.
-_RESERVE_BLOCK_PERCENTILE = 0.9
-
 
 @dataclasses.dataclass
 class Pool:
     """Totals of one pool. Free memory counts only on hosts that are not cordoned."""
 
-    block_mib: int
+    block_mib: int  # The median guest. Smaller fragments do not count toward the reserve.
     memory_mib: int = 0
     free_mib: int = 0
     preferred_free_mib: int = 0
@@ -91,7 +88,7 @@ class Fleet:
             members = [host for host in hosts if host.pool == name]
             sizes = sorted(guest.memory_mib for host in members for guest in host.guests) or [1]
             reserve_mib = sum(host.memory_mib for host in members) * self.create_reserve_ratio
-            block_mib = min(sizes[int(len(sizes) * _RESERVE_BLOCK_PERCENTILE)], int(reserve_mib))
+            block_mib = min(sizes[len(sizes) // 2], int(reserve_mib))
             self.pools[name] = Pool(max(block_mib, 1))
 
     def _index_host(self, host: Host, sign: int) -> None:

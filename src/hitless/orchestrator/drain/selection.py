@@ -72,7 +72,8 @@ class HostSelector:
         full_racks: Collection[str],
         backlog_mib: Mapping[Link, float],
     ) -> str | None:
-        """Search a bounded number of hosts for one whose guests all have destinations now."""
+        """Search a bounded number of hosts for the one whose drain wastes the least time."""
+        now, fragmented = asyncio.get_running_loop().time(), []
         for order in (list(self._skipped_hosts), *self._iterate_pool_orders()):
             eligible = self._filter_eligible(order, candidates, full_racks)
             options = []
@@ -81,13 +82,23 @@ class HostSelector:
                 if not guests and candidates[host.name] != "all_guests":
                     return host.name
                 plan = plan_drain(self._fleet, host, guests, backlog_mib)
-                if plan.is_feasible:
-                    if not plan.waste_s:
-                        return host.name
+                if not plan.is_feasible:
+                    fragmented.append((plan.missing_mib, host.name))
+                elif plan.waste_s:
                     options.append((plan.waste_s, index, host.name))
+                else:
+                    return host.name
             if options:
                 return min(options)[2]
-        return None
+        if not fragmented:
+            return None
+        # Evictions are worth a second move if they end well before the next empty host returns.
+        host = self._fleet.hosts[min(fragmented)[1]]
+        guests = list_guests(host, candidates[host.name])
+        plan = plan_drain(self._fleet, host, guests, backlog_mib, allow_evictions=True)
+        eviction_s = sum(item.guest.memory_mib for item in plan.evictions) / get_drain_rate(host)
+        wait_s = min(self._expected_end_times.values(), default=now) - now
+        return host.name if plan.is_feasible and 2 * eviction_s < wait_s else None
 
     async def search_all_hosts(self, candidates: Mapping[str, DrainScope]) -> str | Obstacles:
         """With nothing in maintenance, try every host, and evictions too."""
