@@ -169,7 +169,7 @@ class Timeline:
             if fault or not any(item.interval.widen().contains(exited) for item in maintenances):
                 # A killed process is restarted, although an idle successor may be waiting.
                 healed = max(exited, (fault.ended or 0) if fault else 0)
-                restart = Interval(exited, healed + RESTART_TIMEOUT_S)
+                restart = Interval(exited, healed + (RESTART_TIMEOUT_S if fault else 2))
                 candidates.sort(
                     key=lambda item: (
                         not (

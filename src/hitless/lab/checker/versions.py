@@ -49,12 +49,15 @@ def check_messages(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """V1, and V3 for messages."""
     messages = timeline.history.messages
     older = {item: ServingIndex(timeline, range(item)) for item in {m.version for m in messages}}
-    for message in messages:
+    early_versions = set[int]()
+    for message in sorted(messages, key=lambda item: item.time):
         name = f"{message.method} in version {message.version} from {message.sender}"
         if message.error:
             receiver = f"{message.receiver} of release {message.receiver_release}"
             yield Finding("V1", message.time, f"{receiver} cannot read {name}: {message.error}")
-        if member := older[message.version].find_member(message.time, message.time):
+        member = older[message.version].find_member(message.time, message.time)
+        if member and message.version not in early_versions:
+            early_versions.add(message.version)
             yield Finding("V3", message.time, f"{name} was sent while {member} was a member")
     if any(
         item.finished and item.direction == "upgrade" for item in timeline.operations

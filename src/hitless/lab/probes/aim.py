@@ -33,7 +33,7 @@ class ProbeAim:
         self._finished_steps: set[str] = set()
         self._upcoming_hosts: list[str] = []
         self._roles_in_maintenance: dict[str, str] = {}
-        self._drained_hosts: set[str] = set()
+        self._rebooting_nodes: set[str] = set()
         self._migrating_guests: dict[str, str] = {}  # By migration ID.
         self._network_sample: list[str] = []
         self._recent_aims: dict[str, tuple[Aim, float]] = {}
@@ -53,6 +53,7 @@ class ProbeAim:
             case records.OperationStarted(plan=plan):
                 self._plan, self._holding = plan, False
                 self._started_steps, self._finished_steps = set(), set()
+                self._rebooting_nodes = {n.name for n in plan.nodes if n.strategy == "reboot"}
                 self._upcoming_hosts = [node.name for node in plan.nodes if node.runs_guests]
             case records.StepStarted(step=step):
                 self._started_steps.add(step)
@@ -60,13 +61,10 @@ class ProbeAim:
                 self._finished_steps.add(step)
             case records.UpcomingNodes(role="host", nodes=nodes):
                 self._upcoming_hosts = list(nodes)
-            case records.MaintenanceStarted(node=node, role=role, strategy=strategy):
+            case records.MaintenanceStarted(node=node, role=role):
                 self._roles_in_maintenance[node] = role
-                if strategy == "reboot":
-                    self._drained_hosts.add(node)
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
-                self._drained_hosts.discard(node)
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
                 if result != "completed" and node in self._guests_by_host:  # It will be retried.
                     self._upcoming_hosts.insert(0, node)
@@ -81,7 +79,12 @@ class ProbeAim:
         """Return the aim for each guest that needs fast probes at the monotonic time `now`."""
         aims: dict[str, Aim] = {}
         steady_aim = Aim(self._slow_interval_s, True)
-        waiting = (host for host in self._upcoming_hosts if host not in self._roles_in_maintenance)
+        # A drain needs no lookahead: each migration is announced before it is prepared.
+        waiting = (
+            host
+            for host in self._upcoming_hosts
+            if host not in self._roles_in_maintenance and host not in self._rebooting_nodes
+        )
         next_hosts: list[str] = []
         if self._plan is not None and self._is_role_near("host"):
             limit = self._plan.policy.max_hosts_in_maintenance
@@ -92,7 +95,7 @@ class ProbeAim:
             aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
-            aim = steady_aim if host in self._drained_hosts else self._imminent_aim
+            aim = steady_aim if host in self._rebooting_nodes else self._imminent_aim
             aims |= dict.fromkeys(self._guests_by_host.get(host, ()), aim)
         aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)
         recent = {key: item for key, item in self._recent_aims.items() if item[1] > now}

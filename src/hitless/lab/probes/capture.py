@@ -1,6 +1,6 @@
 """Passively captures the RPC connections between a sample of nodes and the conductors.
 
-The kernel's socket tables say which process holds each end. At the end of the run each message is
+The processes' descriptor tables say which process holds each end. At the end of the run each message is
 decrypted with the node's key log, and decoded by the code that its receiver was running.
 """
 
@@ -19,10 +19,11 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.checker.history import HISTORY_DIRECTORY, CapturedMessage, Process
+from hitless.lab.checker.history import CapturedMessage, Process
 from hitless.lab.description import CONDUCTOR_PORT, LabDescription, LabNode
 from hitless.lab.probes.sockets import create_socket, receive_data
 from hitless.lab.probes.tls import Stream, load_secrets
+from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.peer import Frame, FrameKind
 
@@ -52,9 +53,22 @@ class _Connection:
     lookup_count: int = 0
 
 
-def _format_endpoint(endpoint: Endpoint) -> str:
-    """As in /proc/net/tcp."""
-    return f"{int.from_bytes(endpoint[0], sys.byteorder):08X}:{endpoint[1]:04X}"
+def _read_endpoints(pid: int, descriptor: int) -> tuple[Endpoint, Endpoint] | None:
+    """Return the local and remote ends of a process's connected IPv4 socket.
+
+    /proc/net/tcp would take 40 ms, as it walks the hash table of the whole machine.
+    """
+    pidfd = os.pidfd_open(pid)
+    try:
+        with socket.socket(fileno=libc.pidfd_getfd(pidfd, descriptor)) as duplicate:
+            if duplicate.family != socket.AF_INET:
+                return None
+            local, remote = duplicate.getsockname(), duplicate.getpeername()
+            return (socket.inet_aton(local[0]), local[1]), (socket.inet_aton(remote[0]), remote[1])
+    except OSError:  # Closed meanwhile, or not connected.
+        return None
+    finally:
+        os.close(pidfd)
 
 
 class MessageCapture:
@@ -76,7 +90,8 @@ class MessageCapture:
         self._sockets: dict[str, tuple[str, socket.socket]] = {}  # With the init process's path.
         self._connections: dict[tuple[Endpoint, Endpoint], _Connection] = {}
         self._unresolved: list[_Connection] = []
-        self._code_paths: dict[int, Path] = {}
+        self._archives: dict[int, bytes] = {}
+        self._endpoints_by_link: dict[str, tuple[Endpoint, Endpoint] | None] = {}
         self._captured_size = 0
 
     def decode_messages(self) -> Iterator[CapturedMessage]:
@@ -90,9 +105,9 @@ class MessageCapture:
                 elif frame.version:  # Version 0 is the same in every release.
                     by_release[message.receiver_release].append((frame, message))
         for release, items in by_release.items():
-            errors = decode_frames(
-                self._code_paths[release], release, [frame for frame, _ in items]
-            )
+            path = Path(self._description.directory, f"release-{release}.zip")
+            path.write_bytes(self._archives[release])
+            errors = decode_frames(path, release, [frame for frame, _ in items])
             for (_, message), error in zip(items, errors, strict=True):
                 yield msgspec.structs.replace(message, error=error)
 
@@ -141,17 +156,18 @@ class MessageCapture:
         self._captured_size += len(payload)
 
     def _resolve_owners(self) -> None:
-        sides_by_node: dict[str, dict[tuple[str, str], _Side]] = defaultdict(dict)
+        sides: dict[tuple[Endpoint, Endpoint] | None, _Side] = {}
         for connection in self._unresolved:
             connection.lookup_count += 1
             client, server = connection.client, connection.server
             for side, other in ((client, server), (server, client)):
                 if not side.release:
-                    key = (_format_endpoint(side.endpoint), _format_endpoint(other.endpoint))
-                    sides_by_node[side.node.name][key] = side
-        for name, sides in sides_by_node.items():
-            with contextlib.suppress(OSError):
-                self._resolve_node(self._description.get_node(name), sides)
+                    sides[side.endpoint, other.endpoint] = side
+        for name in {side.node.name for side in sides.values()}:
+            for process in self._services_by_node.get(name, ()):
+                if process.exited is None and process.component not in ("api", "scheduler"):
+                    with contextlib.suppress(OSError):  # It has just exited.
+                        self._resolve_process(process, sides)
         self._unresolved = [
             item
             for item in self._unresolved
@@ -159,28 +175,25 @@ class MessageCapture:
             and item.lookup_count < MAX_OWNER_LOOKUPS
         ]
 
-    def _resolve_node(self, node: LabNode, sides: dict[tuple[str, str], _Side]) -> None:
-        rows = map(str.split, (node.init_directory / "net/tcp").read_text().splitlines()[1:])
-        by_link = {f"socket:[{r[9]}]": sides[r[1], r[2]] for r in rows if (r[1], r[2]) in sides}
-        for process in self._services_by_node.get(node.name, ()):
-            if process.exited is not None or process.component in ("api", "scheduler"):
-                continue
-            for entry in os.scandir(f"/proc/{process.pid}/fd"):
-                with contextlib.suppress(FileNotFoundError):
-                    if side := by_link.get(os.readlink(entry)):
-                        self._save_code(process.release, process.pid)
-                        side.component, side.release = process.component, process.release
+    def _resolve_process(
+        self, process: Process, sides: Mapping[tuple[Endpoint, Endpoint] | None, _Side]
+    ) -> None:
+        for entry in os.scandir(f"/proc/{process.pid}/fd"):
+            with contextlib.suppress(FileNotFoundError):
+                if not (link := os.readlink(entry)).startswith("socket:"):
+                    continue
+                if not self._endpoints_by_link.get(link):
+                    self._endpoints_by_link[link] = _read_endpoints(process.pid, int(entry.name))
+                if side := sides.get(self._endpoints_by_link[link]):
+                    self._save_code(process.release, process.pid)
+                    side.component, side.release = process.component, process.release
 
     def _save_code(self, release: int, pid: int) -> None:
         """Keep the archive that the process imports from, as its node may discard it."""
-        if release in self._code_paths:
-            return
-        if not (match := _PYTHON_PATH.search(Path(f"/proc/{pid}/environ").read_bytes())):
-            raise ProcessLookupError(f"PID {pid} has no PYTHONPATH")
-        path = Path(self._description.directory, HISTORY_DIRECTORY, f"release-{release}.zip")
-        path.parent.mkdir(exist_ok=True)
-        path.write_bytes(Path(f"/proc/{pid}/root{match[1].decode()}").read_bytes())
-        self._code_paths[release] = path
+        if release not in self._archives:
+            if not (match := _PYTHON_PATH.search(Path(f"/proc/{pid}/environ").read_bytes())):
+                raise ProcessLookupError(f"PID {pid} has no PYTHONPATH")
+            self._archives[release] = Path(f"/proc/{pid}/root{match[1].decode()}").read_bytes()
 
     def _decrypt_connection(
         self, connection: _Connection

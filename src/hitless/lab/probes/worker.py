@@ -4,6 +4,7 @@ Calls are pickled, and travel only over a socket pair between the parent and its
 """
 
 import asyncio
+import contextlib
 import gc
 import os
 import pickle
@@ -12,6 +13,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from pathlib import Path
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import uvloop
@@ -61,7 +63,7 @@ class Worker(Generic[ObserverT]):
                 *(sys.executable, "-m", __name__, str(child.fileno())),
                 stdin=asyncio.subprocess.DEVNULL,
                 pass_fds=[child.fileno()],
-                process_group=0,  # Ctrl-C reaches only the parent, which then closes the socket.
+                start_new_session=True,  # Its own scheduling group, and no Ctrl-C.
             )
         _, peer = await asyncio.get_running_loop().create_unix_connection(Peer, sock=parent)
         await peer.call(
@@ -110,6 +112,8 @@ def main() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+    with contextlib.suppress(FileNotFoundError):  # With autogroups, sessions compete, not tasks.
+        Path("/proc/self/autogroup").write_text(str(_NICENESS))
     # A full collection over the growing history would stop the probes for tens of milliseconds.
     gc.set_threshold(2000, 5, 1 << 30)
     uvloop.run(_serve(int(sys.argv[1])))
