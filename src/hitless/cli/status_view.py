@@ -4,7 +4,6 @@ import itertools
 
 from hitless.cli.formatting import (
     format_blockers,
-    format_count,
     format_duration,
     format_memory,
     format_names,
@@ -35,7 +34,7 @@ def format_headline(status: Status) -> str:
 def format_status(status: Status) -> list[str]:
     lines = [format_headline(status)]
     if status.blockers:
-        lines += ["", *format_blockers(status.blockers, limit=4)]
+        lines += ["", *format_blockers(status.blockers, limit=3)]
     if status.state == "paused" and not status.needs_resume:
         lines.append("The pause ends by itself once its cause is gone.")
     if status.steps:
@@ -79,12 +78,13 @@ def _format_phase(phase: StepStatus) -> str:
 
 def _list_facts(status: Status) -> list[tuple[str, str]]:
     is_active = status.started_at is not None and status.finished_at is None
+    shown_count = _MAX_NODE_COUNT // 2 if status.blockers else _MAX_NODE_COUNT
     nodes = [
         f"{item.node}: {item.activity}, {format_duration(max(0, status.time - item.started_at))}"
-        for item in status.in_maintenance[:_MAX_NODE_COUNT]
+        for item in status.in_maintenance[:shown_count]
     ]
-    if len(status.in_maintenance) > _MAX_NODE_COUNT:
-        nodes.append(f"and {len(status.in_maintenance) - _MAX_NODE_COUNT} more")
+    if len(status.in_maintenance) > shown_count:
+        nodes.append(f"and {len(status.in_maintenance) - shown_count} more")
     version = status.version
     return [
         ("Hosts", _format_hosts(status) if is_active else ""),
@@ -114,8 +114,7 @@ def _format_hosts(status: Status) -> str:
 def _format_migrations(status: Status) -> str:
     if not (status.running_migration_count or status.migrated_mib):
         return ""
-    running = format_count(status.running_migration_count, "running migration")
-    return f"{running}, {format_memory(status.migrated_mib)} moved"
+    return f"{status.running_migration_count} running, {format_memory(status.migrated_mib)} moved"
 
 
 def _format_elapsed(status: Status) -> str:

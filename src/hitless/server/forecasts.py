@@ -14,6 +14,7 @@ from hitless.orchestrator.survey import list_hosts
 from hitless.rpc.tasks import TaskSet
 
 _REFRESH_INTERVAL_S = 15.0
+_MAX_WAIT_S = 0.3
 
 
 class Forecaster:
@@ -33,18 +34,20 @@ class Forecaster:
         forecast = await asyncio.to_thread(compute_forecast, plan, hosts)
         return msgspec.structs.replace(plan, forecast=forecast)
 
-    def add_to_status(self, status: Status) -> Status:
-        """Return the latest estimate at once, and start a refresh if it is old."""
+    async def add_to_status(self, status: Status) -> Status:
+        """Refresh the estimate in the background; wait briefly only if no recent one exists."""
         if status.state not in ("running", "rolling_back"):
             self._inputs = None
             return status
         inputs = (status.operation_id, status.policy, status.paused_s)
-        if inputs != self._inputs:
+        if inputs != self._inputs or status.time - self._requested_at > 2 * _REFRESH_INTERVAL_S:
             self._expected_finish = None
         is_old = inputs != self._inputs or status.time - self._requested_at > _REFRESH_INTERVAL_S
         if is_old and (self._refresh is None or self._refresh.done()):
             self._inputs, self._requested_at = inputs, status.time
             self._refresh = self._tasks.spawn(self._estimate_finish(status))
+            if self._expected_finish is None:
+                await asyncio.wait([self._refresh], timeout=_MAX_WAIT_S)
         return msgspec.structs.replace(status, expected_finish=self._expected_finish)
 
     async def _estimate_finish(self, status: Status) -> None:

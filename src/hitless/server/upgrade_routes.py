@@ -35,7 +35,7 @@ async def get_status(call: Call) -> Status:
             version = await call.term.driver.get_version()
     status = call.term.orchestrator.get_status(version)
     await call.term.orchestrator.environment.recorder.commit()  # Report only what is durable.
-    return call.term.forecaster.add_to_status(status)
+    return await call.term.forecaster.add_to_status(status)
 
 
 async def get_history(call: Call) -> list[Entry]:
