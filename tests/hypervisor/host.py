@@ -148,15 +148,19 @@ class Host(NodeHarness):
         return {report.guest_id: report.state for report in reply.guests}
 
     def find_guest_pids(self):
-        """Return the PIDs of this host's guests, by guest ID, from the process table."""
-        pids = {}
+        processes = self.list_guest_processes()
+        return {variables["HITLESS_GUEST_ID"]: pid for pid, variables in processes.items()}
+
+    def list_guest_processes(self):
+        """Return the environments of this host's guests, by PID, from the process table."""
+        processes = {}
         for path in Path("/proc").glob("[0-9]*/environ"):
             with contextlib.suppress(OSError):
                 entries = (entry.partition("=") for entry in path.read_text("latin1").split("\0"))
                 variables = {name: value for name, _, value in entries}
                 if variables.get("HITLESS_NODE") == self.name and "HITLESS_GUEST_ID" in variables:
-                    pids[variables["HITLESS_GUEST_ID"]] = int(path.parent.name)
-        return pids
+                    processes[int(path.parent.name)] = variables
+        return processes
 
     async def get_hypervisor_pid(self, phase="serving"):
         status = await self.client.get_status(self.name)

@@ -24,7 +24,7 @@ async def test_guest_sees_only_its_own_devices(host):
     first, second = [await connection.call("describe_sandbox") for connection in connections]
     assert len({0, first["user_id"], second["user_id"]}) == 3
     assert first["scheduler"] == os.SCHED_OTHER
-    assert set(first["root"]) <= {"bin", "dev", "lib", "lib64", "usr", "volume"}
+    assert set(first["root"]) <= {"bin", "dev", "lib", "lib64", "proc", "usr", "volume"}
     assert first["writable"] == []
     assert first["interfaces"] == ["lo", "eth0"]
     assert first["descriptors"] == [0, 1, 2, 3, 4, 5]

@@ -6,38 +6,9 @@ from pathlib import Path
 import pytest
 
 from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
+from tests.hypervisor.faults import inject_signal
 from tests.hypervisor.host import build_spec
 from tests.hypervisor.load import run_checked_load
-
-# Runs before a release's entry point, and makes one method send a signal to its own process.
-FAULT_PROGRAM = """
-import os, runpy, signal
-from hitless.cloud.hypervisor import {module}
-original = {module}.{method}
-def send_signal_once(*arguments):
-    if os.path.exists("{trigger}"):
-        os.unlink("{trigger}")
-        os.kill(os.getpid(), signal.{signal})
-    return original(*arguments)
-{module}.{method} = send_signal_once
-runpy.run_module("hitless.releases.v{release}.hypervisor", run_name="__main__")
-"""
-
-
-@pytest.fixture
-def inject_fault(host):
-    """Return a function that makes `release` signal itself in a method, once `trigger` exists."""
-
-    def inject(release, target, signal_name):
-        trigger = host.directory / "trigger"
-        module, _, method = target.partition(".")
-        program = FAULT_PROGRAM.format(
-            module=module, method=method, trigger=trigger, signal=signal_name, release=release
-        )
-        host.replace_program(release, program)
-        return trigger
-
-    return inject
 
 
 async def test_upgrade_and_rollback_lose_nothing(host, specs):
@@ -59,10 +30,8 @@ async def test_upgrade_and_rollback_lose_nothing(host, specs):
         "poller.Poller.dispatch_events",
     ],
 )
-async def test_predecessor_serves_after_its_successor_fails(
-    host, specs, inject_fault, target, signal_name
-):
-    inject_fault(2, target, signal_name).touch()
+async def test_predecessor_serves_after_its_successor_fails(host, specs, target, signal_name):
+    inject_signal(host, 2, target, signal_name).touch()
     predecessor_pid = await host.get_hypervisor_pid()
     async with run_checked_load(host, specs):
         assert (await host.switch_release(2)).state == "failed"
@@ -72,10 +41,8 @@ async def test_predecessor_serves_after_its_successor_fails(
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
-async def test_successor_recovers_when_the_predecessor_fails_in_the_pause(
-    host, specs, inject_fault, signal_name
-):
-    trigger = inject_fault(2, "nbd.NbdClient.export_state", signal_name)
+async def test_successor_recovers_when_the_predecessor_fails_in_the_pause(host, specs, signal_name):
+    trigger = inject_signal(host, 2, "nbd.NbdClient.export_state", signal_name)
     assert (await host.switch_release(2)).state == "succeeded"
     async with run_checked_load(host, specs):
         trigger.touch()
@@ -109,8 +76,8 @@ async def test_recovery_replays_only_after_the_old_connection_has_finished(host)
     assert events == [[f"connection={n}", name] for n in (1, 2) for name in ("Write", "...Write")]
 
 
-async def test_half_started_guest_is_replaced_after_a_crash(host, inject_fault):
-    trigger = inject_fault(2, "volume.Volume._serve_request", "SIGKILL")
+async def test_half_started_guest_is_replaced_after_a_crash(host):
+    trigger = inject_signal(host, 2, "volume.Volume._serve_request", "SIGKILL")
     await host.switch_release(2)
     trigger.touch()
     guest = await host.start_guest(build_spec(0))

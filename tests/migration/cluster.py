@@ -78,8 +78,8 @@ def create_namespace():
 
 
 class MigrationHost(Host):
-    def __init__(self, directory, guest_path, index):
-        super().__init__(directory, HypervisorConfig((str(guest_path),)))
+    def __init__(self, directory, config, index):
+        super().__init__(directory, config)
         self.address = f"10.7.0.{index + 1}"
         self.migration_host = f"10.6.0.{index + 1}"
         self.namespace = create_namespace()
@@ -244,7 +244,7 @@ def start_storage(directory):
 
 
 @contextlib.asynccontextmanager
-async def run_cluster(guest_path, link_mib_per_s=100, patches=("", "")):
+async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=None):
     """`patches` holds, for each hypervisor, Python statements for `PATCHED_PROGRAM`."""
     with contextlib.ExitStack() as stack:
 
@@ -259,7 +259,8 @@ async def run_cluster(guest_path, link_mib_per_s=100, patches=("", "")):
         run_ip("link set switch up")
         storage = stack.enter_context(start_storage(create_directory()))
         stack.callback(storage.kill)
-        hosts = [MigrationHost(create_directory(), guest_path, index) for index in range(2)]
+        config = config or HypervisorConfig((str(guest_path),))
+        hosts = [MigrationHost(create_directory(), config, index) for index in range(2)]
         for host in hosts:
             stack.callback(os.close, host.namespace)
             stack.callback(host.shut_down)

@@ -11,6 +11,7 @@ from hitless.protocol.configuration import Strict
 FLOWS_QUERY = "flows"  # network_agent: the kernel's active rules and routes are the desired ones.
 ATTACHMENTS_QUERY = "attachments"  # storage_agent: its attachments are adopted and consistent.
 # compute_agent: each guest that should run here does, and has its attachment and its port.
+# hypervisor: no guest depends on a process of another release.
 GUESTS_QUERY = "guests"
 CONVERGENCE_TIMEOUT_S = 2.0
 _MAX_PROBLEM_COUNT = 20

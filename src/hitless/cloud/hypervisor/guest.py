@@ -35,19 +35,22 @@ class Guest:
         self.migration_report = record.migration_report
         self.migration_state = record.migration_state
         self.migration_descriptors = list(descriptors[DESCRIPTOR_COUNT:])
-        self._descriptors = descriptors[:DESCRIPTOR_COUNT]
         self.pidfd, self.network_namespace, self.host_tun, self.guest_tun = descriptors[:4]
-        fuse_descriptor, self.memory, control = descriptors[4:DESCRIPTOR_COUNT]
-        control_type = socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK
-        self.control = socket.socket(socket.AF_UNIX, control_type, 0, control)
-        self.inbound = PacketPath(poller, self.host_tun, self.guest_tun)
-        self.outbound = PacketPath(poller, self.guest_tun, self.host_tun)
-        self.volume = Volume(record.spec, fuse_descriptor, poller, store)
+        self._fuse, self.memory, control = descriptors[4:DESCRIPTOR_COUNT]
+        self.control = socket.socket(fileno=control)
+        self.control.setblocking(False)
+        self.volume = Volume(record.spec, self._fuse, poller, store)
         self.exited = asyncio.Event()
         self._poller = poller
+        self._connect_process()
+
+    def _connect_process(self) -> None:
+        self.inbound = PacketPath(self._poller, self.host_tun, self.guest_tun)
+        self.outbound = PacketPath(self._poller, self.guest_tun, self.host_tun)
 
     def get_descriptors(self) -> list[int]:
-        return [*self._descriptors, *self.migration_descriptors]
+        devices = (self.host_tun, self.guest_tun, self._fuse, self.memory, self.control.fileno())
+        return [self.pidfd, self.network_namespace, *devices, *self.migration_descriptors]
 
     def build_record(self) -> GuestRecord:
         return GuestRecord(

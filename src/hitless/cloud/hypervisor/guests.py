@@ -5,6 +5,7 @@ stored as running. So a recovery can destroy a guest that is still "starting": n
 """
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import os
@@ -13,17 +14,22 @@ import socket
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from hitless.cloud.hypervisor.guest import DESCRIPTOR_COUNT, Guest
+from hitless.cloud.hypervisor.launcher import Sandbox
 from hitless.cloud.hypervisor.launching import LauncherClient, execute_command
+from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.hypervisor.poller import Poller
+from hitless.cloud.hypervisor.relay import GUEST_MTU, HOST_MTU, QUEUE_LENGTH
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import GuestRecord, GuestState
 from hitless.cloud.messages import GuestSpec
 from hitless.linux import libc, tun
 from hitless.linux.namespaces import enter_network_namespace
+from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
 
@@ -32,14 +38,19 @@ _MEMORY_SEALS = fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
 _log = logging.getLogger(__name__)
 
 
-def _create_memory(spec: GuestSpec) -> int:
+def describe_sandbox(spec: GuestSpec) -> Sandbox:
+    interface = get_interface_name(spec.address)
+    return Sandbox(spec.address, QUEUE_LENGTH, interface, HOST_MTU, GUEST_MTU, has_volume=True)
+
+
+def create_memory(spec: GuestSpec) -> int:
     descriptor = os.memfd_create("guest-memory", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
     os.ftruncate(descriptor, spec.memory_mib << 20)
     fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, _MEMORY_SEALS)
     return descriptor
 
 
-def _read_pid(pidfd: int) -> int:
+def read_pid(pidfd: int) -> int:
     return int(Path(f"/proc/self/fdinfo/{pidfd}").read_text().partition("\nPid:")[2].split()[0])
 
 
@@ -47,13 +58,24 @@ def _free_memory(memory: int) -> None:
     libc.punch_hole(memory, 0, os.fstat(memory).st_size)
 
 
-def _delete_interfaces(host_tun: int, guest_tun: int, network_namespace: int) -> None:
-    tun.delete_tun(host_tun)
+def _delete_guest_tun(guest_tun: int, network_namespace: int) -> None:
     with enter_network_namespace(network_namespace):
         tun.delete_tun(guest_tun)
 
 
+class PendingLaunch(NamedTuple):
+    channel: socket.socket  # To the launcher's child.
+    endpoints: dict[int, socket.socket]  # The guest's ends of its sockets, by descriptor number.
+
+    def close(self) -> None:
+        for connection in (self.channel, *self.endpoints.values()):
+            connection.close()
+
+
 class GuestTable:
+    runtime_name = "process"
+    guest_type = Guest
+
     def __init__(self, context: RuntimeContext, command: Sequence[str]) -> None:
         self.context = context
         self.guests: dict[str, Guest] = {}
@@ -63,46 +85,36 @@ class GuestTable:
         self.removal_allowed = asyncio.Event()
         self._command = command
         self._store = context.service.descriptors
-        self._launcher = LauncherClient(command[0])
-        # For a guest whose program has not started: the launcher's channel, and the control socket.
-        self._unlaunched: dict[Guest, tuple[socket.socket, socket.socket]] = {}
+        self._launcher = LauncherClient(self.runtime_name, command)
+        self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
         self._executor = ThreadPoolExecutor(max_workers=1)
 
     def add(self, record: GuestRecord, descriptors: Sequence[int]) -> Guest:
-        guest = Guest(record, descriptors, self.poller, self._store)
+        guest = self.guest_type(record, descriptors, self.poller, self._store)
         self.guests[record.spec.guest_id] = guest
-        self.poller.register(guest.pidfd, lambda: self._handle_exit(guest))
+        self.watch_exit(guest)
         if guest.state == "running":
             guest.release_packets()
         return guest
 
+    def watch_exit(self, guest: Guest) -> None:
+        self.poller.register(guest.pidfd, lambda: self._handle_exit(guest))
+
     async def create(self, spec: GuestSpec, state: GuestState) -> Guest:
         """Create the namespaces, devices and memory, and a process that waits for `launch`."""
-        channel, descriptors = await self._launcher.create_child(spec.address)
-        control, guest_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        control.setblocking(False)
-        descriptors += [_create_memory(spec), control.detach()]
-        pid = _read_pid(descriptors[0])
+        pending, descriptors = await self._create_devices(spec)
+        pid = read_pid(descriptors[0])
         record = GuestRecord(1, spec, state, False, pid, DESCRIPTOR_COUNT, None, None, None, b"")
         guest = self.add(record, descriptors)
-        self._unlaunched[guest] = channel, guest_control
+        self._unlaunched[guest] = pending
         self.save(guest)
         return guest
 
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:
         """Start the guest's program, with `environment` added. Its packets stay held."""
-        spec = guest.spec
-        variables = {
-            "HITLESS_GUEST_ID": spec.guest_id,
-            "HITLESS_GUEST_ADDRESS": spec.address,
-            "HITLESS_NODE": self.context.service.node,
-            **(environment or {}),
-        }
-        channel, guest_control = self._unlaunched.pop(guest)
-        with channel, guest_control:
-            descriptors = [guest.memory, guest_control.fileno()]
-            await execute_command(channel, [*self._command, spec.user_data], variables, descriptors)
+        command = [*self._command, guest.spec.user_data]
+        await self._execute(guest, self._unlaunched.pop(guest), command, environment or {}, {})
 
     def save(self, guest: Guest) -> None:
         self.store(guest)
@@ -150,11 +162,40 @@ class GuestTable:
         while self.guests:
             self._close_guest(self.guests.popitem()[1])
 
+    async def _create_devices(self, spec: GuestSpec) -> tuple[PendingLaunch, list[int]]:
+        """Return the descriptors in the order of `Guest.get_descriptors`."""
+        channel, descriptors = await self._launcher.create_child(describe_sandbox(spec))
+        control, guest_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        descriptors += [create_memory(spec), control.detach()]
+        return PendingLaunch(channel, {CONTROL_DESCRIPTOR: guest_control}), descriptors
+
+    async def _execute(
+        self,
+        guest: Guest,
+        pending: PendingLaunch,
+        command: Sequence[str],
+        environment: Mapping[str, str],
+        descriptors: Mapping[int, int],
+    ) -> None:
+        variables = {
+            "HITLESS_GUEST_ID": guest.spec.guest_id,
+            "HITLESS_GUEST_ADDRESS": guest.spec.address,
+            "HITLESS_NODE": self.context.service.node,
+            **environment,
+        }
+        with contextlib.closing(pending):
+            endpoints = {number: end.fileno() for number, end in pending.endpoints.items()}
+            inherited = {MEMORY_DESCRIPTOR: guest.memory, **endpoints, **descriptors}
+            await execute_command(pending.channel, command, variables, inherited)
+
+    async def _delete_interfaces(self, guest: Guest) -> None:
+        await self._run_blocking(tun.delete_tun, guest.host_tun)
+        await self._run_blocking(_delete_guest_tun, guest.guest_tun, guest.network_namespace)
+
     async def _destroy(self, guest: Guest) -> None:
         try:
             await self.stop_process(guest)
-            devices = (guest.host_tun, guest.guest_tun, guest.network_namespace)
-            await self._run_blocking(_delete_interfaces, *devices)
+            await self._delete_interfaces(guest)
             while not self.removal_allowed.is_set():
                 await self.removal_allowed.wait()
             del self.guests[guest.spec.guest_id]
@@ -172,8 +213,8 @@ class GuestTable:
         await asyncio.wrap_future(future)
 
     def _close_guest(self, guest: Guest) -> None:
-        for connection in self._unlaunched.pop(guest, ()):
-            connection.close()
+        if (pending := self._unlaunched.pop(guest, None)) is not None:
+            pending.close()
         guest.close()
 
     def _handle_exit(self, guest: Guest) -> None:

@@ -10,8 +10,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import hitless
-from hitless.cloud.hypervisor import launcher, relay, transfer
-from hitless.cloud.hypervisor.messages import get_interface_name
+from hitless.cloud.hypervisor import launcher, transfer
 from hitless.rpc.peer import RemoteError
 
 _IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
@@ -22,20 +21,19 @@ def _build_launch_error(reply: bytes) -> RemoteError:
 
 
 class LauncherClient:
-    def __init__(self, program: str) -> None:
-        self._program = program
+    def __init__(self, runtime: str, command: Sequence[str]) -> None:
+        """The files that `command` names by absolute path become visible to the guests."""
+        self._arguments = [runtime, *filter(os.path.isabs, command)]
         self._requests: socket.socket | None = None
         self._idle_timer: asyncio.TimerHandle | None = None
         self._lock = asyncio.Lock()
 
-    async def create_child(self, address: str) -> tuple[socket.socket, list[int]]:
+    async def create_child(self, sandbox: launcher.Sandbox) -> tuple[socket.socket, list[int]]:
         """Return the channel to a new child, which exits if it is closed, and its descriptors."""
         channel, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:
             with child_end:
-                sizes = (relay.HOST_MTU, relay.GUEST_MTU, relay.QUEUE_LENGTH)
-                request = (address, get_interface_name(address), *sizes)
-                channel.send(marshal.dumps(request))
+                channel.send(marshal.dumps(tuple(sandbox)))
                 channel.setblocking(False)
                 async with self._lock:
                     await transfer.send_message(self._connect(), b"\0", [child_end.fileno()])
@@ -65,7 +63,7 @@ class LauncherClient:
             requests, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with launcher_end:
                 process = subprocess.Popen(
-                    [sys.executable, "-P", "-S", "-m", launcher.__name__, self._program],
+                    [sys.executable, "-P", "-S", "-m", launcher.__name__, *self._arguments],
                     stdin=launcher_end.fileno(),
                     env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
                 )
@@ -79,10 +77,11 @@ async def execute_command(
     channel: socket.socket,
     command: Sequence[str],
     environment: Mapping[str, str],
-    descriptors: Sequence[int],
+    descriptors: Mapping[int, int],
 ) -> None:
-    request = marshal.dumps((list(command), dict(environment)))
-    await transfer.send_message(channel, request, descriptors)
+    """`descriptors` maps each number in the new program to a descriptor of this process."""
+    request = marshal.dumps((list(command), dict(environment), list(descriptors)))
+    await transfer.send_message(channel, request, list(descriptors.values()))
     if reply := (await transfer.receive_message(channel))[0]:
         raise _build_launch_error(reply)
 

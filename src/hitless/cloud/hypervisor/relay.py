@@ -47,10 +47,15 @@ class PacketPath:
 
     def inject(self, packet: bytes) -> None:
         """Write `packet` to the receiving end, whose kernel processes it before this returns."""
+        self._write(packet)
+
+    def _write(self, content: bytes) -> bool:
         try:
-            os.write(self._destination, packet)
-        except OSError as error:  # A malformed packet, or an interface that is down.
-            _log.debug("dropped a packet of %d bytes: %s", len(packet), error)
+            os.write(self._destination, content)
+        except OSError as error:  # A malformed packet, a full queue, or an interface that is down.
+            _log.debug("dropped a packet of %d bytes: %s", len(content), error)
+            return False
+        return True
 
     def _relay_packet(self) -> bool:
         try:

@@ -36,6 +36,9 @@ class GuestRuntime(Protocol):
 
     def get_reports(self) -> tuple[GuestReport, ...]: ...
 
+    async def find_problems(self) -> list[str]:
+        """Wait for the work that follows a handoff, and describe what remains undone."""
+
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         """Adopt the guests of a process that died at any point. `resume` follows."""
 

@@ -10,7 +10,11 @@ import socket
 import weakref
 from collections.abc import AsyncIterator, Mapping
 
+import msgspec
+
+from hitless.cloud.checks import GUESTS_QUERY, CheckReply
 from hitless.cloud.hypervisor import transfer
+from hitless.cloud.hypervisor.local_runtime import create_process_runtime
 from hitless.cloud.hypervisor.messages import (
     SOCKET_NAME,
     AdvanceMigration,
@@ -19,7 +23,6 @@ from hitless.cloud.hypervisor.messages import (
     StartGuest,
     WatchGuests,
 )
-from hitless.cloud.hypervisor.process_runtime import ProcessRuntime
 from hitless.cloud.hypervisor.runtime import GuestRuntime, RuntimeContext
 from hitless.cloud.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless.cloud.service import LISTENER_KEY, AgentBase, adopt_listener
@@ -81,6 +84,11 @@ class HypervisorService(AgentBase):
     async def stop(self) -> None:
         """Nothing to finish: the next process recovers from the store, as after a crash."""
 
+    async def answer_query(self, name: str, argument: bytes) -> bytes:
+        if name != GUESTS_QUERY:
+            return await super().answer_query(name, argument)
+        return msgspec.msgpack.encode(CheckReply(tuple(await self._runtime.find_problems())))
+
     async def quiesce(self) -> None:
         self._accepting = False
         while self._request_count:
@@ -127,7 +135,12 @@ class HypervisorService(AgentBase):
             self._report_change,
         )
         if config.runtime == "process":
-            return ProcessRuntime(context, config.guest_command)
+            return create_process_runtime(context, config.guest_command)
+        if config.runtime == "qemu":
+            # Imported here, so that other hosts restart their hypervisor without loading it.
+            from hitless.cloud.hypervisor.qemu.runtime import QemuRuntime
+
+            return QemuRuntime(context, config.guest_command)
         raise ConfigurationError(f"{path}: hypervisor.runtime={config.runtime!r} is unknown")
 
     def _get_socket(self) -> socket.socket:

@@ -26,6 +26,7 @@ _QUERIES_BY_ROLE = {
         "network_agent": FLOWS_QUERY,
         "storage_agent": ATTACHMENTS_QUERY,
         "compute_agent": GUESTS_QUERY,
+        "hypervisor": GUESTS_QUERY,
     },
     "network": {"network_agent": FLOWS_QUERY},
 }

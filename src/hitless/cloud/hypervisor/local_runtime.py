@@ -1,4 +1,4 @@
-"""The runtime whose guests are processes. A handoff keeps them, and moves their descriptors.
+"""The runtime for guests that are local processes. A handoff moves their descriptors.
 
     predecessor                                   successor
     GuestInventory, guest I/O continues     ->    builds its objects and its epoll set
@@ -18,6 +18,7 @@ from hitless.cloud.hypervisor import transfer
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GUEST_KEY_PREFIX, GuestTable
 from hitless.cloud.hypervisor.migration.engine import MigrationEngine
+from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.process import ProcessMethod
 from hitless.cloud.hypervisor.nbd import CONNECTION_KEY_PREFIX
 from hitless.cloud.hypervisor.runtime import RuntimeContext
@@ -35,11 +36,11 @@ from hitless.rpc.peer import RemoteError
 _STORE_DELAY_S = 0.25  # Lets the queues of the pause drain, and the other components switch.
 
 
-class ProcessRuntime:
-    def __init__(self, context: RuntimeContext, command: Sequence[str]) -> None:
-        self._codec = context.state_codec
-        self._table = GuestTable(context, command)
-        self._migrations = MigrationEngine(self._table, ProcessMethod(self._table))
+class LocalRuntime:
+    def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
+        self._codec = table.context.state_codec
+        self._table = table
+        self._migrations = MigrationEngine(table, method)
         self._adopted = False  # The table came from another process, and has not run yet.
         for version in self._codec.formats_by_version:  # The first use of a type is slow.
             for value in (GuestInventory(()), VolumeSnapshot(())):
@@ -92,6 +93,9 @@ class ProcessRuntime:
             if guest.state != "starting"
         )
         return (*reports, *self._migrations.get_reports())
+
+    async def find_problems(self) -> list[str]:
+        return []
 
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         self._adopted = True
@@ -166,3 +170,8 @@ class ProcessRuntime:
             self._table.store(guest)
             guest.volume.client.store_connection()
             await asyncio.sleep(0)
+
+
+def create_process_runtime(context: RuntimeContext, command: Sequence[str]) -> LocalRuntime:
+    table = GuestTable(context, command)
+    return LocalRuntime(table, ProcessMethod(table))

@@ -1,0 +1,1 @@
+"""The runtime whose guests are QEMU virtual machines."""

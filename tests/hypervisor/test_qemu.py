@@ -1,0 +1,114 @@
+"""Real virtual machines on two hosts. scripts/setup-qemu.sh installs what they need."""
+
+import asyncio
+import os
+import signal
+import tempfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from hitless.cloud.checks import GUESTS_QUERY, CheckReply
+from hitless.cloud.config import HypervisorConfig
+from hitless.cloud.hypervisor.messages import DeleteGuest
+from hitless.lab.guest import image
+from hitless.lab.guest.build import build_guest
+from hitless.lab.guest.protocol import Workload
+from tests.hypervisor.faults import inject_signal
+from tests.migration.clients import Load
+from tests.migration.cluster import run_cluster
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+SEED = 7
+
+
+@pytest.fixture(scope="module")
+def qemu_config():
+    with tempfile.TemporaryDirectory(prefix="hitless-image-") as name:
+        image.build_image(Path(name), build_guest(Path(name)))
+        yield HypervisorConfig(image.build_qemu_command(Path(name), image.EMULATION), "qemu")
+
+
+@pytest.fixture
+async def cluster(qemu_config):
+    async with run_cluster(None, link_mib_per_s=200, config=qemu_config) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+async def spec(cluster):
+    spec = await cluster.start_guest(image.MIN_MEMORY_MIB, Workload(SEED, 1, 0.2))
+    await wait_until(lambda: is_listening(spec), timeout_s=90)
+    return spec
+
+
+async def is_listening(spec):
+    try:
+        _, writer = await asyncio.wait_for(asyncio.open_connection(spec.address, 7000), 0.5)
+    except OSError:
+        return False
+    writer.close()
+    return True
+
+
+async def find_problems(host):
+    reply = await host.client.query(host.name, "hypervisor", GUESTS_QUERY)
+    return msgspec.msgpack.decode(reply, type=CheckReply).problems
+
+
+def list_qemu_releases(host):
+    """Return the release that launched each QEMU process of `host`."""
+    return [variables["HITLESS_RELEASE"] for variables in host.list_guest_processes().values()]
+
+
+async def wait_until_replaced(host):
+    assert await find_problems(host) == ()
+    await wait_until(lambda: list_qemu_releases(host) == [str(host.release)])
+
+
+async def test_handoff_replaces_qemu_and_migration_moves_the_machine(cluster, spec):
+    first, second = cluster.hosts
+    async with Load(spec.address, SEED, bulk=False):
+        for release in (2, 1, 2):
+            assert (await first.switch_release(release)).state == "succeeded"
+            await wait_until_replaced(first)
+        for _ in range(2):  # New to old, then old to new.
+            assert (await cluster.migrate(spec)).status == "switched"
+        await first.kill_hypervisor()
+    await first.call_hypervisor(DeleteGuest(spec.guest_id))
+    assert list_qemu_releases(first) == list_qemu_releases(second) == []
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        "sending.Sender.send_state",  # The new process waits.
+        "machines.VirtualMachine.exchange_emulator",  # Both processes are stopped.
+        "machines.Emulator.kill",  # The store names the new one.
+    ],
+)
+async def test_machine_survives_a_hypervisor_crash_during_its_replacement(cluster, spec, target):
+    host = cluster.hosts[0]
+    trigger = inject_signal(host, 2, f"qemu.{target}", "SIGKILL")
+    async with Load(spec.address, SEED, bulk=False, lossless=False):
+        trigger.touch()
+        await host.switch_release(2)
+        await wait_until(lambda: not trigger.exists())
+        await asyncio.sleep(0.1)
+        await host.wait_until_settled()
+        await wait_until(lambda: len(set(list_qemu_releases(host))) == 1)
+        assert await find_problems(host) == ()
+        await wait_until(lambda: len(list_qemu_releases(host)) == 1)
+
+
+async def test_machine_continues_when_its_destination_dies_or_stalls(cluster, spec):
+    async with Load(spec.address, SEED, bulk=False):
+        for number in (signal.SIGKILL, signal.SIGSTOP):
+            migration = await cluster.start_migration(spec)
+            os.kill(migration.destination.find_guest_pids()[spec.guest_id], number)
+            await asyncio.sleep(0.3)
+            await migration.advance("aborting")
+            assert (await migration.finish()).status == "aborted"
+        assert (await cluster.migrate(spec)).status == "switched"
