@@ -123,6 +123,8 @@ def _expand_named_guests(scenario: Scenario, hosts: list[PlannedHost]) -> list[P
                 disk_writes_per_s=_get_override(item.disk_writes_per_s, defaults.disk_writes_per_s),
                 host=host.name,
                 named_guest=item.name,
+                group=f"named-{item.group}" if item.group else "",
+                group_scope=item.group_scope,
                 migratable=item.migratable,
                 handoff=item.handoff,
                 busy_s=item.busy_s,
@@ -195,6 +197,8 @@ def _assign_groups(
     for index in generator.sample(range(len(guests)), len(guests)):
         if not guests[index].named_guest:
             ungrouped[guests[index].pool].append(index)
+    tenants = {guest.group: guest.tenant_index for guest in guests if guest.group}
+    guests[:] = [replace(g, tenant_index=tenants[g.group]) if g.group else g for g in guests]
     numbers = itertools.count()
     for item in scenario.guests.anti_affinity_groups:
         if item.named_guest:

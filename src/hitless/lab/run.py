@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -19,6 +20,7 @@ from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless.lab.launcher.units import SHARED_NODE_NICE
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
 from hitless.lab.report import Report, Violation, decide_result
@@ -39,6 +41,7 @@ async def run_scenario(
     """Raises LabError if the lab or its load cannot be started."""
     list_faults(scenario)  # Rejects an impossible [random_faults] before anything starts.
     async with open_lab(scenario, options) as description:
+        os.setpriority(os.PRIO_PROCESS, 0, SHARED_NODE_NICE)  # The load and the probes inherit it.
         async with contextlib.aclosing(_ScenarioRun(description, options.report_progress)) as run:
             report = await run.execute(show_status)
         options.report_progress("Stopping the lab")

@@ -22,7 +22,7 @@ from hitless.lab.description import LabDescription, LabNode, LabTenant
 from hitless.lab.launcher import bundles, clock, database, network, proxy, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE, NODE_MOUNT
-from hitless.lab.launcher.units import BootFile, Unit
+from hitless.lab.launcher.units import SHARED_NODE_NICE, BootFile, Unit
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -144,7 +144,14 @@ def configure_node(
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
-    boot = BootFile(node.name, clock.configure_clock(description, node), sysctls, commands, units)
+    boot = BootFile(
+        node.name,
+        0 if node.host else SHARED_NODE_NICE,
+        clock.configure_clock(description, node),
+        sysctls,
+        commands,
+        units,
+    )
     Path(node.directory, BOOT_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(boot)))
 
 

@@ -9,6 +9,11 @@ from hitless.lab.launcher.control import LOG_FILE
 _PROBLEM = re.compile(
     r"Error\b|\bERROR\b|\berror:|\bPANIC\b|\bpanic:|\bALERT\b|\bCRITICAL\b|exited with [1-9]"
 )
+# What a healthy lab logs while it starts or finds its database primary.
+_EXPECTED = re.compile(
+    r"during recovery|replication slot .* does not exist|has no server available"
+    r"|Failed to get list of machines|idempotency_keys_pkey"
+)
 _VARIABLE_PART = re.compile(r"[0-9a-f]*\d[0-9a-f]*")
 _MAX_LINE_COUNT = 15
 _MAX_LINE_COUNT_PER_FILE = 4
@@ -27,7 +32,8 @@ def summarize_logs(directory: Path) -> str:
             for index in reversed(range(len(lines))):
                 if len(excerpts) >= limit:
                     break
-                if _PROBLEM.search(line := lines[index][:300]) and not line.startswith(" "):
+                line = lines[index][:300]
+                if _PROBLEM.search(line) and not (line[0] == " " or _EXPECTED.search(line)):
                     excerpt = f"  {path.relative_to(directory)}:{index + 1}: {line}"
                     excerpts.setdefault(_VARIABLE_PART.sub("", line), excerpt)
     return "\n".join([f"The logs are in {directory}/nodes/*/logs.", *excerpts.values()])

@@ -12,6 +12,9 @@ from hitless.linux.files import write_file
 from hitless.rpc.tls import TlsConfig
 
 _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
+_PROXY_HEALTH_PATH = "/health/proxy"
+# After a stall, requests queue here instead of each starting a TLS handshake with the API.
+_MAX_API_CONNECTIONS = 64
 # HAProxy's status, and the API's error code that says the same.
 _ERRORS = {
     502: ("outcome_unknown", "the API process failed before it answered"),
@@ -21,7 +24,7 @@ _ERRORS = {
 # Only a failed connection attempt is retried: nothing of the request was sent then.
 _COMMON_SETTINGS = """\
 global
-    nbthread 2
+    nbthread 4
     maxconn 8000
     hard-stop-after 2s
 
@@ -29,9 +32,10 @@ defaults
     balance roundrobin
     retries 3
     option redispatch 1
-    timeout connect 500ms
+    timeout connect 1s
     timeout client 120s
-    default-server check inter 500ms fastinter 250ms fall 3 rise 1
+    timeout check 2s
+    default-server check inter 1s fall 2 rise 1
 """
 
 
@@ -44,11 +48,12 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         f"bind {node.addresses['public']}:{PROXY_PORT} ssl crt {_CONFIG_DIRECTORY}/haproxy.pem",
         "option idle-close-on-response",
         "option httpchk GET /health",
+        f"monitor-uri {_PROXY_HEALTH_PATH}",
+        "timeout queue 1s",
         "retry-on conn-failure",
         "http-reuse always",
         "timeout http-request 10s",
         "timeout http-keep-alive 110s",
-        "timeout check 1s",
         "timeout server 4s",
     ]
     for status, (code, message) in _ERRORS.items():
@@ -62,7 +67,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
         # A stopping API waits until its idle connections are closed.
-        f"crt {_CONFIG_DIRECTORY}/haproxy.pem pool-purge-delay 200ms"
+        f"crt {_CONFIG_DIRECTORY}/haproxy.pem pool-purge-delay 200ms maxconn {_MAX_API_CONNECTIONS}"
         for peer in description.get_nodes("control")
     ]
     return _write_configuration(node, lines)
@@ -74,8 +79,7 @@ def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
         "listen proxies",
         "mode tcp",
         f"bind {BALANCER_ADDRESS}:{PROXY_PORT}",
-        "option httpchk GET /health",
-        "timeout check 1s",
+        f"option httpchk GET {_PROXY_HEALTH_PATH}",
         "timeout server 120s",
     ]
     lines += [

@@ -2,6 +2,10 @@
 
 import msgspec
 
+# In production, hundreds of hosts that start processes at once cannot take the CPUs of the nodes
+# that serve them all, or of the clients. In the lab, a priority keeps it so.
+SHARED_NODE_NICE = -10
+
 
 class Unit(msgspec.Struct, frozen=True):
     name: str
@@ -13,6 +17,7 @@ class Unit(msgspec.Struct, frozen=True):
 
 class BootFile(msgspec.Struct, frozen=True):
     name: str
+    nice: int
     environment: dict[str, str]
     sysctls: dict[str, int]
     boot_commands: list[tuple[str, ...]]
