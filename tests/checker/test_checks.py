@@ -167,6 +167,7 @@ DEFECTS = [
     ("G3", "write failed", lambda h: add_exchange(h, 17, 0, Kind.WRITE_BLOCK, errno.EIO, 1, 4)),
     ("G3", "WRITE_BLOCK", lambda h: add_exchange(h, 17, -1, Kind.WRITE_BLOCK, 0, 1, 4)),
     ("G4", "210 ms (pings)", lambda h: pause_guest(h, 15.1, 0.21)),
+    ("G4", "400 ms (pings)", lambda h: pause_guest(h, 14.7, 0.4)),
     ("G4", "300 ms (pings)", pause_twice),
     ("G4", "own clock", lambda h: set_fields(get_evidence(h).statuses[30], max_gap_s=0.25)),
     ("G4", "disk read", lambda h: add_exchange(h, 15.1, 0.25, Kind.READ_BLOCK, 0, 0, 3)),

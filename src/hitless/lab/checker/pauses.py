@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 
 from hitless.lab.checker.faults import FaultModel, overlaps_any
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
-from hitless.lab.checker.history import ExchangeKind, StatusSample
+from hitless.lab.checker.history import UNANSWERED, ExchangeKind, StatusSample
 from hitless.lab.checker.limits import (
     MAX_HANDOFF_PAUSE_S,
     MAX_MIGRATION_PAUSE_S,
@@ -150,14 +150,18 @@ class PauseAnalysis:
         """Yield the duration, time and source of each stall above the handoff limit."""
         evidence, limit_s = self._timeline.evidence[guest_id], MAX_HANDOFF_PAUSE_S
         times, round_trips = evidence.get_pings()
-        for index in range(
-            bisect.bisect_left(times, window.start), bisect.bisect(times, window.end)
-        ):
-            if not 0 <= round_trips[index] <= limit_s:
-                sent, delay_s = times[index], round_trips[index]
-                delay_s = delay_s if delay_s > 0 else PING_TIMEOUT_S
-                if not overlaps_any(exempt, sent, sent + min(delay_s, limit_s)):
-                    yield delay_s, sent, "pings"
+        # A probe that was still outstanding when the window began counts too.
+        first = bisect.bisect_left(times, window.start - PING_TIMEOUT_S)
+        for index in range(first, bisect.bisect(times, window.end)):
+            sent, delay_s = times[index], round_trips[index]
+            if delay_s == UNANSWERED and sent >= window.start:
+                delay_s = PING_TIMEOUT_S
+            if (
+                delay_s > limit_s
+                and sent + delay_s > window.start
+                and not overlaps_any(exempt, sent, sent + limit_s)
+            ):
+                yield delay_s, sent, "pings"
         for period, _, sample in _list_periods(evidence.statuses):
             if (
                 sample.sampled

@@ -1,6 +1,6 @@
 """Passively captures the RPC connections between a sample of nodes and the conductors.
 
-The processes' descriptor tables say which process holds each end. At the end of the run each message is
+The descriptor tables say which process holds each end. At the end of the run each message is
 decrypted with the node's key log, and decoded by the code that its receiver was running.
 """
 
