@@ -14,9 +14,10 @@ from hitless.orchestrator.driver import Blocker, Migration, Move
 from hitless.orchestrator.records import MigrationFinished, MigrationStarted
 from hitless.placement.model import Guest
 
-# A migration is cancelled after this multiple of its expected duration, plus the constant.
+# A migration is cancelled after this multiple of its expected duration, plus the constant, without
+# reported progress.
 _TIMEOUT_FACTOR = 20
-_TIMEOUT_BASE_S = 120.0
+_TIMEOUT_BASE_S = 25.0
 
 
 @dataclasses.dataclass
@@ -28,6 +29,7 @@ class Transfer:
     state: Literal["reserved", "admitted", "running", "cancelling"] = "reserved"
     link_mib_per_s: float = 0
     throttle_ratio: float = 0
+    copied_mib: float = 0
     deadline: float = float("inf")
 
 
@@ -89,6 +91,8 @@ class Migrations:
                     finished.append(migration)
                 elif migration.move.migration_id not in self.transfers:
                     await self._adopt(migration)
+                elif migration.copied_mib:
+                    self._observe_progress(migration)
             finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
             for migration in finished:
                 self._retire(migration)
@@ -172,6 +176,12 @@ class Migrations:
         copy_s = transfer.guest.memory_mib / (transfer.link_mib_per_s or float("inf"))
         timeout_s = _TIMEOUT_BASE_S + _TIMEOUT_FACTOR * copy_s
         transfer.state, transfer.deadline = "running", asyncio.get_running_loop().time() + timeout_s
+
+    def _observe_progress(self, migration: Migration) -> None:
+        transfer = self.transfers[migration.move.migration_id]
+        if transfer.state == "running" and migration.copied_mib > transfer.copied_mib:
+            transfer.copied_mib = migration.copied_mib
+            self._mark_running(transfer)
 
     async def _adopt(self, migration: Migration) -> None:
         move = migration.move
