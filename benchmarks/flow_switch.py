@@ -14,7 +14,8 @@ from hitless.cloud.messages import Port, Route, SecurityRule
 from tests.agents.overlay import Overlay, wait_until
 from tests.agents.support import start_agent
 
-RELEASES = (2, 3, 2, 1) * 3
+RELEASES = (2, 3, 2, 1) * 2
+IDLE_S = 1.5  # A successor is prepared ahead of maintenance.
 HOST_GUEST_COUNT, CLOUD_GUEST_COUNT = 25, 9000
 
 
@@ -38,18 +39,20 @@ def measure_switch(node, release):
     """Return the milliseconds of prepare, of stop with start, and of the query."""
     started = time.perf_counter()
     successor = node.prepare_agent(release)
-    successor.audit_delay_s = 1
     prepared = time.perf_counter()
+    time.sleep(IDLE_S)
+    successor.audit_delay_s = 1  # The test agents' delay is shorter than the query.
+    stopping = time.perf_counter()
     node.run(node.agent.stop())
+    node.agent._generation.abandon()  # As the exit of its process would.
     node.run(start_agent(successor))
     switched = time.perf_counter()
-    predecessor, node.agent = node.agent, successor
+    node.agent = successor
     if problems := node.query_problems():
         raise RuntimeError(f"release {release}: {problems}")
     queried = time.perf_counter()
-    predecessor._generation.abandon()
     wait_until(lambda: len(node.list_generations()) == 1)
-    return [1000 * span for span in (prepared - started, switched - prepared, queried - switched)]
+    return [1000 * span for span in (prepared - started, switched - stopping, queried - switched)]
 
 
 def main():
