@@ -15,7 +15,7 @@ def short_convergence_timeout(monkeypatch):
 def nbd_address(tmp_path):
     """An nbdkit on loopback that creates exports of 5 GB in `tmp_path`/exports."""
     (tmp_path / "exports").mkdir()
-    options = f"dir={tmp_path}/exports size=5000000000 share=true"
+    options = f"dir={tmp_path}/exports size=5000000000"
     script = f"""LISTEN_PID=$$ LISTEN_FDS=1 exec nbdkit --exit-with-parent ondemand {options} \\
         command='truncate -s $size "$disk"' 3<&0 </dev/null"""
     with socket.create_server(("127.0.0.1", 0)) as listener:

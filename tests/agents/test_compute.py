@@ -2,11 +2,13 @@
 
 import asyncio
 import shutil
+import socket
 
 import msgspec
 import pytest
 
 from hitless.cloud.checks import GUESTS_QUERY
+from hitless.cloud.compute import guest as guest_controller
 from hitless.cloud.compute.agent import ComputeAgent
 from hitless.cloud.hypervisor import messages as hypervisor
 from hitless.cloud.local import serve_locally
@@ -226,3 +228,15 @@ async def test_destination_that_runs_the_guest_contradicts_an_abort(host):
     host.guests["guest"] = build_report("running")
     host.set_desired("running", "aborted", incoming=True)
     await host.wait_for_report("running", "switched")
+
+
+async def test_destination_that_cannot_reach_the_storage_aborts(host, monkeypatch):
+    monkeypatch.setattr(guest_controller, "PREPARATION_TIMEOUT_S", 0.1)
+    with socket.socket() as not_listening:
+        not_listening.bind(("127.0.0.1", 0))
+        host.nbd_address = f"127.0.0.1:{not_listening.getsockname()[1]}"
+        host.set_desired("running", "preparing", incoming=True)
+        (report,) = await wait_until(host.list_reports)
+    assert report.migration.status == "aborted"
+    assert host.nbd_address in report.migration.detail
+    assert host.requests == []

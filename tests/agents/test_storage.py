@@ -1,5 +1,7 @@
+import fcntl
 import os
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -31,6 +33,10 @@ def build_attachment(address, name, guest_id="guest", size_gb=3):
     return Attachment(guest_id, VolumeSpec(name, size_gb, address, name), "writer")
 
 
+def build_request(attachment):
+    return AttachVolume(attachment, in_use=False)
+
+
 async def call_agent(agent, request):
     return await LocalClient(agent, SOCKET_NAME).call(request)
 
@@ -48,13 +54,13 @@ async def test_volume_has_one_guest_and_is_erased_only_when_detached(files, nbd_
     agent = await start_storage_agent(files, 1)
     attachment = build_attachment(nbd_address, "a")
     for _ in range(2):
-        await call_agent(agent, AttachVolume(attachment))
+        await call_agent(agent, build_request(attachment))
     with open(tmp_path / "exports/a", "r+b", buffering=0) as export:
         offsets = (0, 3 * 10**9 - 4)
         for offset in offsets:
             os.pwrite(export.fileno(), b"data", offset)
         await call_agent(agent, DetachVolume("other", "a"))
-        second_writer = AttachVolume(build_attachment(nbd_address, "a", "other"))
+        second_writer = build_request(build_attachment(nbd_address, "a", "other"))
         for request in second_writer, EraseVolume(attachment.volume):
             with pytest.raises(RemoteError, match="volume a is attached to guest guest"):
                 await call_agent(agent, request)
@@ -68,8 +74,24 @@ async def test_volume_has_one_guest_and_is_erased_only_when_detached(files, nbd_
 async def test_unusable_export_is_not_attached(files, nbd_address):
     agent = await start_storage_agent(files, 1)
     with pytest.raises(RemoteError, match="less than size_gb=6"):
-        await call_agent(agent, AttachVolume(build_attachment(nbd_address, "a", size_gb=6)))
+        await call_agent(agent, build_request(build_attachment(nbd_address, "a", size_gb=6)))
     assert await list_volume_ids(agent) == []
+    await agent.stop()
+
+
+async def test_export_that_a_running_guest_holds_can_be_attached(files, nbd_address, tmp_path):
+    """nbdkit locks an export for its client, as this test does."""
+    agent = await start_storage_agent(files, 1)
+    writer = build_attachment(nbd_address, "a")
+    with open(tmp_path / "exports/a", "wb") as export:
+        export.truncate(5 * 10**9)
+        fcntl.lockf(export, fcntl.LOCK_EX)
+        with pytest.raises(RemoteError, match="another client may hold the export"):
+            await call_agent(agent, AttachVolume(writer, in_use=False))
+        for attachment in writer, msgspec.structs.replace(writer, mode="standby"):
+            await call_agent(agent, AttachVolume(attachment, in_use=True))
+            assert (await call_agent(agent, ListAttachments())).attachments == (attachment,)
+            await call_agent(agent, DetachVolume("guest", "a"))
     await agent.stop()
 
 
@@ -80,7 +102,7 @@ async def test_previous_release_starts_on_the_state_of_an_activated_one(files, n
     for release, name in (old, "a"), (new, "b"), (old, "c"), (new, "d"):
         agent = await start_storage_agent(files, release, cap=release, contracted=old)
         assert await list_volume_ids(agent) == expected
-        await call_agent(agent, AttachVolume(build_attachment(nbd_address, name)))
+        await call_agent(agent, build_request(build_attachment(nbd_address, name)))
         expected.append(name)
         assert list_state_files(files) == [f"attachments.v{v}" for v in range(old, release + 1)]
         assert await query_problems(agent, ATTACHMENTS_QUERY) == ()

@@ -9,6 +9,7 @@ completed, aborted   wait for the hypervisor's cleanup; the spare end detaches  
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -20,6 +21,7 @@ from hitless.cloud.network.messages import ConnectPort
 from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
+PREPARATION_TIMEOUT_S = 10.0
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
 _log = logging.getLogger(__name__)
 
@@ -42,6 +44,7 @@ class GuestController:
         self._changed = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
         self._executed_spec: GuestSpec | None = None
+        self._preparation_deadlines: dict[str, float] = {}  # By migration ID.
 
     @property
     def busy(self) -> bool:
@@ -125,7 +128,10 @@ class GuestController:
             await self._host.attach_volume(spec, "writer" if runs_here else "standby")
 
     async def _prepare_destination(self, spec: GuestSpec, migration: MigrationSpec) -> bool:
-        """Return whether the guest can be received. A permanent refusal aborts the migration."""
+        """Return whether the guest can be received. A lasting failure aborts the migration."""
+        deadline = self._preparation_deadlines.setdefault(
+            migration.migration_id, time.monotonic() + PREPARATION_TIMEOUT_S
+        )
         try:
             await self._host.attach_volume(spec, "standby")
             await self._host.hypervisor.call(AdvanceMigration(spec))
@@ -133,8 +139,9 @@ class GuestController:
             if observed and observed.migration and observed.migration.status == "aborted":
                 return True  # There is no interface; the hypervisor's report says why.
             await self._host.network.call(ConnectPort(spec.guest_id))
-        except RemoteError as error:
-            if error.code in ("unavailable", "overloaded"):
+        except (OSError, RemoteError) as error:
+            transient = isinstance(error, OSError) or error.code in ("unavailable", "overloaded")
+            if transient and time.monotonic() < deadline:
                 raise
             report = MigrationReport(migration.migration_id, "aborted", 0, "failed", str(error))
             self._publish(GuestReport(spec.guest_id, "departed", migration=report))

@@ -34,7 +34,8 @@ class HostServices:
             guest.volume.volume_id,
         )
         if self.attachments is None or self.attachments.get(volume_id) != attachment:
-            await self.storage.call(AttachVolume(attachment))
+            in_use = guest.state != "starting" or guest.guest_id in (self.guests or {})
+            await self.storage.call(AttachVolume(attachment, in_use))
             if self.attachments is not None:
                 self.attachments[volume_id] = attachment
 

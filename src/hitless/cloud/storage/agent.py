@@ -10,7 +10,7 @@ from hitless.cloud.local import serve_locally
 from hitless.cloud.messages import Acknowledgement
 from hitless.cloud.retry import repeat_forever
 from hitless.cloud.service import AgentBase
-from hitless.cloud.storage.exports import erase_export, verify_export
+from hitless.cloud.storage.exports import erase_export, verify_export, verify_server
 from hitless.cloud.storage.messages import (
     SOCKET_NAME,
     Attachment,
@@ -94,8 +94,10 @@ class StorageAgent(AgentBase):
             current = self._attachments.get(volume.volume_id)
             if current is not None and current.guest_id != attachment.guest_id:
                 raise _build_conflict(current)
-            if current is None or current.volume != volume:
+            if current is None and not request.in_use:
                 await verify_export(volume)
+            elif current is None and attachment.mode == "standby":
+                await verify_server(volume)
             if current != attachment:
                 await self._save({volume.volume_id: attachment})
         return Acknowledgement()

@@ -23,6 +23,8 @@ class AttachVolume(Request[Acknowledgement], frozen=True):
 
     reply_type = Acknowledgement
     attachment: Attachment
+    # The guest exists, here or on another host. The server may then refuse a second connection.
+    in_use: bool
 
 
 class DetachVolume(Request[Acknowledgement], frozen=True):
