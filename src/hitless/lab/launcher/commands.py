@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shlex
+import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,13 @@ async def run_program(*command: str | Path, lines: Iterable[str] = (), **options
             f"{output.decode(errors='replace').strip()[-2000:]}"
         )
     return output.decode(errors="replace")
+
+
+def compile_library(source_name: str, output_path: Path, *options: str) -> None:
+    """Compile a C file of this package into a shared library."""
+    flags = ("-O2", "-shared", "-fPIC", "-D_GNU_SOURCE", "-Wall", "-Wextra", *options)
+    source_path = Path(__file__).with_name(source_name)
+    subprocess.run(["gcc", *flags, "-o", output_path, source_path], check=True)
 
 
 @contextlib.contextmanager

@@ -19,9 +19,9 @@ from hitless.database.config import DatabaseConfig
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.lab import description as constants
 from hitless.lab.description import LabDescription, LabNode, LabTenant
-from hitless.lab.launcher import bundles, clock, database, network, proxy, topology
+from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
-from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE, NODE_MOUNT
+from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
 from hitless.lab.launcher.units import SHARED_NODE_NICE, BootFile, Unit
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
@@ -34,8 +34,6 @@ from hitless.server.config import ClientConfig, OperatorConfig, ServerConfig, Us
 GUEST_PROGRAM = "hitless-guest"
 NODE_AGENT_WATCHDOG_S = 30
 _HITLESS_COMMAND = (sys.executable, "-P", "-m", "hitless")
-_VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
-_EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
 
 
 def describe_lab(
@@ -129,8 +127,8 @@ def configure_node(
     if node.role == "client":
         units = [proxy.configure_balancer(description, node)]
     elif node.role == "storage":
-        commands.append(("mkdir", "-p", _VOLUME_DIRECTORY))
-        units = [_describe_nbd_server(node, port) for port in topology.list_nbd_ports(description)]
+        commands.append(storage.BOOT_COMMAND)
+        units = storage.configure_nbd_servers(description, node)
     else:
         commands.append((bundles.KERNEL_TOOL_PATH, "load", str(release)))
         tls = _issue_node_certificate(credentials, node, "node", node.role)
@@ -164,15 +162,6 @@ def _issue_node_certificate(
     authority = credentials.authority
     credential = issue_certificate(authority, node.name, role, addresses)
     return write_credential(node.config_directory, stem, credential, authority.certificate)
-
-
-def _describe_nbd_server(node: LabNode, port: int) -> Unit:
-    command = (
-        *("nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"),
-        *(f"--port={port}", "ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
-        *("share=true", 'command=exec truncate -s $size "$disk"'),
-    )
-    return Unit(f"nbdkit-{port}", command)
 
 
 def _configure_node_agent(
@@ -244,8 +233,8 @@ def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) 
             conductor_listen=_format_endpoint(node, constants.CONDUCTOR_PORT),
             admin_token_file=_get_token_path(directory, "admin"),
             storage_addresses=tuple(
-                f"{storage.addresses['storage']}:{port}"
-                for storage in description.get_nodes("storage")
+                f"{server.addresses['storage']}:{port}"
+                for server in description.get_nodes("storage")
                 for port in topology.list_nbd_ports(description)
             ),
         )

@@ -20,7 +20,6 @@ from hitless.lab.guest.build import build_guest
 from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
 from hitless.lab.launcher.bundles import build_bundles
-from hitless.lab.launcher.clock import build_skew_library
 from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.credentials import (
@@ -167,7 +166,6 @@ async def _boot_nodes(
     configuration.configure_clients(description, credentials)
     await asyncio.gather(
         seed_databases(description, credentials),
-        build_skew_library(description),
         asyncio.to_thread(build_guest, directory),
         asyncio.to_thread(build_bundles, description, credentials.release_keys.private),
     )
