@@ -364,3 +364,15 @@ def test_killed_process_is_not_taken_for_a_switch_to_its_idle_successor():
     history.processes.append(Process("host-0", "compute_agent", 3, 11.2, 1, exited=15.9))
 
     assert get_promises(history) == set()
+
+
+@pytest.mark.parametrize("offset_s", [-3600, 3600])
+def test_skewed_clock_of_the_leader_is_corrected(offset_s):
+    history = create_history()
+    history.faults.append(Fault("skew", "skew_clock", ["control-0"], "", 12, 22))
+    for index, entry in enumerate(history.journal):
+        history.journal_receipts.append((index, entry.time + 0.01))
+        time = entry.time + offset_s * (12 < entry.time < 22)
+        history.journal[index] = replace(entry, sequence=index, time=time)
+
+    assert build_report(history).result == "pass"

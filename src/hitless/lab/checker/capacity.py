@@ -7,12 +7,11 @@ from collections.abc import Iterator
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import Finding
 from hitless.lab.checker.history import Process
-from hitless.lab.checker.limits import PROCESS_TIME_TOLERANCE_S
 from hitless.lab.checker.timeline import Interval, Timeline, get_lifetime
 
 
-def _get_certain_lifetime(process: Process) -> Interval:
-    return Interval(process.started, get_lifetime(process).end - PROCESS_TIME_TOLERANCE_S)
+def _get_certain_lifetime(timeline: Timeline, process: Process) -> Interval:
+    return Interval(process.started, get_lifetime(process).end - timeline.tolerance_s)
 
 
 def _get_memory_mib(timeline: Timeline, process: Process) -> int:
@@ -42,7 +41,10 @@ def _check_memory(timeline: Timeline) -> Iterator[Finding]:
     for host, processes in timeline.host_processes.items():
         changes = []
         for process in processes:
-            (start, end), size = _get_certain_lifetime(process), _get_memory_mib(timeline, process)
+            (start, end), size = (
+                _get_certain_lifetime(timeline, process),
+                _get_memory_mib(timeline, process),
+            )
             changes += [(start, size), (end, -size)] if start < end else []
         used_mib, capacity_mib = 0, timeline.run.hosts[host].memory_mib
         for time, change_mib in sorted(changes):
@@ -61,7 +63,10 @@ def _check_anti_affinity(timeline: Timeline) -> Iterator[Finding]:
             )
     for (group, domain), processes in members.items():
         for first, second in itertools.combinations(processes, 2):
-            lifetimes = _get_certain_lifetime(first), _get_certain_lifetime(second)
+            lifetimes = (
+                _get_certain_lifetime(timeline, first),
+                _get_certain_lifetime(timeline, second),
+            )
             start = max(item.start for item in lifetimes)
             if first.guest_id != second.guest_id and start < min(item.end for item in lifetimes):
                 yield Finding("O5", start, f"two members of {group} shared {domain}")

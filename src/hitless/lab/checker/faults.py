@@ -56,6 +56,8 @@ class FaultModel:
             if fault.action in _DISRUPTIVE_ACTIONS:
                 for node in fault.nodes:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
+        if timeline.run.scenario.upgrade.defect == "drops_packets":
+            self._add_defective_canary()
         self.quorum_loss_windows = self._find_quorum_losses()
 
     def get_network_windows(self, guest_id: str) -> list[Interval]:
@@ -135,6 +137,15 @@ class FaultModel:
             serving = process in timeline.guest_chains[guest_id][-1:]
             if fault.action == "power_loss" and serving and lifetime.end < math.inf:
                 self.lost_guests[guest_id] = window.start
+
+    def _add_defective_canary(self) -> None:
+        """The defective hypervisor is a fault on the first host whose gate fails, and no other."""
+        failed = [item for item in self._timeline.list_maintenances("host") if item.failed]
+        for item in failed:
+            if item.node == min(failed, key=lambda other: other.start).node:
+                window = Interval(item.start - MAX_HANDOFF_PAUSE_S, item.end + LINK_RECOVERY_S)
+                for process in self._timeline.host_processes.get(item.node, []):
+                    self._guest_windows[process.guest_id].append(window)
 
     def _get_node_faults(self, node: str) -> list[Interval]:
         faults = [fault for fault in self._timeline.history.faults if node in fault.nodes]

@@ -283,6 +283,7 @@ class History(msgspec.Struct):
     requests: list[OperationRequest] = []
     faults: list[Fault] = []
     journal: list[Entry] = []  # The orchestrator's claims, which the other evidence must confirm.
+    journal_receipts: list[tuple[int, float]] = []  # When each sequence arrived on the live feed.
     guests: list[Guest] = []
     evidence: list[GuestEvidence] = []
     server_states: list[ServerState] = []
@@ -292,6 +293,7 @@ class History(msgspec.Struct):
     installed_rules: list[InstalledRules] = []
     placements: list[Placement] = []
     processes: list[Process] = []
+    watcher_delays_s: list[float] = []  # How late the process watcher ran, at the most.
     power_events: list[PowerEvent] = []
     schema_samples: list[SchemaSample] = []
     row_comparisons: list[RowComparison] = []

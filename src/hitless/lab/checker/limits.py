@@ -16,8 +16,10 @@ MAX_CREATE_DURATION_S = 60.0
 MAX_PAUSE_REACTION_S = 30.0
 
 SAMPLING_INTERVAL_S = 0.01  # Of the guest's clock, and of probes from another guest.
-# The process watcher reads start times in ticks of 10 ms, and may notice an exit late.
-PROCESS_TIME_TOLERANCE_S = 0.2
+# The process watcher reads start times in ticks of 10 ms, and may notice an exit late. The longest
+# delay that it measured in the run is added to this.
+PROCESS_TIME_TOLERANCE_S = 0.15
+MAX_WATCHER_DELAY_S = 3.0
 
 
 class Feature(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from hitless.lab.checker.faults import FaultModel, overlaps_any
 from hitless.lab.checker.findings import Finding
-from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, PROCESS_TIME_TOLERANCE_S
+from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S
 from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_fault_end
 
 _COMPONENTS = {
@@ -119,7 +119,10 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     other_switches = []
     for switch in _list_switches(timeline):
         old, new = switch.predecessor, switch.successor
-        intervals = [item.interval.widen() for item in timeline.maintenances.get(new.node, [])]
+        intervals = [
+            item.interval.widen(timeline.tolerance_s)
+            for item in timeline.maintenances.get(new.node, [])
+        ]
         if not overlaps_any(intervals, switch.time, switch.time):
             detail = f"{new.node}/{new.component} switched to release {new.release}"
             yield Finding("O2", switch.time, f"{detail} outside maintenance")
@@ -134,7 +137,7 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if times := control_times.get(key):
             # An upgrade takes the control nodes first, and a rollback takes them last.
             early_s = max(times) - switch.time if key[1] else switch.time - min(times)
-            if early_s > PROCESS_TIME_TOLERANCE_S:
+            if early_s > timeline.tolerance_s:
                 order = "before the last" if key[1] else "after the first"
                 detail = f"{switch.successor.node} switched {order} control node"
                 yield Finding("O2", switch.time, detail)
@@ -207,7 +210,7 @@ def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             serving = [chain[0]] + [
                 item.successor
                 for item in map(Succession, chain, chain[1:])
-                if item.time <= operation.end + PROCESS_TIME_TOLERANCE_S
+                if item.time <= operation.end + timeline.tolerance_s
             ]
             late = chain[0].started > operation.end
             if (

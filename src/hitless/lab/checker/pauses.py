@@ -66,7 +66,9 @@ class PauseAnalysis:
         handoffs = []
         for maintenance in timeline.maintenances.get(host, []):
             for call in maintenance.switches:
-                if item := next((o for o in overlaps if call.widen().contains(o.end)), None):
+                if item := next(
+                    (o for o in overlaps if call.widen(timeline.tolerance_s).contains(o.end)), None
+                ):
                     overlaps.remove(item)
                     start = max(call.start, item.end - MAX_HANDOFF_DURATION_S)
                     call = Interval(min(start, item.end, call.end), min(call.end, item.end))
@@ -86,7 +88,10 @@ class PauseAnalysis:
                 continue
             lifetime = get_lifetime(process)
             present = Interval(lifetime.start, min(lifetime.end, evidence.stopped_at))
-            migrations = [item.widen() for item in timeline.get_migration_intervals(guest_id)]
+            migrations = [
+                item.widen(timeline.tolerance_s)
+                for item in timeline.get_migration_intervals(guest_id)
+            ]
             exempt = self._faults.get_network_windows(guest_id) + migrations
             probed = Interval(
                 max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end
@@ -113,7 +118,9 @@ class PauseAnalysis:
         for window in timeline.get_migration_intervals(guest_id):
             if evidence.first_reply_at is None or window.end > evidence.stopped_at:
                 continue
-            stalls = list(self._list_long_stalls(guest_id, window.widen(), exempt))
+            stalls = list(
+                self._list_long_stalls(guest_id, window.widen(timeline.tolerance_s), exempt)
+            )
             if not overlaps_any(exempt, *window):
                 probed = Interval(
                     max(window.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), window.end

@@ -6,6 +6,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hitless.lab.checker.history import Fault, History, Process, Run
 from hitless.lab.checker.limits import PROCESS_TIME_TOLERANCE_S
 from hitless.orchestrator import records
@@ -24,7 +26,7 @@ class Interval(NamedTuple):
     def contains(self, time: float) -> bool:
         return self.start <= time <= self.end
 
-    def widen(self, margin_s: float = PROCESS_TIME_TOLERANCE_S) -> "Interval":
+    def widen(self, margin_s: float) -> "Interval":
         return Interval(self.start - margin_s, self.end + margin_s)
 
 
@@ -86,6 +88,7 @@ class Timeline:
         self.history = history
         self.run = run
         self.baseline_end = history.requests[0].time if history.requests else math.inf
+        self.tolerance_s = PROCESS_TIME_TOLERANCE_S + max(history.watcher_delays_s, default=0)
         self.guests = {guest.guest_id: guest for guest in history.guests}
         self.evidence = {item.guest_id: item for item in history.evidence}
         self.maintenances: dict[str, list[Maintenance]] = defaultdict(list)
@@ -156,9 +159,7 @@ class Timeline:
         chain = [processes[0]]
         while (exited := chain[-1].exited) is not None:
             offs = self.power_offs[chain[-1].node]
-            powered_off = max(
-                (t for t in offs if t <= exited + PROCESS_TIME_TOLERANCE_S), default=0
-            )
+            powered_off = max((t for t in offs if t <= exited + self.tolerance_s), default=0)
             candidates = [
                 item
                 for item in processes
@@ -166,7 +167,9 @@ class Timeline:
             ]
             fault = self.find_process_fault(chain[-1], exited)
             maintenances = self.maintenances.get(chain[-1].node, [])
-            if fault or not any(item.interval.widen().contains(exited) for item in maintenances):
+            if fault or not any(
+                item.interval.widen(self.tolerance_s).contains(exited) for item in maintenances
+            ):
                 # A killed process is restarted, although an idle successor may be waiting.
                 healed = max(exited, (fault.ended or 0) if fault else 0)
                 restart = Interval(exited, healed + (RESTART_TIMEOUT_S if fault else 2))
@@ -174,7 +177,7 @@ class Timeline:
                     key=lambda item: (
                         not (
                             item.release == chain[-1].release
-                            and restart.widen().contains(item.started)
+                            and restart.widen(self.tolerance_s).contains(item.started)
                         )
                     )
                 )
@@ -185,7 +188,7 @@ class Timeline:
 
     def _read_journal(self) -> None:
         end, soak_start = self.run.finished, 0.0
-        for entry in self.history.journal:
+        for entry in _correct_clock_skew(self.history):
             match entry.record:
                 case records.MaintenanceStarted(node=node, role=role):
                     if not self.maintenances[node] or self.maintenances[node][-1].end < end:
@@ -244,6 +247,22 @@ class Timeline:
             record, records.ReadyToFinalize | records.OperationFinished
         ):
             self.operations[-1].end, self.operations[-1].finished = entry.time, True
+
+
+def _correct_clock_skew(history: History) -> Iterator[records.Entry]:
+    """Remove the whole seconds by which a fault shifted the leader's clock."""
+    receipts = dict(history.journal_receipts)
+    skews = [
+        Interval(f.started, get_fault_end(f) + 1)
+        for f in history.faults
+        if f.action == "skew_clock"
+    ]
+    for entry in history.journal:
+        received = receipts.get(entry.sequence, entry.time)
+        shift_s = round(entry.time - received)
+        if shift_s > 0 or any(item.contains(received) for item in skews):
+            entry = replace(entry, time=entry.time - shift_s)
+        yield entry
 
 
 def _chain_guest(processes: list[Process]) -> list[Process]:

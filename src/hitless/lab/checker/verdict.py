@@ -16,6 +16,7 @@ from hitless.lab.checker import (
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import ExchangeKind, History
+from hitless.lab.checker.limits import MAX_WATCHER_DELAY_S
 from hitless.lab.checker.pauses import PauseAnalysis
 from hitless.lab.checker.timeline import Timeline
 from hitless.lab.report import Operation, Pause, Report, Violation, decide_result, summarize_values
@@ -55,6 +56,8 @@ def build_report(history: History) -> Report:
     violations = _format_findings(timeline, findings)
     invalid_reasons = [item.detail for item in violations if item.promise == MISSING_EVIDENCE]
     invalid_reasons += history.observer_errors
+    if (delay_s := max(history.watcher_delays_s, default=0)) > MAX_WATCHER_DELAY_S:
+        invalid_reasons.append(f"the process watcher did not run for {delay_s:.1f} s")
     violations = [item for item in violations if item.promise != MISSING_EVIDENCE]
     result = decide_result(violations, invalid_reasons)
     early = {f.promise for f in findings if f.time < timeline.baseline_end} - {MISSING_EVIDENCE}
@@ -91,6 +94,7 @@ def build_report(history: History) -> Report:
         api=api.summarize_requests(timeline),
         migrated_to_drained_memory_ratio=capacity.get_migrated_ratio(timeline),
         probe_counts=_count_probes(timeline),
+        extra={"watcher_delay_ms": round(delay_s * 1000, 1)},
         scenario=run.scenario.name,
         seed=run.scenario.seed,
     )

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
-from hitless.lab.checker.limits import COLUMNS, FEATURES, PROCESS_TIME_TOLERANCE_S
+from hitless.lab.checker.limits import COLUMNS, FEATURES
 from hitless.lab.checker.timeline import Succession, Timeline
 
 
@@ -28,14 +28,13 @@ class ServingIndex:
             ):
                 # An old process that the lab started may have been refused registration.
                 injected = any(
-                    node in fault.nodes
-                    and fault.started <= process.started + PROCESS_TIME_TOLERANCE_S
+                    node in fault.nodes and fault.started <= process.started + timeline.tolerance_s
                     for fault in timeline.history.faults
                     if fault.action in ("restart_with_release", "add_host")
                 )
                 if process.release in releases and not injected:
                     name = f"{node}/{component} of release {process.release}"
-                    entries.append((start, end - PROCESS_TIME_TOLERANCE_S, name))
+                    entries.append((start, end - timeline.tolerance_s, name))
         entries.sort()
         self._starts = [start for start, _, _ in entries]
         self._longest = list(itertools.accumulate(((end, name) for _, end, name in entries), max))

@@ -86,8 +86,9 @@ class RecordingClient:
     ) -> tuple[Attempt, Response]:
         sent, response = time.time(), Response(0, b"", None)
         try:
-            async with asyncio.timeout(self._timeout_s):
-                response = await self._http.send_request(method, path, headers, content)
+            response = await self._http.send_request(
+                method, path, headers, content, self._timeout_s
+            )
             code = _get_error_code(response)
         except TimeoutError:
             code = "timeout"

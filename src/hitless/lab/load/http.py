@@ -1,4 +1,4 @@
-"""A small HTTPS client: it never retries by itself, and costs a tenth of httpx for each request."""
+"""A small HTTPS client: it never retries by itself, and adds little latency of its own."""
 
 import asyncio
 import collections
@@ -9,7 +9,12 @@ from urllib.parse import urlsplit
 
 import httptools
 
+from hitless.rpc.tasks import TaskSet
+
 MAX_IDLE_S = 4.0  # Below any server's idle timeout, so that no request races with a close.
+MAX_CONCURRENT_HANDSHAKES = 8  # After a stall, one for each waiting request would take every core.
+MAX_CONNECTION_COUNT = 512
+CONNECT_TIMEOUT_S = 5.0
 
 
 class Response(NamedTuple):
@@ -39,7 +44,7 @@ class _Connection(asyncio.Protocol):
 
     def close(self) -> None:
         self.reusable = False
-        self._transport.close()
+        self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -69,39 +74,88 @@ class _Connection(asyncio.Protocol):
 
 
 class HttpClient:
-    """Opens a connection whenever none is idle, so a slow response never delays another request."""
+    """A request that finds no idle connection takes the next one that is released or opened."""
 
     def __init__(self, url: str, authority: str) -> None:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 443
         self._context = ssl.create_default_context(cafile=authority)
         self._idle: collections.deque[_Connection] = collections.deque()
+        self._waiters: collections.deque[asyncio.Future[_Connection]] = collections.deque()
+        self._busy_count = self._handshake_count = 0
+        self._tasks = TaskSet()
 
-    async def send_request(self, method: str, path: str, headers: str, body: bytes) -> Response:
-        """Each line of `headers` ends with CRLF. Raises ConnectionError."""
-        connection = await self._take_connection()
+    async def send_request(
+        self, method: str, path: str, headers: str, body: bytes, timeout_s: float
+    ) -> Response:
+        """Each line of `headers` ends with CRLF. Raises ConnectionError or TimeoutError."""
         head = (
             f"{method} {path} HTTP/1.1\r\nHost: {self._host}\r\n{headers}"
             f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
         )
+        deadline = asyncio.get_running_loop().time() + timeout_s
+        connection = self._take_idle_connection() or await self._wait_for_connection(timeout_s)
         try:
-            response = await connection.send(head.encode() + body)
-        except asyncio.CancelledError:
+            async with asyncio.timeout_at(deadline):
+                return await connection.send(head.encode() + body)
+        except BaseException:
             connection.close()
             raise
-        self._idle.append(connection)
-        return response
+        finally:
+            self._busy_count -= 1
+            self._release_connection(connection)
 
-    async def _take_connection(self) -> _Connection:
+    def _take_idle_connection(self) -> _Connection | None:
         while self._idle:
             connection = self._idle.popleft()  # In rotation, so that no key sticks to one server.
             if connection.reusable and time.monotonic() - connection.used_at < MAX_IDLE_S:
+                self._busy_count += 1
                 return connection
             connection.close()
+        return None
+
+    async def _wait_for_connection(self, timeout_s: float) -> _Connection:
+        waiter: asyncio.Future[_Connection] = asyncio.get_running_loop().create_future()
+        self._waiters.append(waiter)
+        self._start_handshakes()
+        await asyncio.wait([waiter], timeout=timeout_s)
+        if waiter.cancel():
+            raise NotConnectedError(f"no connection within {timeout_s:g} s")
+        return waiter.result()
+
+    def _take_waiter(self) -> asyncio.Future[_Connection] | None:
+        while self._waiters:
+            if not (waiter := self._waiters.popleft()).done():
+                return waiter
+        return None
+
+    def _release_connection(self, connection: _Connection) -> None:
+        if not connection.reusable:
+            self._start_handshakes()
+        elif waiter := self._take_waiter():
+            self._busy_count += 1
+            waiter.set_result(connection)
+        else:
+            self._idle.append(connection)
+
+    def _start_handshakes(self) -> None:
+        free_count = MAX_CONNECTION_COUNT - self._busy_count
+        while self._handshake_count < min(
+            len(self._waiters), MAX_CONCURRENT_HANDSHAKES, free_count
+        ):
+            self._handshake_count += 1
+            self._tasks.spawn(self._open_connection())
+
+    async def _open_connection(self) -> None:
         try:
-            _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, self._host, self._port, ssl=self._context
-            )
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    _Connection, self._host, self._port, ssl=self._context
+                )
         except OSError as error:
-            raise NotConnectedError(str(error)) from None
-        return connection
+            if waiter := self._take_waiter():
+                waiter.set_exception(NotConnectedError(str(error)))
+        else:
+            self._release_connection(connection)
+        self._handshake_count -= 1
+        self._start_handshakes()

@@ -1,6 +1,7 @@
 """Follows the orchestrator's event feed, from the client's network namespace."""
 
 import asyncio
+import time
 
 from hitless.lab.checker.history import History, save_history
 from hitless.lab.clients import create_operator_client
@@ -48,6 +49,7 @@ class JournalFollower:
                 async for event in self._client.follow_events(self._get_last_sequence()):
                     if isinstance(event, Entry):
                         self._history.journal.append(event)
+                        self._history.journal_receipts.append((event.sequence, time.time()))
                     if isinstance(event, Entry | UpcomingNodes):
                         self._events.append(event)
                         self._changed.notify()

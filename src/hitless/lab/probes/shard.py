@@ -228,7 +228,7 @@ class ProbeShard:
         session.ping_round_trips.append(UNANSWERED)
         session.ping_times.append(time.time())
         self._sent_count += 1
-        try:  # noqa: SIM105 (a context manager would add a tenth to the cost of a ping)
+        try:  # noqa: SIM105 (a context manager is too slow for this path)
             self._socket.sendto(request, session.ping_address)
         except OSError:
             pass  # Without a route the ping is lost, like any other.

@@ -17,6 +17,7 @@ from hitless.lab.processes import LabProcess, ProcessTable
 from hitless.rpc.tasks import Signal
 
 MIN_SCAN_INTERVAL_S = 0.02
+MAX_SCAN_INTERVAL_S = 0.1
 MAX_SCAN_CPU_RATIO = 0.1
 # A process is examined again for this long, until it has executed its final program.
 IDENTIFICATION_TIMEOUT_S = 5
@@ -79,11 +80,14 @@ class ProcessWatcher:
         save_history(self._history, self._directory, "processes")
 
     async def _keep_scanning(self) -> None:
+        delays_s = self._history.watcher_delays_s = [0.0]
         while True:
-            started = time.thread_time()
+            started, started_cpu_s = time.monotonic(), time.thread_time()
             self._scan()
-            duration_s = time.thread_time() - started
-            await asyncio.sleep(min(max(MIN_SCAN_INTERVAL_S, duration_s / MAX_SCAN_CPU_RATIO), 0.1))
+            interval_s = (time.thread_time() - started_cpu_s) / MAX_SCAN_CPU_RATIO
+            interval_s = min(max(interval_s, MIN_SCAN_INTERVAL_S), MAX_SCAN_INTERVAL_S)
+            await asyncio.sleep(interval_s)
+            delays_s[0] = max(delays_s[0], time.monotonic() - started - interval_s)
 
     def _scan(self) -> None:
         names, now = set(os.listdir("/proc")), time.monotonic()
