@@ -201,7 +201,8 @@ class _Draft:
         remaining = [
             guest
             for guest in host.guests
-            if guest.memory_mib < needed_mib
+            if guest.running
+            and guest.memory_mib < needed_mib
             and guest.guest_id not in evicted_ids
             and not find_guest_blocker(guest, host)
         ]

@@ -61,9 +61,6 @@ def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> B
     if not guest.migratable:
         detail = f"guest {guest.guest_id} on {host.name} cannot be migrated"
         return Blocker("guest_not_migratable", guest.guest_id, detail)
-    if not guest.running:
-        detail = f"guest {guest.guest_id} on {host.name} is still being created or deleted"
-        return Blocker("guest_not_migratable", guest.guest_id, detail)
     if not compute_demand(guest, get_drain_rate(host), throttle_ratio).converges:
         return describe_busy_guest(guest, host)
     return None
@@ -92,6 +89,7 @@ class BusyGuests:
     def __init__(self, max_throttle_ratios: Mapping[str, float]) -> None:
         self._max_throttle_ratios = max_throttle_ratios
         self._first_seen_times: dict[str, float] = {}
+        self._pending_times: dict[str, float] = {}
         self._refusals: dict[str, _Refusal] = {}
 
     def __contains__(self, guest_id: str) -> bool:
@@ -111,6 +109,13 @@ class BusyGuests:
         return self._max_throttle_ratios.get(guest.pool, 0)
 
     def find_blocker(self, guest: Guest, host: Host, now: float) -> Blocker | None:
+        """A guest that is being created or deleted blocks only once that takes too long."""
+        if not guest.running:
+            if now - self._pending_times.setdefault(guest.guest_id, now) < QUIET_WAIT_S:
+                return None
+            detail = f"guest {guest.guest_id} on {host.name} is still being created or deleted"
+            return Blocker("guest_not_migratable", guest.guest_id, detail)
+        self._pending_times.pop(guest.guest_id, None)
         blocker = find_guest_blocker(guest, host, self.get_throttle_ratio(guest, now))
         if blocker and blocker.reason == "migration_not_converging":
             self._first_seen_times.setdefault(guest.guest_id, now)

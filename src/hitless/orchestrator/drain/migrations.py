@@ -163,7 +163,9 @@ class Migrations:
         guests = source.guests if source else ()
         guest = next((item for item in guests if item.guest_id == transfer.move.guest_id), None)
         now = asyncio.get_running_loop().time()
-        if source is None or guest is None or self._busy_guests.find_blocker(guest, source, now):
+        if source is None or guest is None or not guest.running:
+            return 0
+        if self._busy_guests.find_blocker(guest, source, now):
             return 0
         transfer.throttle_ratio = self._busy_guests.get_throttle_ratio(guest, now)
         rate = get_path_rate(transfer.path)

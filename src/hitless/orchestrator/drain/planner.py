@@ -67,8 +67,8 @@ class Planner:
             return result
         now = asyncio.get_running_loop().time()
         self._stall_time = now if self._stall_time is None else self._stall_time
-        is_waiting = result.may_clear and now - self._stall_time < QUIET_WAIT_S
-        if is_waiting or not result.list_blockers():
+        is_waiting = result.has_busy_guest and now - self._stall_time < QUIET_WAIT_S
+        if is_waiting or result.has_pending_host or not result.list_blockers():
             return None
         raise BlockedError(*result.list_blockers())
 
@@ -240,8 +240,10 @@ class Planner:
                 await self._reserve_moves(source.name, plan.moves)
             for guest in plan.unplaced:
                 blockers[guest.guest_id] = describe_shortage(self._fleet, source, plan)
+        running_ids = {guest.guest_id for guest in guests if guest.running}
         for transfer in transfers:
-            if transfer.state == "reserved" and not self._migrations.choose_rate(transfer):
+            is_waiting = transfer.state == "reserved" and transfer.move.guest_id in running_ids
+            if is_waiting and not self._migrations.choose_rate(transfer):
                 blockers.setdefault(
                     transfer.move.guest_id, describe_busy_guest(transfer.guest, source)
                 )

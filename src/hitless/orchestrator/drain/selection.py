@@ -25,7 +25,8 @@ class Obstacles:
     """Why the hosts of one exhaustive search were rejected."""
 
     guests: list[Blocker] = dataclasses.field(default_factory=list)
-    may_clear: bool = False  # A guest may slow down, or finish being created or deleted.
+    has_busy_guest: bool = False  # It may slow down by itself.
+    has_pending_host: bool = False  # It only waits for a create or a delete to finish.
     shortages: dict[str, tuple[int, Blocker]] = dataclasses.field(default_factory=dict)  # By pool.
 
     def list_blockers(self) -> list[Blocker]:
@@ -109,14 +110,17 @@ class HostSelector:
             for name in list(self._queue.iterate_hosts(pool, 0)):
                 if (host := self._fleet.hosts.get(name)) is None or name not in candidates:
                     continue
-                if self._add_guest_blockers(host, candidates[name], obstacles):
+                scope = candidates[name]
+                if self._add_guest_blockers(host, scope, obstacles):
                     continue
-                if not self._has_pool_capacity(host, candidates[name]):
+                if not self._has_pool_capacity(host, scope):
                     smallest = min(host, smallest or host, key=lambda item: item.memory_mib)
-                elif self._plan_with_evictions(host, candidates[name], obstacles).is_feasible:
+                elif not self._plan_with_evictions(host, scope, obstacles).is_feasible:
+                    await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
+                elif all(guest.running for guest in list_guests(host, scope)):
                     return name
                 else:
-                    await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
+                    obstacles.has_pending_host = True
             if smallest and smallest.name in candidates:
                 self._plan_with_evictions(smallest, candidates[smallest.name], obstacles)
         return obstacles
@@ -153,8 +157,11 @@ class HostSelector:
             host = self._fleet.hosts.get(name)
             if host is None or name not in candidates or host.rack in full_racks or host.incoming:
                 continue
-            if self._has_pool_capacity(host, candidates[name]) and not self._add_guest_blockers(
-                host, candidates[name], Obstacles()
+            scope = candidates[name]
+            if (
+                self._has_pool_capacity(host, scope)
+                and not self._add_guest_blockers(host, scope, Obstacles())
+                and all(guest.running for guest in list_guests(host, scope))
             ):
                 yield host
 
@@ -172,7 +179,9 @@ class HostSelector:
         if blockers:
             self._skipped_hosts[host.name] = None
             obstacles.guests += blockers
-            obstacles.may_clear |= all(guest.migratable for guest in guests)
+            obstacles.has_busy_guest |= all(
+                item.reason == "migration_not_converging" for item in blockers
+            )
         return bool(blockers)
 
     def _plan_with_evictions(
