@@ -1,28 +1,24 @@
 """The storage node's NBD servers, which stand in for the customer's SAN."""
 
 from hitless.lab.description import LabDescription, LabNode
-from hitless.lab.launcher.commands import compile_library
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import list_nbd_ports
 from hitless.lab.launcher.units import Unit
 
 _VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
 _EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
-_LIBRARY = "share_exports.so"
 
 BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY)
 
 
 def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:
     """Each server has one thread for each connection, which keeps 9,000 within the PID limit."""
-    compile_library("share_exports.c", node.config_directory / _LIBRARY)
     server = ("nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}")
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
         'command=exec truncate -s $size "$disk"',
     )
-    environment = {"LD_PRELOAD": f"{NODE_MOUNT}/config/{_LIBRARY}"}
     return [
-        Unit(f"nbdkit-{port}", (*server, f"--port={port}", *plugin), environment)
+        Unit(f"nbdkit-{port}", (*server, f"--port={port}", *plugin))
         for port in list_nbd_ports(description)
     ]
