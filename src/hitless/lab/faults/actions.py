@@ -214,7 +214,7 @@ class FaultInjector:
         nodes = await self._targets.find_nodes(fault, event)
         if not nodes or fault.release is None:
             return None
-        self._record_start(fault, nodes, (fault.target or Target()).component or "")
+        self._record_start(fault, nodes)
         epoch = (await self._operator.client.get_leader()).epoch
         release = self._targets.get_release(fault.release)
         previous = await node_faults.switch_release(self._description, nodes[0], release, epoch)

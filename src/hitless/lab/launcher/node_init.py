@@ -73,6 +73,9 @@ class _Unit:
             log_path = f"{NODE_MOUNT}/logs/{self.name}.log"
             self.pid = _spawn_process(self._definition["command"], environment, log_path)
             self._started_at, self.deadline = now, float("inf")
+            # With CONFIG_SCHED_AUTOGROUP, each session has a nice value of its own.
+            with contextlib.suppress(OSError), open(f"/proc/{self.pid}/autogroup", "w") as file:
+                file.write(str(os.getpriority(os.PRIO_PROCESS, 0)))
 
     def handle_exit(self, status: int) -> None:
         _write_log(f"{self.name} exited with {os.waitstatus_to_exitcode(status)}")
