@@ -1,13 +1,13 @@
 BIN := .venv/bin
 
-.PHONY: setup lock demo lint test
+.PHONY: setup lock demo lint test test-openstack
 
 setup:
 	@scripts/setup.sh
 
 lock:
 	.tools/bin/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes \
-		--no-header --no-annotate --group dev pyproject.toml -o requirements.lock
+		--no-header --no-annotate --group dev --extra openstack pyproject.toml -o requirements.lock
 
 demo: setup
 	$(BIN)/hitless lab demo
@@ -23,3 +23,9 @@ test: lint
 	@scripts/setup.sh chromium fonts-dejavu-core prometheus
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
+
+# In its own namespaces, with no uplink, so that its servers use fixed ports and all end with it.
+test-openstack:
+	@scripts/setup-openstack.sh
+	unshare --net --pid --kill-child --mount-proc sh -c \
+		'ip link set lo up && $(BIN)/pytest -s tests/openstack; exit $$?'

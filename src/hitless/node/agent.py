@@ -7,7 +7,6 @@ import logging
 import os
 import secrets
 import socket
-from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn, get_args
 
@@ -23,7 +22,7 @@ from hitless.node.steps import RUNNING, Steps
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import BundleError
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
-from hitless.protocol.manifest import Reboot
+from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
 from hitless.protocol.supervised import configure_process
@@ -131,9 +130,10 @@ class NodeAgent:
             case "switch":
                 release = self._releases.get_release(request.release)
                 return await self._steps.run(intent, lambda: self._switch(release))
-            case "run_reboot_action" | "run_schema_command":
-                command, timeout_s = self._find_command(method, request)
-                return await self._steps.run(intent, lambda: _run_optional(command, timeout_s))
+            case "run_reboot_action" | "run_command":
+                release = self._releases.get_release(request.release)
+                command = self._find_command(method, release, request.name)
+                return await self._steps.run(intent, lambda: self._run_command(release, command))
             case "reboot":
                 return await self._reboot(request)
         raise NodeRefusedError(f"unknown method {method!r}")
@@ -174,17 +174,36 @@ class NodeAgent:
 
     async def _switch(self, release: StagedRelease) -> StepOutcome:
         unresponsive = await self._services.find_unresponsive(release)
-        return unresponsive or await self._services.switch(release)
+        return unresponsive or await self._services.switch(
+            release, self._services.list_pending(release)
+        )
 
-    def _find_command(self, method: str, request: NodeRequest) -> tuple[list[str], float]:
-        release = self._releases.get_release(request.release)
-        if method == "run_reboot_action" and request.name in get_args(RebootAction):
+    def _find_command(self, method: str, release: StagedRelease, name: str) -> NamedCommand:
+        manifest, commands = release.manifest, list(release.manifest.commands)
+        if method == "run_reboot_action":
             reboot = _get_reboot(release)
-            return release.build_command(getattr(reboot, request.name)), reboot.timeout_s
-        for step in release.manifest.schema_steps if method == "run_schema_command" else ():
-            if step.name == request.name and step.command and step.role == self._config.role:
-                return release.build_command(step.command), step.timeout_s
-        raise NodeRefusedError(f"release {release.name} declares no command {request.name!r} here")
+            commands = [
+                NamedCommand(action, getattr(reboot, action), timeout_s=reboot.timeout_s)
+                for action in get_args(RebootAction)
+            ]
+        else:
+            commands += (
+                NamedCommand(step.name, step.command, timeout_s=step.timeout_s)
+                for step in manifest.schema_steps
+                if step.command and step.role == self._config.role
+            )
+        for command in commands:
+            if command.name == name:
+                return command
+        raise NodeRefusedError(f"release {release.name} declares no command {name!r} for this node")
+
+    async def _run_command(self, release: StagedRelease, command: NamedCommand) -> StepOutcome:
+        if not command.command:  # An optional reboot action.
+            return StepOutcome("succeeded")
+        outcome = await run_command(release.build_command(command.command), command.timeout_s)
+        if command.restart and outcome.state == "succeeded":
+            return await self._services.switch(release, release.components)
+        return outcome
 
     async def _reboot(self, request: NodeRequest) -> StepOutcome:
         release = self._releases.get_release(request.release)
@@ -215,7 +234,3 @@ def _get_reboot(release: StagedRelease) -> Reboot:
     if release.manifest.reboot is None:
         raise NodeRefusedError(f"release {release.name} declares no reboot")
     return release.manifest.reboot
-
-
-async def _run_optional(command: Sequence[str], timeout_s: float) -> StepOutcome:
-    return await run_command(command, timeout_s) if command else StepOutcome("succeeded")

@@ -75,11 +75,9 @@ class NodeClient:
         fields = {"release": release, "boot_id": boot_id, "boot_release": boot_release}
         return await self._step(node, "reboot", step_id=step_id, **fields)
 
-    async def run_schema_command(
-        self, node: str, step_id: str, release: str, schema_step: str
-    ) -> StepOutcome:
-        method = "run_schema_command"
-        return await self._step(node, method, step_id=step_id, release=release, name=schema_step)
+    async def run_command(self, node: str, step_id: str, release: str, name: str) -> StepOutcome:
+        method = "run_command"
+        return await self._step(node, method, step_id=step_id, release=release, name=name)
 
     async def observe(self, node: str, step_id: str) -> StepOutcome:
         return await self._step(node, "observe", step_id=step_id)

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 import socket
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -62,7 +62,7 @@ class Services:
             supervisor.start()
 
     async def prepare(self, release: StagedRelease) -> None:
-        names = [name for name in self._list_pending(release) if name in self.supervisors]
+        names = [name for name in self.list_pending(release) if name in self.supervisors]
         preparations = (self.supervisors[name].prepare(release) for name in names)
         for result in await asyncio.gather(*preparations, return_exceptions=True):
             if result is not None:
@@ -72,7 +72,7 @@ class Services:
         await asyncio.gather(*(item.discard_successor() for item in self.supervisors.values()))
 
     async def find_unresponsive(self, release: StagedRelease) -> StepOutcome | None:
-        names = [name for name in self._list_pending(release) if name in self.supervisors]
+        names = [name for name in self.list_pending(release) if name in self.supervisors]
         pings = (self.supervisors[name].check_responsive() for name in names)
         for name, error in zip(
             names, await asyncio.gather(*pings, return_exceptions=True), strict=True
@@ -81,8 +81,8 @@ class Services:
                 return StepOutcome("unresponsive", name, str(error))
         return None
 
-    async def switch(self, release: StagedRelease) -> StepOutcome:
-        """Switch each component as soon as those before it are done."""
+    async def switch(self, release: StagedRelease, names: Iterable[str]) -> StepOutcome:
+        """Replace each of the components `names` as soon as those before it are done."""
         tasks: dict[str, asyncio.Task[StepOutcome]] = {}
 
         async def switch_in_order(name: str) -> StepOutcome:
@@ -91,7 +91,7 @@ class Services:
                     return tasks[dependency].result()
             return await self._switch_component(name, release)
 
-        for name in self._list_pending(release):
+        for name in names:
             tasks[name] = asyncio.create_task(switch_in_order(name))
         outcomes = await asyncio.gather(*tasks.values())
         if failure := next((item for item in outcomes if item.state != "succeeded"), None):
@@ -118,7 +118,7 @@ class Services:
             if supervisor is not None and supervisor is not previous:
                 supervisor.start()
 
-    def _list_pending(self, release: StagedRelease) -> list[str]:
+    def list_pending(self, release: StagedRelease) -> list[str]:
         return [
             name
             for name in release.components

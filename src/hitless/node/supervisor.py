@@ -64,6 +64,15 @@ async def wait_until_ready(
             )
 
 
+async def run_pre_stop_command(release: StagedRelease, name: str) -> None:
+    component = release.components[name]
+    if command := release.build_command(component.pre_stop_command):
+        environment = release.build_environment(component)
+        outcome = await run_command(command, component.stop_timeout_s, environment)
+        if outcome.state != "succeeded":
+            raise ServiceError(f"pre_stop_command of {name}: {outcome.detail}")
+
+
 class ProcessSupervisor:
     """Supervises child processes: the methods restart, socket_pass and handoff."""
 
@@ -172,6 +181,7 @@ class ProcessSupervisor:
             method = "restart"
         if predecessor is None or successor is None or method == "restart":
             if predecessor is not None:
+                await run_pre_stop_command(self.release, self._name)
                 await predecessor.stop()
                 self._unretired.discard(predecessor.record.incarnation)  # register_sole does it.
             successor = successor or await self._launch(release)

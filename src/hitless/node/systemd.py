@@ -13,7 +13,7 @@ from hitless.linux.files import write_file
 from hitless.node.commands import run_command
 from hitless.node.process import Phase, ServiceError
 from hitless.node.releases import StagedRelease
-from hitless.node.supervisor import wait_until_ready
+from hitless.node.supervisor import run_pre_stop_command, wait_until_ready
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.tasks import TaskSet
@@ -64,6 +64,8 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
+            if self._ready:
+                await run_pre_stop_command(self.release, self._name)
             try:
                 await self._run_release(release, "restart")
             except ServiceError:

@@ -45,6 +45,8 @@ class Component(Strict, frozen=True):
     after: tuple[Name, ...] = ()  # Components on the same node that are switched first.
     # Exits 0 once the service is ready. Without it the service speaks the supervision protocol.
     readiness_command: tuple[str, ...] = ()
+    # Runs before the service is stopped, for example to take it out of a load balancer.
+    pre_stop_command: tuple[str, ...] = ()
     requires: Requirements = Requirements()
     start_timeout_s: Seconds = 30
     stop_timeout_s: Seconds = 30
@@ -61,6 +63,15 @@ class SchemaStep(Strict, frozen=True):
     command: tuple[str, ...] = ()
     role: str = ""
     timeout_s: Seconds = 3600
+
+
+class NamedCommand(Strict, frozen=True):
+    """Run on a node when the driver asks. With `restart`, the node's components then restart."""
+
+    name: Name
+    command: Command
+    restart: bool = False
+    timeout_s: Seconds = 600
 
 
 class Feature(Strict, frozen=True):
@@ -86,6 +97,7 @@ class Manifest(Strict, frozen=True):
     components: tuple[Component, ...]
     upgrades_from: tuple[Name, ...] = ()
     schema_steps: tuple[SchemaStep, ...] = ()
+    commands: tuple[NamedCommand, ...] = ()
     features: tuple[Feature, ...] = ()
     reboot: Reboot | None = None
     # "contract", or "role:NAME": the switch of that role's last node cannot be undone.
@@ -94,7 +106,8 @@ class Manifest(Strict, frozen=True):
     def __post_init__(self) -> None:
         _check_graph("role", [(role.name, role.after) for role in self.roles])
         _check_graph("component", [(item.name, item.after) for item in self.components])
-        _check_graph("schema step", [(step.name, ()) for step in self.schema_steps])
+        names = [step.name for step in self.schema_steps] + [item.name for item in self.commands]
+        _check_graph("schema step or command", [(name, ()) for name in names])
         role_names = {role.name for role in self.roles}
         for component in self.components:
             _check_component(component, role_names)

@@ -89,9 +89,8 @@ class NodeApi(Protocol):
         The node comes back running `boot_release`. The step is "running" until the boot ID changes.
         """
 
-    async def run_schema_command(
-        self, node: str, step_id: str, release: str, schema_step: str
-    ) -> StepOutcome: ...
+    async def run_command(self, node: str, step_id: str, release: str, name: str) -> StepOutcome:
+        """Run the schema step or the `[[commands]]` entry `name` in the manifest of `release`."""
 
     async def observe(self, node: str, step_id: str) -> StepOutcome:
         """Raise the node's epoch and return the step's state without waiting for it."""

@@ -1,5 +1,6 @@
 """Creates the driver that `[server.driver]` selects."""
 
+import importlib.util
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
@@ -7,6 +8,7 @@ import msgspec
 
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.drivers.builtin.driver import BuiltinDriver
+from hitless.drivers.openstack.config import OpenStackConfig
 from hitless.orchestrator.driver import Driver
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.node_api import NodeApi
@@ -31,7 +33,14 @@ def load_driver_factory(config: ServerConfig) -> DriverFactory:
     if kind == "builtin":
         builtin = _convert_config(config, BuiltinConfig)
         return lambda nodes: BuiltinDriver(builtin, nodes, config.tls)
-    raise ConfigurationError(f"server.driver.kind={kind!r} is not one of ['builtin']")
+    if kind == "openstack":
+        if importlib.util.find_spec("openstack") is None:
+            raise ConfigurationError("the openstack driver needs the extra hitless[openstack]")
+        from hitless.drivers.openstack.driver import OpenStackDriver
+
+        openstack = _convert_config(config, OpenStackConfig)
+        return lambda nodes: OpenStackDriver(openstack, nodes, config.journal)
+    raise ConfigurationError(f"server.driver.kind={kind!r} is not one of ['builtin', 'openstack']")
 
 
 def _convert_config(config: ServerConfig, config_type: type[T]) -> T:

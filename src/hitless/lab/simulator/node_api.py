@@ -60,10 +60,8 @@ class SimulatedNodeApi:
             node, "reboot", lambda target: target.reboot(step_id, boot_id, boot_release)
         )
 
-    async def run_schema_command(
-        self, node: str, step_id: str, release: str, schema_step: str
-    ) -> StepOutcome:
-        raise NodeRefusedError(f"release {release} declares no command {schema_step!r} here")
+    async def run_command(self, node: str, step_id: str, release: str, name: str) -> StepOutcome:
+        raise NodeRefusedError(f"release {release} declares no command {name!r} here")
 
     async def observe(self, node: str, step_id: str) -> StepOutcome:
         return await self._command(node, "observe", lambda target: target.observe(step_id))

@@ -1,0 +1,26 @@
+"""Writes the directory of a Nova release, for `hitless release pack`."""
+
+import argparse
+import json
+import shutil
+import string
+from pathlib import Path
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("release", help="such as 33; runs from NOVA_ROOT/nova-33")
+parser.add_argument("previous_release")
+parser.add_argument("pin", help="the compute RPC version of the previous release, such as 6.4")
+parser.add_argument("output_directory", type=Path)
+arguments = parser.parse_args()
+
+source_directory = Path(__file__).parent
+run_prefix = [
+    *("sh", "{bundle}/run.sh", f"{{nova_root}}/nova-{arguments.release}"),
+    *(f"{{state_directory}}/unpinned-{arguments.release}", arguments.pin),
+]
+template = string.Template((source_directory / "manifest.template.toml").read_text())
+manifest = template.substitute(vars(arguments), run=json.dumps(run_prefix)[1:-1])
+arguments.output_directory.mkdir(parents=True)
+(arguments.output_directory / "manifest.toml").write_text(manifest)
+for name in ("run.sh", "ping.py", "proxy.py"):
+    shutil.copy(source_directory / name, arguments.output_directory)

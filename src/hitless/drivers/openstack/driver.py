@@ -1,0 +1,253 @@
+"""OpenStack Nova behind the driver protocol, following Nova's rolling upgrade guide.
+
+A release starts pinned to its predecessor's compute RPC version. Its manifest's `unpin` command
+lifts the pin on one node and restarts the services there, since Nova reads the pin only at start.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+from hitless.database.client import Database
+from hitless.database.config import DatabaseConfig
+from hitless.drivers.openstack.config import OpenStackConfig
+from hitless.drivers.openstack.hosts import COMPUTE_BINARY, Hosts
+from hitless.drivers.openstack.migrations import Migrations
+from hitless.drivers.openstack.nova import Nova, Service
+from hitless.drivers.openstack.state import StateStore
+from hitless.orchestrator.driver import (
+    BlockedError,
+    Blocker,
+    CloudVersion,
+    Guarantees,
+    Member,
+    Migration,
+    Move,
+    Node,
+    SchemaProgress,
+)
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+
+UNPIN_COMMAND = "unpin"
+_UNPIN_OWNER = "unpin"
+_CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
+
+
+class OpenStackDriver:
+    guarantees = Guarantees(
+        atomic_reservations=False, fenced_effects=False, rollback_after_activation=False
+    )
+
+    def __init__(self, config: OpenStackConfig, nodes: NodeApi, database: DatabaseConfig) -> None:
+        self._config = config
+        self._nodes = nodes
+        self._database = Database(database)
+        self._store = StateStore(self._database, config.initial_release)
+        self._nova = Nova(config)
+        self._hosts = Hosts(config, self._nova, self._store)
+        self._migrations = Migrations(self._nova, self._store, self._hosts)
+
+    async def close(self) -> None:
+        await self._database.close()
+
+    async def fence(self, epoch: int) -> None:
+        await self._store.fence(epoch)
+
+    async def list_nodes(self) -> list[Node]:
+        return [
+            Node(node.name, node.role, node.agent_address, node.rack)
+            for node in self._config.nodes
+            if node.name not in self._store.state.removed
+        ]
+
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""
+        services = await self._nova.list_services()
+        selected = (item for item in services if item.state != "up" or not unreachable_only)
+        return list(await asyncio.gather(*map(self._describe_member, selected)))
+
+    async def get_version(self) -> CloudVersion:
+        return self._store.state.version
+
+    async def set_cap(self, release: str) -> None:
+        version = self._store.state.version
+        if release == version.contracted:
+            if version.cap != release:
+                detail = f"Nova cannot return to {release} once {version.cap} is unpinned"
+                raise BlockedError(Blocker("step_failed", "cap", detail))
+            return
+        if blockers := _find_pin_holders(await self.list_members(), release):
+            raise BlockedError(*blockers)
+        async with self._store.edit() as state:
+            state.version = CloudVersion(release, release, version.contracted)
+        for node in await self.list_nodes():
+            if self._store.state.unpinned.get(node.name) != release:
+                await self._unpin_node(node.name, release)
+
+    async def commit_contract(self, release: str) -> None:
+        async with self._store.edit() as state:
+            if state.version.cap != release:
+                raise BlockedError(Blocker("step_failed", "cap", f"{release} is still pinned"))
+            state.version = CloudVersion(release, release, release)
+
+    async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        nodes = [node.name for node in await self.list_nodes() if node.role == step.role]
+        if not nodes:
+            detail = f"needs a command and a node of its role, not {step.role!r}"
+            raise BlockedError(Blocker("step_failed", step.name, detail))
+        await self._run_command(nodes[0], bundle.manifest.release, step.name)
+        return SchemaProgress(done=True)
+
+    async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        """Nova has no downgrade, and runs on the newer schema. The next upgrade repeats `step`."""
+        await self._count_attempt(f"{bundle.manifest.release}/{step.name}")
+
+    async def cordon(self, node: str, owner: str) -> None:
+        if self._hosts.is_host(node):
+            await self._hosts.cordon(node, owner)
+
+    async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        if self._hosts.is_host(node):
+            await self._hosts.uncordon(node, owner)
+            if preferred is not None:
+                others = self._store.state.preferred - {node}
+                await self.set_preferred(others | {node} if preferred else others)
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        """Steers migrations only; Nova's scheduler places new servers by its own weights."""
+        async with self._store.edit() as state:
+            state.preferred = set(hosts)
+
+    async def prepare_reboot(self, node: str) -> None:
+        if servers := await self._nova.list_servers(host=node):
+            raise BlockedError(Blocker("step_failed", node, f"still has server {servers[0].id}"))
+
+    async def record_baseline(self, node: str) -> bytes:
+        servers = await self._nova.list_servers(host=node, status="ACTIVE")
+        return msgspec.json.encode([server.id for server in servers])
+
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        services = await self._nova.list_services(node)
+        blockers = [
+            Blocker("member_unreachable", f"{node}/{service.binary}", "Nova reports it down")
+            for service in services
+            if service.state != "up"
+        ]
+        if not services:
+            blockers.append(Blocker("step_failed", node, "Nova has no service on this node"))
+        active_ids = msgspec.json.decode(baseline or b"[]", type=set[str])
+        return blockers + [
+            Blocker("guest_probe_failed", server.id, f"was ACTIVE on {node}, and is now ERROR")
+            for server in await self._nova.list_servers(status="ERROR")
+            if server.id in active_ids
+        ]
+
+    async def check_cloud(self) -> list[Blocker]:
+        try:
+            await self._nova.probe_api()
+        except (ConnectionError, BlockedError) as error:
+            return [Blocker("api_unhealthy", "nova-api", str(error))]
+        return []
+
+    async def measure_api_latency(self) -> float | None:
+        started_at = time.monotonic()
+        return None if await self.check_cloud() else time.monotonic() - started_at
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        hosts = await self._hosts.load_hosts()
+        changed = {n: host for n, host in hosts.items() if host.revision != known_revisions.get(n)}
+        return {**dict.fromkeys(known_revisions.keys() - hosts.keys()), **changed}
+
+    async def get_host(self, name: str) -> Host | None:
+        return (await self._hosts.load_hosts(name)).get(name) if self._hosts.is_host(name) else None
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        if cordon is not None and self._migrations.has_incoming(cordon):
+            return False
+        if not await self._migrations.reserve(moves):
+            return False
+        if cordon is not None:
+            await self.cordon(cordon, owner)
+        return True
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        await self._migrations.start(migration_id, link_mib_per_s)
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        await self._migrations.cancel(migration_id)
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        return await self._migrations.list_migrations(migration_ids)
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        await asyncio.sleep(min(timeout_s, _CHANGE_INTERVAL_S))
+
+    async def remove_member(self, node: str, component: str) -> None:
+        for service in await self._nova.list_services(node):
+            if service.binary == component:
+                await self._nova.delete_service(service)
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        """Nova deletes a compute service only once its servers are evacuated or deleted."""
+        if servers := await self._nova.list_servers(host=host):
+            detail = f"evacuate or delete its servers first: {', '.join(s.id for s in servers)}"
+            raise BlockedError(Blocker("step_failed", host, detail))
+        await self.remove_member(host, COMPUTE_BINARY)
+        async with self._store.edit() as state:
+            state.removed.add(host)
+        return []
+
+    async def _describe_member(self, service: Service) -> Member:
+        """Nova's API hides service versions. Without its node agent's word, a service is old."""
+        state = self._store.state
+        release = state.version.floor
+        if any(node.name == service.host for node in self._config.nodes):
+            with contextlib.suppress(NodeUnreachableError):
+                status = await self._nodes.get_status(service.host)
+                release = status.selected.get(service.binary, release)
+        acknowledged = state.version.cap in (
+            state.version.contracted,
+            state.unpinned.get(service.host),
+        )
+        is_up = service.state == "up"
+        return Member(service.host, service.binary, service.id, release, is_up, acknowledged)
+
+    async def _unpin_node(self, node: str, release: str) -> None:
+        await self.cordon(node, _UNPIN_OWNER)
+        await self._run_command(node, release, UNPIN_COMMAND)
+        await self.uncordon(node, _UNPIN_OWNER)
+        async with self._store.edit() as state:
+            state.unpinned[node] = release
+
+    async def _run_command(self, node: str, release: str, name: str) -> None:
+        key = f"{release}/{name}"
+        step_id = f"{key}/{self._store.state.attempts.get(key, 0)}"
+        outcome = await self._nodes.run_command(node, step_id, release, name)
+        if outcome.state != "succeeded":
+            await self._count_attempt(key)
+            detail = f"{name} {outcome.state}: {outcome.detail[-500:]}"
+            raise BlockedError(Blocker("step_failed", node, detail))
+
+    async def _count_attempt(self, key: str) -> None:
+        async with self._store.edit() as state:
+            state.attempts[key] = state.attempts.get(key, 0) + 1
+
+
+def _find_pin_holders(members: list[Member], release: str) -> list[Blocker]:
+    return [
+        Blocker(
+            "member_version_mismatch" if member.reachable else "member_unreachable",
+            f"{member.node}/{member.component}",
+            f"holds the pin: it is {'up' if member.reachable else 'down'} on {member.release}",
+        )
+        for member in members
+        if member.release != release or not member.reachable
+    ]

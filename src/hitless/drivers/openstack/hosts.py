@@ -1,0 +1,139 @@
+"""Compute hosts: their inventory, and cordons as disabled services."""
+
+import asyncio
+import time
+import zlib
+
+import msgspec
+
+from hitless.drivers.openstack.config import COMPUTE_ROLE, OpenStackConfig
+from hitless.drivers.openstack.nova import Nova, Server, Service
+from hitless.drivers.openstack.state import StateStore
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.placement.model import Guest, Host
+
+COMPUTE_BINARY = "nova-compute"
+DISABLED_REASON = "cordoned by hitless"
+SETTLE_TIMEOUT_S = 300.0
+_POLL_INTERVAL_S = 0.5
+
+
+class Hosts:
+    def __init__(self, config: OpenStackConfig, nova: Nova, store: StateStore) -> None:
+        self._racks = {node.name: node.rack for node in config.nodes if node.role == COMPUTE_ROLE}
+        self._link_mib_per_s = config.migration_mib_per_s
+        self._nova = nova
+        self._store = store
+        self._providers: dict[str, tuple[str, int]] = {}  # UUID and memory, by host.
+
+    def is_host(self, node: str) -> bool:
+        return node in self._racks and node not in self._store.state.removed
+
+    async def get_provider_id(self, host: str) -> str:
+        await self._load_providers()
+        return self._providers[host][0]
+
+    async def load_hosts(self, only: str = "") -> dict[str, Host]:
+        await self._load_providers()
+        services, servers, groups = await asyncio.gather(
+            self._nova.list_services(only),
+            self._nova.list_servers(),
+            self._nova.list_server_groups(),
+        )
+        group_ids = {m: g.id for g in groups if g.policy == "anti-affinity" for m in g.members}
+        pinned_ids = {m for g in groups if g.policy == "affinity" for m in g.members}
+        guests: dict[str | None, dict[str, Guest]] = {}
+        for server in servers:
+            guests.setdefault(server.host, {})[server.id] = Guest(
+                server.id,
+                server.flavor.ram,
+                group_id=group_ids.get(server.id, ""),
+                migratable=server.id not in pinned_ids
+                and server.status in ("ACTIVE", "PAUSED", "MIGRATING", "BUILD"),
+                running=server.status != "BUILD" and server.task_state != "deleting",
+            )
+        return {
+            service.host: self._build_host(service, guests)
+            for service in services
+            if service.binary == COMPUTE_BINARY
+            and self.is_host(service.host)
+            and service.host in self._providers
+        }
+
+    async def cordon(self, host: str, owner: str) -> None:
+        """Disable the service, and wait for the work that nova-compute would lose in a restart."""
+        async with self._store.edit() as state:
+            state.cordons[host] = sorted({*state.cordons.get(host, ()), owner})
+        for service in await self._list_compute_services(host):
+            if service.status == "enabled":
+                fields = {"status": "disabled", "disabled_reason": DISABLED_REASON}
+                await self._nova.update_service(service, fields)
+        await self._wait_for_tasks(host)
+
+    async def uncordon(self, host: str, owner: str) -> None:
+        """A service that was disabled for another reason stays disabled."""
+        async with self._store.edit() as state:
+            if owners := [item for item in state.cordons.pop(host, ()) if item != owner]:
+                state.cordons[host] = owners
+        for service in await self._list_compute_services(host):
+            if not owners and service.disabled_reason == DISABLED_REASON:
+                await self._nova.update_service(service, {"status": "enabled"})
+
+    async def _wait_for_tasks(self, host: str) -> None:
+        # The scheduler may have chosen this host for a server that does not name it yet.
+        unplaced_ids = {item.id for item in await self._nova.list_servers(status="BUILD")}
+
+        def is_busy(server: Server) -> bool:
+            if server.host is None:
+                return server.id in unplaced_ids and server.status == "BUILD"
+            return server.host == host and server.task_state not in (None, "migrating")
+
+        deadline = time.monotonic() + SETTLE_TIMEOUT_S
+        while True:
+            servers = await self._nova.list_servers(status="BUILD") if unplaced_ids else []
+            servers += await self._nova.list_servers(host=host)
+            if not (busy := [server for server in servers if is_busy(server)]):
+                return
+            if time.monotonic() > deadline:
+                detail = f"server {busy[0].id} is still {busy[0].task_state}"
+                raise BlockedError(Blocker("step_failed", host, detail))
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _build_host(self, service: Service, guests: dict[str | None, dict[str, Guest]]) -> Host:
+        name, state = service.host, self._store.state
+        resident = tuple(guests.get(name, {}).values())
+        incoming = tuple(
+            guests[move.source][move.guest_id]
+            for migration in state.migrations.values()
+            if migration.state in ("reserved", "running")
+            and (move := migration.move).destination == name
+            and move.guest_id in guests.get(move.source, ())
+        )
+        cordons = list(state.cordons.get(name, ()))
+        if service.state != "up" or (
+            service.status != "enabled" and service.disabled_reason != DISABLED_REASON
+        ):
+            cordons.append("nova")
+        host = Host(
+            name,
+            self._racks[name],
+            "general",
+            self._providers[name][1],
+            sum(guest.memory_mib for guest in resident + incoming),
+            tuple(cordons),
+            name in state.preferred,
+            self._link_mib_per_s,
+            guests=resident,
+            incoming=incoming,
+        )
+        return msgspec.structs.replace(host, revision=zlib.crc32(msgspec.msgpack.encode(host)))
+
+    async def _list_compute_services(self, host: str) -> list[Service]:
+        return [s for s in await self._nova.list_services(host) if s.binary == COMPUTE_BINARY]
+
+    async def _load_providers(self) -> None:
+        if self._racks.keys() - self._providers.keys() - self._store.state.removed:
+            for item in await self._nova.list_hypervisors():
+                if item.service.host not in self._providers:
+                    memory_mib = await self._nova.get_memory_mib(item.id)
+                    self._providers[item.service.host] = (item.id, memory_mib)

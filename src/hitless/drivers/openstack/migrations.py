@@ -1,0 +1,125 @@
+"""Live migrations to reserved destinations.
+
+A reservation is a Placement allocation of its own. Nova's scheduler cannot take one over, so it is
+released just before the request; a create that wins that gap makes the migration abort safely.
+"""
+
+import asyncio
+import uuid
+from collections.abc import Collection, Sequence
+from typing import Any
+
+import msgspec
+
+from hitless.drivers.openstack.hosts import Hosts
+from hitless.drivers.openstack.nova import Nova, RequestRefusedError
+from hitless.drivers.openstack.state import StateStore
+from hitless.orchestrator.driver import Migration, Move
+
+_RETAINED_COUNT = 200  # Of finished migrations.
+
+
+def _get_consumer_id(move: Move) -> str:
+    return str(uuid.uuid5(uuid.NAMESPACE_URL, f"hitless:{move.migration_id}"))
+
+
+def _is_unfinished(migration: Migration) -> bool:
+    return migration.state in ("reserved", "running")
+
+
+class Migrations:
+    def __init__(self, nova: Nova, store: StateStore, hosts: Hosts) -> None:
+        self._nova = nova
+        self._store = store
+        self._hosts = hosts
+        self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
+
+    def has_incoming(self, host: str) -> bool:
+        migrations = filter(_is_unfinished, self._store.state.migrations.values())
+        return any(migration.move.destination == host for migration in migrations)
+
+    async def reserve(self, moves: Sequence[Move]) -> bool:
+        claims = {}
+        for move in moves:
+            if (claim := await self._build_claim(move)) is None:
+                return False
+            claims[_get_consumer_id(move)] = claim
+        # Recorded first, so that a claim is never left without a record that releases it.
+        async with self._store.edit() as state:
+            for move in moves:
+                state.migrations.setdefault(move.migration_id, Migration(move, "reserved"))
+        try:
+            if claims:
+                await self._nova.set_allocations(claims)
+        except RequestRefusedError:
+            async with self._store.edit() as state:
+                for move in moves:
+                    del state.migrations[move.migration_id]
+            return False
+        return True
+
+    async def start(self, migration_id: str, link_mib_per_s: float) -> None:
+        async with self._lock:
+            migration = self._store.state.migrations.get(migration_id)
+            if migration is None or migration.state != "reserved":
+                return
+            move = migration.move
+            await self._nova.delete_allocations(_get_consumer_id(move))
+            await self._update(migration, state="running", link_mib_per_s=link_mib_per_s)
+            try:
+                await self._nova.migrate_server(move.guest_id, move.destination)
+            except RequestRefusedError as error:
+                await self._update(migration, state="aborted", reason="failed", detail=str(error))
+
+    async def cancel(self, migration_id: str) -> None:
+        """A running migration is left to Nova's own completion timeout."""
+        async with self._lock:
+            migration = self._store.state.migrations.get(migration_id)
+            if migration is not None and migration.state == "reserved":
+                await self._nova.delete_allocations(_get_consumer_id(migration.move))
+                await self._update(migration, state="aborted", reason="cancelled")
+
+    async def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        async with self._lock:
+            for migration in self._store.state.migrations.values():
+                if migration.state == "running":
+                    await self._observe(migration)
+        migrations = self._store.state.migrations.items()
+        return [item for key, item in migrations if _is_unfinished(item) or key in migration_ids]
+
+    async def _observe(self, migration: Migration) -> None:
+        server = await self._nova.find_server(migration.move.guest_id)
+        if server is None or server.task_state == "deleting":
+            await self._update(migration, state="aborted", reason="cancelled")
+        elif server.task_state is not None:
+            return
+        elif server.host == migration.move.destination and server.status != "ERROR":
+            await self._update(migration, state="completed", copied_mib=server.flavor.ram)
+        else:
+            detail = f"the server is {server.status} on {server.host}"
+            await self._update(migration, state="aborted", reason="failed", detail=detail)
+
+    async def _build_claim(self, move: Move) -> dict[str, Any] | None:
+        """Return a claim of what the guest uses on its source, or None if it is not there."""
+        current = await self._nova.get_allocations(move.guest_id)
+        source = current["allocations"].get(await self._hosts.get_provider_id(move.source))
+        if source is None:
+            return None
+        destination_id = await self._hosts.get_provider_id(move.destination)
+        previous = await self._nova.get_allocations(_get_consumer_id(move))
+        return {
+            "allocations": {destination_id: {"resources": source["resources"]}},
+            # Not the tenant's project, whose quota it would count against.
+            "project_id": "hitless",
+            "user_id": "hitless",
+            "consumer_generation": previous.get("consumer_generation"),
+        }
+
+    async def _update(self, migration: Migration, **changes: Any) -> None:
+        async with self._store.edit() as state:
+            key = migration.move.migration_id
+            del state.migrations[key]  # Moves it to the end, among the retained.
+            state.migrations[key] = msgspec.structs.replace(migration, **changes)
+            finished = [key for key, item in state.migrations.items() if not _is_unfinished(item)]
+            for key in finished[:-_RETAINED_COUNT]:
+                del state.migrations[key]
