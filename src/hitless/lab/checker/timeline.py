@@ -96,6 +96,7 @@ class Timeline:
         self.operations: list[OperationPeriod] = []
         self.soak_s = 0.0
         self.removed_nodes: set[str] = set()
+        self.migrating_guest_ids: set[str] = set()  # At the end of the run.
         self._read_journal()
         self.power_offs: dict[str, list[float]] = defaultdict(list)
         for event in history.power_events:
@@ -193,6 +194,10 @@ class Timeline:
                 case records.MaintenanceStarted(node=node, role=role):
                     if not self.maintenances[node] or self.maintenances[node][-1].end < end:
                         self.maintenances[node].append(Maintenance(node, role, entry.time, end))
+                case records.MigrationStarted(move=move):
+                    self.migrating_guest_ids.add(move.guest_id)
+                case records.MigrationFinished(move=move):
+                    self.migrating_guest_ids.discard(move.guest_id)
                 case records.SoakStarted():
                     soak_start = entry.time
                 case records.SoakFinished():
