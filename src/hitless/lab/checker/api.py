@@ -44,7 +44,7 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         for attempt in call.attempts:
             if not _is_valid(call, attempt, faults):
                 outcome = f"{attempt.status or 'no response'} {attempt.code}".strip()
-                yield Finding("A1", attempt.sent, f"a {call.kind} request ended with {outcome}")
+                yield Finding("A1", attempt.finished, f"a {call.kind} request ended with {outcome}")
                 break
         if call.kind == "feature":
             continue
@@ -53,7 +53,7 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         late = call.finished - call.scheduled > MAX_RETRY_DURATION_S
         if late and not overlaps_any(faults.quorum_loss_windows, call.scheduled, call.finished):
             detail = f"a {call.kind} request did not succeed within {MAX_RETRY_DURATION_S:g} s"
-            yield Finding("A1", call.scheduled, detail)
+            yield Finding("A1", call.finished, detail)
     required = timeline.run.scenario.expected.min_first_attempt_success_ratio
     for name, total in totals.items():
         if successes[name] < required * total:
@@ -64,7 +64,9 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         limit_s = MAX_FAILOVER_OUTAGE_S if lost_node else MAX_WRITE_OUTAGE_S
         duration_s = outage.end - outage.start
         if duration_s > limit_s and not overlaps_any(faults.quorum_loss_windows, *outage):
-            yield Finding("A1", outage.start, f"no write succeeded for {duration_s:.1f} s")
+            yield Finding(
+                "A1", outage.start + limit_s, f"no write succeeded for {duration_s:.1f} s"
+            )
     yield from _check_offered_load(timeline)
 
 

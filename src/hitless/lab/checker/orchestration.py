@@ -123,11 +123,13 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             item.interval.widen(timeline.tolerance_s)
             for item in timeline.maintenances.get(new.node, [])
         ]
-        if not overlaps_any(intervals, switch.time, switch.time):
+        if not overlaps_any(intervals, switch.overlap.end, switch.time):
             detail = f"{new.node}/{new.component} switched to release {new.release}"
             yield Finding("O2", switch.time, f"{detail} outside maintenance")
         key = (_get_operation_index(timeline, switch.time), new.release > old.release)
-        if _has_failed(timeline, new.node, switch.time):
+        if _has_failed(timeline, new.node, switch.time) or timeline.find_process_fault(
+            old, switch.time
+        ):
             continue
         if run.roles[new.node] == "control":
             control_times[key].append(switch.time)

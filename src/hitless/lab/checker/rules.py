@@ -40,7 +40,9 @@ def _check_changes(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         name = f"a rule change of guest {guest_id}"
         if applied_at is None:
             if not _is_isolated(timeline, faults, guest_id, start, change.checked_until):
-                yield Finding("G8", start, f"{name} took over {MAX_RULE_DELAY_S:g} s", guest_id)
+                yield Finding(
+                    "G8", change.checked_until, f"{name} took over {MAX_RULE_DELAY_S:g} s", guest_id
+                )
         elif change.reachable != change.permitted:
             windows = faults.get_network_windows(guest_id)
             if change.reachable or not overlaps_any(windows, applied_at, applied_at):

@@ -148,6 +148,7 @@ class Timeline:
         """Return a fault that explains why `process` was replaced at `time`."""
         for fault in self.history.faults:
             component = "hypervisor" if fault.component == "successor" else fault.component
+            component = "" if fault.action == "restart_with_release" else component
             if (
                 process.node in fault.nodes
                 and component in ("", "node_agent", process.component)
