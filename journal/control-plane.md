@@ -39,10 +39,14 @@ Claimed memory is a sum over `guests`, not a counter, so it cannot leak. The sum
 
 ## A migration and a dead network node
 
-A network node whose agent is dead may still forward, with the old route. A lease on its health
-address would stop that, but it would also withdraw every network node in a control plane outage. So
+A silent network node may still forward, with the old route. Its health addresses expire when its
+agent stops, but not when it is only cut off from the conductors, and the two look the same. A lease
+from the conductors would withdraw every network node in a control plane outage. So
 a migration completes only when each network node has confirmed the route, has applied a drain, or
 was removed. The source forwards meanwhile; an unreachable member pauses the upgrade anyway.
+
+A new guest had the same problem: with a network agent stopped, it was shown as running while a
+connection to it took 5.2 s. It is now `starting` until its route is confirmed, or for at most 8 s.
 
 ## Backfill
 

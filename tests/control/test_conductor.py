@@ -30,6 +30,7 @@ async def test_guest_lifecycle_releases_everything(cloud):
     routes = await network.call(WatchRoutes(-1))
     assert routes.routes == (Route(server["address"], server["floating_address"], "10.2.0.1"),)
 
+    await network.call(ReportRoutes(routes.revision))
     path = f"/v1/servers/{server['id']}"
     for state in ("running", "exited"):
         await report_guest(host, server["id"], state)
@@ -71,6 +72,7 @@ async def test_node_sees_and_changes_only_its_own_guests(cloud):
     host, other = await cloud.add_node("host-0"), await cloud.add_node("host-1")
     network = await cloud.add_node("network-0", "network")
     guest_id = await cloud.run_server(host)
+    await network.call(ReportRoutes(1))
     assert await get_guests(other) == {}
     assert (await other.call(WatchPorts(-1))).ports == ()
     await report_guest(other, guest_id, "exited")
@@ -169,3 +171,23 @@ async def test_removed_host_keeps_volumes_until_it_is_powered_off(cloud):
     await cloud.schedule_guests()
     assert (await cloud.get_placement(starting_id))["host"] == "host-1"
     assert (await cloud.client.get(volume_path)).status_code == 200
+
+
+@pytest.mark.parametrize("cause", ["confirmation", "timeout"])
+async def test_new_guest_is_starting_until_its_route_is_applied(cloud, cause):
+    host = await cloud.add_node("host-0")
+    first, second = [await cloud.add_node(f"network-{index}", "network") for index in range(2)]
+    guest_id = await cloud.run_server(host)
+    report = ReportRoutes((await first.call(WatchRoutes(-1))).revision)
+    await first.call(report)
+    await cloud.schedule_guests()
+    path = f"/v1/servers/{guest_id}"
+    assert (await cloud.client.get(path)).json()["status"] == "starting"
+    assert (await get_guests(host))[guest_id].state == "running"
+    if cause == "confirmation":
+        await second.call(report)
+    else:
+        await cloud.database.execute("UPDATE guests SET unrouted_since = now() - interval '9 s'")
+        await cloud.schedule_guests()
+    await cloud.add_node("network-2", "network")  # The status never goes back.
+    assert (await cloud.client.get(path)).json()["status"] == "running"

@@ -24,6 +24,7 @@ class Fleet:
         self.destination = await cloud.add_node("destination", migration_address="10.4.0.2:1")
         self.network = await cloud.add_node("network", "network")
         self.guest_id = await cloud.run_server(self.source, memory_mib=60)
+        await self.confirm_routes()
         self.move = Move("move", self.guest_id, "source", "destination")
         assert await self.reserve([self.move], cordon="source")
 

@@ -6,7 +6,7 @@ import random
 from collections.abc import Mapping
 
 from hitless.cloud.service import ControlBase
-from hitless.cloud.store import scheduling
+from hitless.cloud.store import routes, scheduling
 from hitless.cloud.store.ledger import SCHEDULER_CHANNEL, change_ledger
 from hitless.database.client import Database
 from hitless.protocol.service import StoredEntry
@@ -29,6 +29,7 @@ async def schedule_guests(database: Database) -> None:
             hosts = await scheduling.list_responsive_hosts(change)
             after_key = await scheduling.place_pending_guests(change, hosts, after_key)
             await scheduling.release_deleted_resources(change, hosts)
+            await routes.mark_routed_guests(change)
 
 
 class Scheduler(ControlBase):

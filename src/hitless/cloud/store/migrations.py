@@ -16,6 +16,7 @@ from typing import Literal
 
 from hitless.cloud.messages import MigrationReport
 from hitless.cloud.store.ledger import LedgerChange, update_routes
+from hitless.cloud.store.routes import build_confirmation_sql
 
 Phase = Literal["reserved", "preparing", "copying", "switched", "completed", "aborting", "aborted"]
 AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
@@ -113,13 +114,9 @@ _RELEASE_SPARE_SQL = """
 UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
 WHERE id = $1"""
 
-# A network node that has applied its drain forwards nothing, and applies the current routes before
-# it forwards again. Any other one, dead or alive, may still use the old route.
-CONFIRMED_MIGRATIONS_SQL = """
-SELECT id FROM migrations WHERE NOT finished AND phase = 'switched' AND NOT EXISTS (
-    SELECT FROM nodes JOIN node_state USING (name)
-    WHERE role = 'network' AND NOT removed
-      AND applied_route_revision < least(route_revision, drain_route_revision))"""
+_CONFIRMED_MIGRATIONS_SQL = f"""
+SELECT id FROM migrations
+WHERE NOT finished AND phase = 'switched' AND {build_confirmation_sql("route_revision")}"""
 
 
 @contextlib.asynccontextmanager
@@ -139,7 +136,7 @@ async def edit_migration(
 
 
 async def complete_confirmed_migrations(change: LedgerChange) -> None:
-    for row in await change.connection.fetch(CONFIRMED_MIGRATIONS_SQL):
+    for row in await change.connection.fetch(_CONFIRMED_MIGRATIONS_SQL):
         async with edit_migration(change, row["id"]) as migration:
             if migration is not None:
                 migration.phase = "completed"

@@ -59,7 +59,8 @@ WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $
 INSERT INTO migrations (id, guest_id, source, destination) VALUES ($1, $2, $3, $4)"""
 
 _ADDRESSES_SQL = """
-SELECT id::text, host(floating_address), host FROM guests WHERE state = 'running' AND NOT deleted"""
+SELECT id::text, host(floating_address), host FROM guests
+WHERE state = 'running' AND unrouted_since IS NULL AND NOT deleted"""
 
 _IS_DRAINED_SQL = """
 SELECT cordons <> '{}' AND applied_route_revision >= coalesce(drain_route_revision, -1)

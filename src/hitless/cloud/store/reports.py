@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import asyncpg
 
 from hitless.cloud.messages import GuestReport, ReportGuests, ReportPorts, ReportRoutes
-from hitless.cloud.store import ledger, migrations
+from hitless.cloud.store import ledger, migrations, routes
 from hitless.cloud.store.ledger import LedgerChange
 
 _GUEST_STATES_SQL = """
@@ -109,6 +109,8 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     for node, revision in batch.applied_routes:
         if await change.connection.fetchval(_APPLIED_ROUTES_SQL, node, revision):
             change.changed_hosts.add(node)  # The driver waits for a drain to be applied.
+    if batch.guests or batch.applied_routes:
+        await routes.mark_routed_guests(change)
     if batch.migrations or batch.applied_routes:
         await migrations.complete_confirmed_migrations(change)
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.cloud.store import ledger
+from hitless.cloud.store import ledger, routes
 from hitless.cloud.store.ledger import LedgerChange
 from hitless.placement.model import Guest
 
@@ -13,6 +13,7 @@ _UNASSIGNED_VOLUMES = """volumes WHERE deleted
 
 HAS_WORK_SQL = f"""
 SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND (state = 'pending' OR deleted))
+    OR EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})
     OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
 
 PRUNE_KEYS_SQL = """
@@ -31,7 +32,7 @@ SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
 ) g"""
 
 _ASSIGN_HOSTS_SQL = """
-UPDATE guests SET host = placement.host, state = 'starting'
+UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
 FROM unnest($1::uuid[], $2::text[]) placement (id, host) WHERE guests.id = placement.id"""
 
 _ASSIGN_VOLUMES_SQL = f"""

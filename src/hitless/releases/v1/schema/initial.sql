@@ -66,6 +66,7 @@ CREATE TABLE guests (
     host text,
     spare_host text,  -- The migration's destination until the switch, and then its source.
     migration_id text,
+    unrouted_since timestamptz,  -- From its placement until every network node can reach it.
     rules jsonb NOT NULL,
     rules_revision bigint NOT NULL DEFAULT 1,
     applied_rules_revision bigint NOT NULL DEFAULT 0,
@@ -75,6 +76,7 @@ CREATE TABLE guests (
 ) WITH (fillfactor = 70);
 CREATE INDEX guests_host ON guests (host);
 CREATE INDEX guests_spare_host ON guests (spare_host) WHERE spare_host IS NOT NULL;
+CREATE INDEX guests_unrouted ON guests (unrouted_since) WHERE unrouted_since IS NOT NULL;
 CREATE INDEX guests_group ON guests (group_id) WHERE group_id IS NOT NULL;
 
 CREATE TABLE migrations (

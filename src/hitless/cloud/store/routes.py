@@ -1,0 +1,34 @@
+"""Which routes the network nodes have confirmed."""
+
+from hitless.cloud.store.ledger import LedgerChange
+
+# By then a network node whose agent has stopped has lost its health addresses, and its traffic.
+FIRST_ROUTE_TIMEOUT_S = 8
+
+# A guest counts as running only once a client can reach it through any network node.
+STATUS_SQL = """
+CASE WHEN state = 'running' AND unrouted_since IS NOT NULL THEN 'starting' ELSE state END"""
+
+
+def build_confirmation_sql(revision_sql: str) -> str:
+    """Return the condition that no network node forwards with routes older than `revision_sql`.
+
+    A node that has applied its drain forwards nothing, and applies the current routes before it
+    forwards again. Any other one, silent or not, may still use an old route.
+    """
+    return f"""NOT EXISTS (
+        SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
+        AND applied_route_revision < least({revision_sql}, drain_route_revision))"""
+
+
+NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
+    unrouted_since < now() - interval '{FIRST_ROUTE_TIMEOUT_S} seconds'
+    OR EXISTS (
+        SELECT FROM routes
+        WHERE address = guests.address AND {build_confirmation_sql("routes.revision")}))"""
+
+
+async def mark_routed_guests(change: LedgerChange) -> None:
+    await change.connection.execute(
+        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL}"
+    )
