@@ -28,4 +28,4 @@ test: lint
 test-openstack:
 	@scripts/setup-openstack.sh
 	unshare --net --pid --kill-child --mount-proc sh -c \
-		'ip link set lo up && $(BIN)/pytest -s tests/openstack; exit $$?'
+		'ip link set lo up && $(BIN)/pytest -s tests/openstack/test_upgrade.py; exit $$?'

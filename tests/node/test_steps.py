@@ -70,6 +70,7 @@ async def test_restarted_agent_adopts_services_and_descriptors(node, empty_disk)
     if empty_disk:
         shutil.rmtree(node.config.state_directory)
     assert await node.start() == processes
+    assert (node.directory / "state/services/handed").is_dir()
     os.kill(processes["handed"].pid, signal.SIGKILL)
     await wait_until(lambda: "handed 2 start" in node.read_events())
     assert (await node.wait_until_settled())["handed"].release == "2"

@@ -48,6 +48,13 @@ def get_record_directory(config: NodeConfig) -> Path:
     return Path(config.runtime_directory, "processes")
 
 
+def create_state_directory(config: NodeConfig, component: str) -> Path:
+    directory = Path(config.state_directory, "services", component)
+    with contextlib.suppress(OSError):  # On a full disk, the service reports what it cannot store.
+        directory.mkdir(parents=True, exist_ok=True)
+    return directory
+
+
 class ServiceProcess:
     def __init__(
         self, record: ProcessRecord, path: Path, child: subprocess.Popen[bytes] | None = None
@@ -73,15 +80,13 @@ class ServiceProcess:
     def launch(cls, config: NodeConfig, release: StagedRelease, name: str) -> "ServiceProcess":
         component = release.components[name]
         incarnation = f"{config.name}:{secrets.token_hex(8)}"
-        state_directory = Path(config.state_directory, "services", name)
-        state_directory.mkdir(parents=True, exist_ok=True)
         launch = Launch(
             config.name,
             name,
             release.name,
             incarnation,
             config.service_config,
-            str(state_directory),
+            str(create_state_directory(config, name)),
             config.runtime_directory,
         )
         environment = os.environ | release.build_environment(component)

@@ -9,7 +9,13 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.node.process import ProcessRecord, ServiceError, ServiceProcess, get_record_directory
+from hitless.node.process import (
+    ProcessRecord,
+    ServiceError,
+    ServiceProcess,
+    create_state_directory,
+    get_record_directory,
+)
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.supervisor import ProcessSupervisor, Supervisor
 from hitless.node.systemd import SystemdSupervisor
@@ -143,6 +149,7 @@ class Services:
                 path.unlink()
         for process in sorted(processes, key=lambda item: item.record.start_time):
             name = process.record.component.name
+            create_state_directory(self._config, name)  # The disk may have been replaced.
             if name not in self.supervisors:
                 self._add_supervisor(name, self._releases.get_release(process.record.release))
             if isinstance(supervisor := self.supervisors[name], ProcessSupervisor):
