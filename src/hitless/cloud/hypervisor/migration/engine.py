@@ -53,7 +53,7 @@ class MigrationEngine:
         return [report for report in reports if report.guest_id not in self._table.guests]
 
     def adopt(self, guest: Guest) -> None:
-        """Continue a guest's migration after a predecessor that may have died at any point."""
+        """Continue a guest's migration. The predecessor may have died at any point."""
         if (record := get_record(guest)) is None:
             return
         if record.role == "source":

@@ -69,11 +69,12 @@ class Precopy:
         batch_size = (
             min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES) & -_MIN_BATCH_BYTES
         )
-        for batch in pages.split_into_batches(ranges, batch_size):
-            if not paused:
-                self._link.wait_until_available()
-            pages.send_pages(self._stream, self._guest.memory, batch, self._buffer)
-            self.copied_size += sum(size for _, size in batch)
+        with self._stream.coalesce_writes():
+            for batch in pages.split_into_batches(ranges, batch_size):
+                if not paused:
+                    self._link.wait_until_available()
+                pages.send_pages(self._stream, self._guest.memory, batch, self._buffer)
+                self.copied_size += sum(size for _, size in batch)
 
     async def _copy_round(self) -> int:
         async def report_progress() -> None:

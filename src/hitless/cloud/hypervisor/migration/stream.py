@@ -9,7 +9,7 @@ import contextlib
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -98,6 +98,15 @@ class Stream:
             size = int(share_bytes_per_s * (_MAX_QUEUE_DELAY_S + round_trip_s))
             size = min(max(size, _MIN_SEND_BUFFER_BYTES), 1 << 28)
             self._socket.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, size)
+
+    @contextlib.contextmanager
+    def coalesce_writes(self) -> Iterator[None]:
+        """Fill each segment within the block, instead of sending every TLS record at once."""
+        self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 1)
+        try:
+            yield
+        finally:
+            self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 0)
 
     def send(self, message: object) -> None:
         body = self._codec.encode(message, self.version)
