@@ -12,6 +12,7 @@
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
+On a fast link, further streams begin with `Hello(pages)` and share each round but the last.
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
 """
@@ -36,7 +37,7 @@ class MigrationError(Exception):
 class Hello(Strict, frozen=True):
     guest_id: str
     migration_id: str
-    purpose: Literal["copy", "forward"]
+    purpose: Literal["copy", "pages", "forward"]
 
 
 class Pages(Strict, frozen=True):
