@@ -12,7 +12,6 @@
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
-On a fast link, further streams begin with `Hello(pages)` and share each round but the last.
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
 """
@@ -37,7 +36,7 @@ class MigrationError(Exception):
 class Hello(Strict, frozen=True):
     guest_id: str
     migration_id: str
-    purpose: Literal["copy", "pages", "forward"]
+    purpose: Literal["copy", "forward"]
 
 
 class Pages(Strict, frozen=True):

@@ -1,9 +1,8 @@
 """Copies a running guest's RAM in rounds, until the rest is small enough for a pause."""
 
 import asyncio
-import functools
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.migration import pages
@@ -11,7 +10,7 @@ from hitless.cloud.hypervisor.migration.dirty import MIB, WriteTracker
 from hitless.cloud.hypervisor.migration.link import Link
 from hitless.cloud.hypervisor.migration.messages import EndRound, MigrationError
 from hitless.cloud.hypervisor.migration.parking import Throttle
-from hitless.cloud.hypervisor.migration.stream import Stream, finish_despite_cancellation
+from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.placement.convergence import MAX_FINAL_COPY_S, MAX_ROUND_COUNT, TARGET_FINAL_COPY_S
 
 _SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size made no progress.
@@ -27,23 +26,19 @@ class Precopy:
         self,
         guest: Guest,
         tracker: WriteTracker,
-        streams: Sequence[Stream],
+        stream: Stream,
         link: Link,
         report_progress: Callable[[float], None],
     ) -> None:
-        self.bytes_per_s = 0.0  # What the first stream alone is expected to carry.
+        self.copied_size = 0
+        self.bytes_per_s = 0.0  # Measured in the last round of a useful size.
         self.throttle = Throttle(guest)
         self._guest = guest
         self._tracker = tracker
-        self._stream = streams[0]
+        self._stream = stream
         self._link = link
         self._report_progress = report_progress
-        self._buffers = {stream: memoryview(bytearray(pages.MAX_BATCH_BYTES)) for stream in streams}
-        self._sent_sizes = dict.fromkeys(streams, 0)  # Each thread updates its own.
-
-    @property
-    def copied_size(self) -> int:
-        return sum(self._sent_sizes.values())
+        self._buffer = memoryview(bytearray(pages.MAX_BATCH_BYTES))
 
     async def converge(self, max_throttle_ratio: float) -> None:
         """Copy at least one round. Raises MigrationError if the rest stays too large."""
@@ -68,55 +63,40 @@ class Precopy:
                 f"a pause of {remaining_s * 1000:.0f} ms at {self.bytes_per_s / MIB:.0f} MiB/s",
             )
 
-    def send_last_round(self, ranges: list[pages.Range]) -> None:
-        """Runs in the first stream's thread."""
-        batches = pages.split_into_batches(ranges, pages.MAX_BATCH_BYTES // 4)
-        self._send_batches(self._stream, batches, wait_for_link=lambda: None)
+    def send_ranges(self, ranges: list[pages.Range], *, paused: bool) -> None:
+        """Runs in the stream's thread."""
+        batch_size = int(self.bytes_per_s * _BATCH_DURATION_S) or pages.MAX_BATCH_BYTES // 4
+        batch_size = (
+            min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES) & -_MIN_BATCH_BYTES
+        )
+        with self._stream.coalesce_writes():
+            for batch in pages.split_into_batches(ranges, batch_size):
+                if not paused:
+                    self._link.wait_until_available()
+                pages.send_pages(self._stream, self._guest.memory, batch, self._buffer)
+                self.copied_size += sum(size for _, size in batch)
 
     async def _copy_round(self) -> int:
-        batches = await self._stream.run(self._collect_batches)
-        start_time, start_size = time.monotonic(), self.copied_size
-        shared_batches = iter(batches)  # A list's iterator gives each item to one thread.
-
-        def send_share(stream: Stream) -> None:
-            self._send_batches(stream, shared_batches, self._link.wait_until_available)
-            stream.call(EndRound())
-
-        shares = [
-            asyncio.create_task(stream.run(functools.partial(send_share, stream)))
-            for stream in self._buffers
-        ]
-        try:
-            while (await asyncio.wait(shares, timeout=_PROGRESS_INTERVAL_S))[1]:
+        async def report_progress() -> None:
+            while True:
+                await asyncio.sleep(_PROGRESS_INTERVAL_S)
                 self._report_progress(self.copied_size / MIB)
-        finally:
-            for share in shares:
-                share.cancel()
-            await finish_despite_cancellation(asyncio.gather(*shares, return_exceptions=True))
-        for share in shares:
-            share.result()
-        round_size = self.copied_size - start_size
-        if round_size >= _MIN_TIMED_ROUND_BYTES or not self.bytes_per_s:
-            self.bytes_per_s = round_size / (time.monotonic() - start_time) / len(shares)
-        return round_size
 
-    def _collect_batches(self) -> list[list[pages.Range]]:
+        reporter = asyncio.create_task(report_progress())
+        try:
+            return await self._stream.run(self._send_round)
+        finally:
+            reporter.cancel()
+
+    def _send_round(self) -> int:
         # The reset precedes the copy, so a page that changes while it is read is sent again.
         ranges = self._tracker.scan(reset=True)
         if not self.copied_size:
             ranges = [(0, self._guest.spec.memory_mib * MIB)]
-        batch_size = int(self.bytes_per_s * _BATCH_DURATION_S) or pages.MAX_BATCH_BYTES // 4
-        batch_size = min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES)
-        return list(pages.split_into_batches(ranges, batch_size & -_MIN_BATCH_BYTES))
-
-    def _send_batches(
-        self,
-        stream: Stream,
-        batches: Iterable[list[pages.Range]],
-        wait_for_link: Callable[[], None],
-    ) -> None:
-        with stream.coalesce_writes():
-            for batch in batches:
-                wait_for_link()
-                pages.send_pages(stream, self._guest.memory, batch, self._buffers[stream])
-                self._sent_sizes[stream] += sum(size for _, size in batch)
+        start_time, start_size = time.monotonic(), self.copied_size
+        self.send_ranges(ranges, paused=False)
+        self._stream.call(EndRound())
+        round_size = self.copied_size - start_size
+        if round_size >= _MIN_TIMED_ROUND_BYTES or not self.bytes_per_s:
+            self.bytes_per_s = round_size / (time.monotonic() - start_time)
+        return round_size

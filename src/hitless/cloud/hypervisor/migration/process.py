@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-import math
 import signal
 import time
 
@@ -13,9 +12,11 @@ from hitless.cloud.hypervisor.migration import parking, sockets
 from hitless.cloud.hypervisor.migration.dirty import MIB, ActivityMonitor, WriteTracker
 from hitless.cloud.hypervisor.migration.messages import (
     Checkpoint,
+    EndRound,
     MigrationError,
+    Pages,
 )
-from hitless.cloud.hypervisor.migration.pages import receive_rounds
+from hitless.cloud.hypervisor.migration.pages import PageReceiver
 from hitless.cloud.hypervisor.migration.precopy import Precopy
 from hitless.cloud.hypervisor.migration.source import Source
 from hitless.cloud.hypervisor.migration.stream import Stream
@@ -27,9 +28,6 @@ from hitless.protocol.guest import INCOMING_VARIABLE
 TRANSFERABLE_TIMEOUT_S = 15.0
 _ATTEMPT_INTERVAL_S = 0.1
 _INCOMING_TIMEOUT_S = 5.0
-_STREAM_MIB_PER_S = 400  # What one thread at each end carries; see journal/migration.md.
-_MIN_STREAM_MIB = 64  # Less does not repay a handshake.
-_MAX_STREAM_COUNT = 4
 _log = logging.getLogger(__name__)
 
 
@@ -50,11 +48,9 @@ class ProcessMethod:
         tracker = self._monitor.get_tracker(guest)
         tracker.reserved = True
         try:
-            stream_count = _choose_stream_count(guest.spec.memory_mib, spec.link_mib_per_s)
-            streams = [await source.connect() for _ in range(stream_count)]
-            stream = streams[0]
+            stream = await source.connect()
             await stream.run(functools.partial(_check_tracking, tracker))
-            precopy = Precopy(guest, tracker, streams, source.link, source.report_progress)
+            precopy = Precopy(guest, tracker, stream, source.link, source.report_progress)
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
@@ -134,12 +130,6 @@ class ProcessMethod:
         return None
 
 
-def _choose_stream_count(memory_mib: int, link_mib_per_s: float) -> int:
-    """A `link_mib_per_s` of 0 means no limit."""
-    useful_count = math.ceil(link_mib_per_s / _STREAM_MIB_PER_S) or _MAX_STREAM_COUNT
-    return min(useful_count, math.ceil(memory_mib / _MIN_STREAM_MIB), _MAX_STREAM_COUNT)
-
-
 def _check_tracking(tracker: WriteTracker) -> None:
     try:
         tracker.get_written_size()
@@ -148,7 +138,16 @@ def _check_tracking(tracker: WriteTracker) -> None:
 
 
 def _receive_state(stream: Stream, guest: Guest) -> None:
-    request = receive_rounds(stream, guest.memory)
-    if not isinstance(request, Checkpoint):
-        raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
-    sockets.install_sockets(guest, request.sockets)
+    with PageReceiver(stream, guest.memory) as receiver:
+        request = stream.accept_and_receive()
+        while not isinstance(request, Checkpoint):
+            if isinstance(request, Pages):
+                receiver.receive_pages(request)
+                request = stream.receive()
+            elif isinstance(request, EndRound):
+                receiver.flush()
+                request = stream.accept_and_receive()
+            else:
+                raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
+        receiver.flush()
+        sockets.install_sockets(guest, request.sockets)
