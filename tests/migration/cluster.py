@@ -238,7 +238,7 @@ class Cluster:
 
 def start_storage(directory):
     options = f"-f --exit-with-parent --log=null --threads 1 -i {CLIENT_ADDRESS} -p {NBD_PORT}"
-    plugin = ["ondemand", f"dir={directory}", "size=2G", "share=true"]
+    plugin = ["ondemand", f"dir={directory}", "size=2G"]
     command = 'command=truncate -s "$size" "$disk"'
     return subprocess.Popen(["nbdkit", *options.split(), *plugin, command])
 
