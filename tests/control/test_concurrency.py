@@ -11,7 +11,7 @@ from hitless.cloud.store import operations
 from hitless.orchestrator.driver import Move
 from tests.support.control_plane import get_guests, report_guest
 
-ROUND_COUNT = 60
+MIGRATION_COUNT = 10
 VIOLATIONS_SQL = """
 SELECT 'overcommitted', name FROM nodes
 WHERE memory_mib < (SELECT sum(memory_mib) FROM guests WHERE name IN (host, spare_host))
@@ -35,9 +35,9 @@ class Actors:
     async def act_as_tenant(self):
         if len(self.server_ids) < 8:
             group_id = self.generator.choice([None, None, self.group_id])
-            server = await self.cloud.create_server(memory_mib=25, group_id=group_id)
+            server = await self.cloud.create_server(memory_mib=20, group_id=group_id)
             self.server_ids.append(server["id"])
-        elif self.generator.random() < 0.3:
+        elif self.generator.random() < 0.1:
             await self.delete_server()
         else:
             path = f"/v1/servers/{self.generator.choice(self.server_ids)}/rules"
@@ -72,7 +72,7 @@ class Actors:
         guests = (await run_operation(operations.get_host, source)).guests
         moves = [
             Move(next(self.migration_ids), guest.guest_id, source, destination)
-            for guest in guests[:1]
+            for guest in [guest for guest in guests if guest.running][:1]
         ]
         if await run_operation(operations.reserve, moves, cordon=source, owner="test") and moves:
             await run_operation(operations.start_migration, moves[0].migration_id, 1, 0)
@@ -91,17 +91,17 @@ async def test_ledger_stays_consistent_and_nothing_deadlocks(cloud, seed):
     actors = Actors(cloud, hosts, network, group["id"], seed)
 
     async def repeat_action(action):
-        for _ in range(ROUND_COUNT):
+        sql = "SELECT FROM migrations WHERE finished"
+        while len(await cloud.database.fetch(sql)) < MIGRATION_COUNT:
             await action()
             await asyncio.sleep(actors.generator.uniform(0, 0.02))
 
-    async with asyncio.TaskGroup() as tasks:
+    async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
         for action in (
             *[actors.act_as_tenant, cloud.schedule_guests] * 2,
             *(actors.act_as_agents, actors.act_as_planner, actors.check_ledger),
         ):
             tasks.create_task(repeat_action(action))
-    assert await cloud.database.fetch("SELECT FROM migrations WHERE phase <> 'reserved'")
 
     while actors.server_ids:
         await actors.delete_server()
