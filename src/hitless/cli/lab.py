@@ -15,6 +15,7 @@ import msgspec
 
 from hitless.lab.clients import get_client_environment
 from hitless.lab.description import LabError, load_description
+from hitless.lab.faults.external import DeclaredFault, declare_fault
 from hitless.lab.inventory import get_inventory
 from hitless.lab.launcher import lifecycle
 from hitless.lab.launcher.control import get_supervisor_pid
@@ -112,6 +113,28 @@ def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
             )
 
     asyncio.run(launch_lab())
+
+
+@lab.command("resume")
+@_directory_option
+def resume_lab(directory: Path) -> None:
+    """Boot this machine's nodes again from their disks, after the machine lost power."""
+    asyncio.run(lifecycle.resume_lab(LaunchOptions(directory, detach=True)))
+
+
+@lab.command("declare-fault")
+@_directory_option
+@click.argument(
+    "action", type=click.Choice(["power_loss", "partition_network", "sigstop", "sigkill"])
+)
+@click.argument("nodes", nargs=-1, required=True)
+@click.option(
+    "--duration", "duration_s", type=click.FloatRange(0, 86400), required=True, help="Seconds."
+)
+def report_fault(directory: Path, action: Any, nodes: tuple[str, ...], duration_s: float) -> None:
+    """Tell a running `lab run` of a fault that you are about to make from outside."""
+    _check_running(directory)
+    declare_fault(load_description(directory), DeclaredFault(action, nodes, duration_s))
 
 
 @lab.command("down")

@@ -15,6 +15,7 @@ from hitless.lab.faults import sensors
 from hitless.lab.faults.actions import FaultInjector
 from hitless.lab.faults.catalog import list_faults
 from hitless.lab.faults.events import EventTranslator
+from hitless.lab.faults.external import follow_declared_faults
 from hitless.lab.faults.node_faults import save_old_disks
 from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
@@ -24,13 +25,17 @@ from hitless.lab.launcher.units import SHARED_NODE_NICE
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
 from hitless.lab.report import Report, Violation, decide_result
-from hitless.lab.scenario import Scenario
+from hitless.lab.scenario import Fault, Network, Scenario, Trigger
 from hitless.orchestrator import records
 from hitless.orchestrator.status import Status
 from hitless.rpc.tasks import TaskSet
 from hitless.server.client import ApiError
 
 ShowStatus = Callable[[Status | None, Counters], None]
+_CLIENT_ACTIONS = (
+    *("create_guests", "delete_guest", "set_dirty_rate", "set_api_rate"),
+    *("hold_read_transaction", "request_rollback", "start_upgrade"),
+)
 _DISPLAY_INTERVAL_S = 0.2
 _RECOVERY_TIMEOUT_S = 60
 
@@ -39,7 +44,13 @@ async def run_scenario(
     scenario: Scenario, options: LaunchOptions, show_status: ShowStatus | None = None
 ) -> Report:
     """Raises LabError if the lab or its load cannot be started."""
-    list_faults(scenario)  # Rejects an impossible [random_faults] before anything starts.
+    node_faults = [
+        fault.id for fault in list_faults(scenario) if fault.action not in _CLIENT_ACTIONS
+    ]
+    if options.machines and node_faults:
+        raise LabError(f"the faults {node_faults} act on nodes, which needs a lab on one machine")
+    if options.machine:
+        raise LabError(f"machine={options.machine} takes `lab up`; `lab run` is for machine 0")
     async with open_lab(scenario, options) as description:
         os.setpriority(os.PRIO_PROCESS, 0, SHARED_NODE_NICE)  # The load and the probes inherit it.
         async with contextlib.aclosing(_ScenarioRun(description, options.report_progress)) as run:
@@ -61,8 +72,10 @@ class _ScenarioRun:
         )
         translator = EventTranslator()
         self._targets = TargetResolver(description, translator, self._client, self._database)
-        injector = FaultInjector(self._targets, self._operator, self._observation, report_progress)
-        self._schedule = FaultSchedule(self._faults, translator, injector.inject_fault)
+        self._injector = FaultInjector(
+            self._targets, self._operator, self._observation, report_progress
+        )
+        self._schedule = FaultSchedule(self._faults, translator, self._injector.inject_fault)
         self._sensors: dict[str, asyncio.Task[Any]] = {}  # By step or migration ID.
         self._tasks = TaskSet()
 
@@ -80,6 +93,7 @@ class _ScenarioRun:
         self._report_progress("Starting the load and the probes")
         await self._observation.start()
         self._tasks.spawn(self._follow_feed())
+        self._tasks.spawn(self._follow_declared_faults())
         if show_status:
             self._tasks.spawn(self._update_display(show_status))
         await asyncio.sleep(description.scenario.warmup_s)
@@ -127,6 +141,20 @@ class _ScenarioRun:
         while True:
             show_status(self._operator.status, self._observation.get_counters())
             await asyncio.sleep(_DISPLAY_INTERVAL_S)
+
+    async def _follow_declared_faults(self) -> None:
+        async for declared in follow_declared_faults(self._description):
+            name = f"declared-{len(self._injector.declared_nodes)}"
+            self._injector.declared_nodes[name] = list(
+                map(self._description.get_node, declared.nodes)
+            )
+            network: Network | None = (
+                "management" if declared.action == "partition_network" else None
+            )
+            trigger, duration_s = Trigger("fault_started"), declared.duration_s
+            self._schedule.start_fault(
+                Fault(name, trigger, declared.action, duration_s=duration_s, network=network)
+            )
 
     async def _follow_feed(self) -> None:
         while True:

@@ -36,6 +36,7 @@ class FaultInjector:
         observation: Observation,
         report_progress: Callable[[str], None],
     ) -> None:
+        self.declared_nodes: dict[str, list[LabNode]] = {}  # By the ID of a declared fault.
         self._targets = targets
         self._operator = operator
         self._observation = observation
@@ -46,6 +47,12 @@ class FaultInjector:
         return self._targets.description
 
     async def inject_fault(self, fault: Fault, event: LabEvent) -> Injection | None:
+        if nodes := self.declared_nodes.get(fault.id):
+            # A machine that is cut off loses every network, the guests' included.
+            networks = {network for node in nodes for network in node.addresses}
+            for network in sorted(networks) if fault.network else ("",):
+                self._record_start(fault, nodes, network=network)
+            return self._finish_later(fault, lambda: asyncio.sleep(0), nodes)
         injection: Injection | None = await getattr(self, f"_inject_{fault.action}")(fault, event)
         return injection
 

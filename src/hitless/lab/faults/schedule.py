@@ -71,6 +71,11 @@ class FaultSchedule:
                     state.is_injecting = state.is_active = True
                     self._tasks.spawn(self._run_fault(state, event))
 
+    def start_fault(self, fault: Fault) -> None:
+        """Inject a fault that the scenario does not list, now."""
+        state = self._states[fault.id] = _FaultState(fault, is_injecting=True, is_active=True)
+        self._tasks.spawn(self._run_fault(state, LabEvent(fault.when.event)))
+
     def is_waiting_for(self, name: EventName) -> bool:
         return any(
             item.is_armed and item.fault.when.event == name for item in self._states.values()

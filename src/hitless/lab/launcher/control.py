@@ -31,7 +31,6 @@ class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         "cut_link",
         "restore_link",
         "set_clock_offset",
-        "stop",
     ]
     names: tuple[str, ...] = ()  # Of nodes, or of racks.
     value: float = 0  # MiB/s for set_rack_uplink, otherwise seconds.

@@ -7,6 +7,7 @@ import fcntl
 import os
 import resource
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -20,7 +21,12 @@ from hitless.lab.guest.build import build_guest
 from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
 from hitless.lab.launcher.bundles import build_bundles
-from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
+from hitless.lab.launcher.commands import (
+    create_namespaces,
+    open_descriptor,
+    run_program,
+    wait_for_exit,
+)
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.credentials import (
     LabCredentials,
@@ -81,28 +87,62 @@ async def open_lab(scenario: Scenario, options: LaunchOptions) -> AsyncIterator[
         scenario, layout, directory, credentials, options.machines, options.machine
     )
     check_machine(description, layout)
+    _claim_directory(description)
+    async with _run_supervisor(description, options):
+        await _boot_nodes(description, credentials, options)
+        with _enter_client_namespace(description):
+            yield await _populate_cloud(description, layout, options)
+
+
+async def resume_lab(options: LaunchOptions) -> None:
+    """Boot this machine's nodes again from their disks, after the machine itself went down."""
+    description = load_description(options.directory)
+    _check_stopped(options.directory)
+    async with _run_supervisor(description, options):
+        names = tuple(node.name for node in description.get_local_nodes())
+        await send_request(options.directory, ControlRequest("power_on", names))
+
+
+@contextlib.asynccontextmanager
+async def _run_supervisor(
+    description: LabDescription, options: LaunchOptions
+) -> AsyncIterator[None]:
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     os.umask(0o022)
-    process, supervisor_link = _start_supervisor(description)
+    process, supervisor_link = _start_supervisor(Path(description.directory))
     keeps_running = False
     try:
         if description.machines:
             await create_trunk(description, process.pid)
         supervisor_link.send(b"s")
-        await _boot_nodes(description, credentials, options)
-        with _enter_client_namespace(description):
-            description = await _populate_cloud(description, layout, options)
-            yield description
+        yield
         keeps_running = options.detach
     except LabError as error:
         keeps_running = options.keep_on_failure
-        raise LabError(f"{error}\n{summarize_logs(directory)}") from None
+        raise LabError(f"{error}\n{summarize_logs(Path(description.directory))}") from None
     finally:
         with supervisor_link, contextlib.suppress(OSError):
             supervisor_link.send(b"d" if keeps_running else b"")
         if not keeps_running:
             process.wait()
+
+
+def _check_stopped(directory: Path) -> None:
+    if control.get_supervisor_pid(directory):
+        raise LabError(f"a lab already runs in {directory}; stop it with `hitless lab down`")
+
+
+def _claim_directory(description: LabDescription) -> None:
+    directory = Path(description.directory)
+    # Its path goes into command lines, PYTHONPATH and the templates of a manifest.
+    if unsupported := set(description.directory) & set(":{}\n"):
+        raise LabError(f"the directory {directory} has the characters {sorted(unsupported)}")
+    _check_stopped(directory)
+    remove_directory(directory)
+    directory.mkdir(mode=0o700, parents=True)
+    (directory / control.LOCK_FILE).touch()
+    save_description(description)
 
 
 @contextlib.contextmanager
@@ -119,25 +159,20 @@ def _enter_client_namespace(description: LabDescription) -> Iterator[None]:
             libc.setns(original, libc.CLONE_NEWNET)
 
 
-def _start_supervisor(description: LabDescription) -> tuple[subprocess.Popen[bytes], socket.socket]:
-    """Claim the directory, and return the supervisor and the other end of its standard input."""
-    directory = Path(description.directory)
-    if control.get_supervisor_pid(directory):
-        raise LabError(f"a lab already runs in {directory}; stop it with `hitless lab down`")
-    remove_directory(directory)
-    directory.mkdir(mode=0o700, parents=True)
+def _start_supervisor(directory: Path) -> tuple[subprocess.Popen[bytes], socket.socket]:
+    """Return the supervisor, and the other end of its standard input."""
     environment = {"PATH": _SYSTEM_PATH, "LANG": "C.UTF-8", "MALLOC_ARENA_MAX": "2"}
     environment |= {name: os.environ[name] for name in ("PYTHONPATH",) if name in os.environ}
     supervisor_link, supervisor_input = socket.socketpair()
     with (
         supervisor_input,
-        open(directory / control.LOCK_FILE, "x") as lock,
+        open(directory / control.LOCK_FILE, "w") as lock,
         open(directory / control.LOG_FILE, "ab") as log,
         socket.socket(socket.AF_UNIX) as listener,
         control.open_socket_path(directory) as socket_path,
     ):
         fcntl.flock(lock, fcntl.LOCK_EX)
-        save_description(description)
+        Path(socket_path).unlink(missing_ok=True)
         listener.bind(socket_path)
         listener.listen()
         module = "hitless.lab.launcher.supervisor"
@@ -174,6 +209,8 @@ async def _boot_nodes(
         for node in group:
             release = description.scenario.upgrade.releases[0]
             configuration.configure_node(description, credentials, node, release)
+        if description.machines:  # A machine may lose power, and then resume from these files.
+            await run_program("sync", "--file-system", directory)
         await send_request(directory, ControlRequest("power_on", tuple(n.name for n in group)))
 
 
@@ -213,7 +250,7 @@ async def stop_lab(directory: Path) -> None:
         return
     pidfd = os.pidfd_open(pid)
     try:
-        await send_request(directory, ControlRequest("stop"))
+        signal.pidfd_send_signal(pidfd, signal.SIGTERM)
         await wait_for_exit(pidfd)
     finally:
         os.close(pidfd)

@@ -83,9 +83,6 @@ class Supervisor:
         writer.close()
 
     async def _run_request(self, request: ControlRequest) -> None:
-        if request.command == "stop":
-            self.stop_requested.set()
-            return
         if request.command == "set_rack_uplink":
             for rack in request.names:
                 await self._fabric.set_rack_uplink(rack, request.value)

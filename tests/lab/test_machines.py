@@ -1,0 +1,89 @@
+"""A lab that spans machines. Each machine here is a network namespace on a private bridge."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from hitless.lab.launcher.control import get_supervisor_pid
+from tests.support.lab import run_lab_command, write_scenario
+
+ADDRESSES = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
+
+
+@contextlib.contextmanager
+def create_network_namespace():
+    command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        yield holder.pid
+
+
+def get_prefix(pid):
+    return ("nsenter", f"--net=/proc/{pid}/ns/net")
+
+
+def run_ip(pid, *lines):
+    command = [*get_prefix(pid), "ip", "-batch", "-"]
+    subprocess.run(command, input="\n".join(lines), text=True, check=True)
+
+
+@pytest.fixture
+def machine_prefixes():
+    with contextlib.ExitStack() as stack:
+        switch, *machines = (stack.enter_context(create_network_namespace()) for _ in range(4))
+        run_ip(switch, "link add bridge up type bridge")
+        for index, pid in enumerate(machines):
+            peer = f"peer name eth0 netns {pid}"
+            run_ip(switch, f"link add port{index} up master bridge type veth {peer}")
+            run_ip(pid, f"address add {ADDRESSES[index]}/24 dev eth0", "link set eth0 up")
+        yield [get_prefix(pid) for pid in machines]
+
+
+def wait_for_ping(directory, address):
+    deadline = time.monotonic() + 30
+    script = f"ping -c 3 -i 0.1 -W 1 {address} | grep -c 'bytes from'; true"
+    while run_lab_command("exec", "--directory", directory, "sh", "-c", script).stdout != "3\n":
+        assert time.monotonic() < deadline, f"{address} does not answer"
+
+
+@pytest.mark.lab
+def test_lab_spans_machines_and_resumes_after_a_power_loss(tmp_path, machine_prefixes):
+    scenario = write_scenario(tmp_path, "smoke")
+    directories = [tmp_path / f"machine-{index}" for index in range(3)]
+    run_lab_command("credentials", tmp_path / "credentials")
+
+    def start_machine(index):
+        options = ("--machines", ",".join(ADDRESSES), "--machine", index)
+        options += ("--credentials", tmp_path / "credentials", "--directory", directories[index])
+        run_lab_command("up", scenario, *options, prefix=machine_prefixes[index])
+
+    def list_guests(directory):
+        output = run_lab_command("inventory", "--json", "--directory", directory).stdout
+        return json.loads(output)["guests"]
+
+    def run_operator_command(*arguments):
+        return run_lab_command("exec", "--directory", directories[0], "hitless", *arguments).stdout
+
+    try:
+        with concurrent.futures.ThreadPoolExecutor(3) as executor:
+            list(executor.map(start_machine, range(3)))
+        guests = [list_guests(directory) for directory in directories]
+        assert [bool(items) for items in guests] == [False, True, True]
+        run_operator_command("apply", "--to", "2", "--soak", "0s", "--yes")
+
+        # Machine 2 has control-1, so the two other control nodes keep their quorum.
+        os.kill(get_supervisor_pid(directories[2]), signal.SIGKILL)
+        wait_for_ping(directories[0], guests[1][0]["address"])
+        run_lab_command("down", "--keep-files", "--directory", directories[2])
+        run_lab_command("resume", "--directory", directories[2], prefix=machine_prefixes[2])
+        wait_for_ping(directories[0], "10.1.0.2")
+        assert json.loads(run_operator_command("status", "--json"))["target_release"] == "2"
+    finally:
+        for directory in directories:
+            run_lab_command("down", "--directory", directory)
