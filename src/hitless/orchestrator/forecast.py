@@ -18,9 +18,9 @@ from hitless.orchestrator.plan import Forecast, Plan
 from hitless.placement.model import Host
 
 # Orders of magnitude, measured on the built-in cloud. The backfill overlaps the hosts.
-HOST_SWITCH_S = 0.2
-NODE_SWITCH_S = 1.0
-FIXED_STEPS_S = 2.0
+HOST_SWITCH_S = 0.15
+NODE_SWITCH_S = 0.5
+FIXED_STEPS_S = 1.0
 
 
 @dataclasses.dataclass(frozen=True)

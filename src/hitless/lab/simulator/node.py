@@ -124,7 +124,8 @@ class SimulatedNode:
             if release == self.unstartable_release:
                 return StepOutcome("failed", self.components[0], "it exited at its start")
             self._checker.observe_node_effect(self.name, "switch", int(release))
-            await asyncio.sleep(timings.SWITCH_S)
+            is_control = self.role == "control"
+            await asyncio.sleep(timings.CONTROL_SWITCH_S if is_control else timings.SWITCH_S)
             self._run_release(release)
             return SUCCEEDED
 

@@ -11,7 +11,7 @@ from hitless.placement.convergence import TARGET_FINAL_COPY_S, predict_precopy
 from hitless.placement.model import Guest, Host
 
 # From the start of a migration to its first byte, plus from its switchover to its completion.
-MIGRATION_OVERHEAD_S = 0.25
+MIGRATION_OVERHEAD_S = 0.4
 # Migrations that share a link hide each other's overhead, but resend more dirty pages.
 _LINK_SHARES = (0.25, 0.5, 1.0)
 # How long a drain waits for a busy guest to slow down. A pause must be reported within 30 s.
