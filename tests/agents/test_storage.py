@@ -1,5 +1,6 @@
 import fcntl
 import os
+import shutil
 
 import msgspec
 import pytest
@@ -66,6 +67,8 @@ async def test_volume_has_one_guest_and_is_erased_only_when_detached(files, nbd_
                 await call_agent(agent, request)
         await call_agent(agent, DetachVolume("guest", "a"))
         assert [os.pread(export.fileno(), 4, offset) for offset in offsets] == [b"data"] * 2
+        for operation in fcntl.LOCK_EX, fcntl.LOCK_UN:  # Wait until nbdkit has closed the export.
+            fcntl.lockf(export, operation)
         await call_agent(agent, EraseVolume(attachment.volume))
         assert [os.pread(export.fileno(), 4, offset) for offset in offsets] == [bytes(4)] * 2
     await agent.stop()
@@ -111,8 +114,20 @@ async def test_previous_release_starts_on_the_state_of_an_activated_one(files, n
     agent = await start_storage_agent(files, new, cap=new, contracted=new)
     await wait_until(lambda: list_state_files(files) == [f"attachments.v{new}"])
     assert await list_volume_ids(agent) == expected
-    (files.directory / f"storage_agent/attachments.v{new}").write_bytes(b"corrupt")
-    assert len(await query_problems(agent, ATTACHMENTS_QUERY)) == len(expected)
+    await agent.stop()
+
+
+async def test_state_that_is_lost_under_a_running_agent_is_saved_again(files, nbd_address):
+    agent = await start_storage_agent(files, 1)
+    await call_agent(agent, build_request(build_attachment(nbd_address, "a")))
+    directory = files.directory / "storage_agent"
+    shutil.rmtree(directory)
+    directory.symlink_to("missing")  # Saving fails until this is removed.
+    (problem,) = await query_problems(agent, ATTACHMENTS_QUERY)
+    assert "volume a" in problem
+    directory.unlink()
+    await wait_until(lambda: list_state_files(files) == ["attachments.v1"])
+    assert await query_problems(agent, ATTACHMENTS_QUERY) == ()
     await agent.stop()
 
 

@@ -24,8 +24,9 @@ from hitless.cloud.storage.state import StateFiles
 from hitless.compat.codec import Codec
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
+from hitless.rpc.tasks import wait_for_event
 
-_CONTRACT_POLL_INTERVAL_S = 30.0
+_AUDIT_INTERVAL_S = 30.0
 
 
 class StorageAgent(AgentBase):
@@ -34,6 +35,7 @@ class StorageAgent(AgentBase):
         self._files = StateFiles(Path(context.state_directory), state_codec)
         self._attachments: dict[str, Attachment] = {}  # By volume ID; always durable.
         self._saved_contracted: int | None = None
+        self._audit_due = asyncio.Event()
         self._save_lock = asyncio.Lock()
         self._volume_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
@@ -43,7 +45,7 @@ class StorageAgent(AgentBase):
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self._attachments = _index_by_volume(self._files.load())
-        self.tasks.spawn(repeat_forever(self._convert_files))
+        self.tasks.spawn(repeat_forever(self._audit_files))
         self.listener = await serve_locally(
             self,
             stored,
@@ -67,15 +69,20 @@ class StorageAgent(AgentBase):
         return await answer_check(self._find_problems)
 
     async def _find_problems(self) -> list[str]:
-        saved = _index_by_volume(self._files.load())
-        volume_ids = {volume_id for volume_id, _ in saved.items() ^ self._attachments.items()}
-        return [f"the state file has another attachment of volume {v}" for v in sorted(volume_ids)]
+        if volume_ids := self._find_unsaved_volumes():
+            self._audit_due.set()
+        return [f"the state file has another attachment of volume {key}" for key in volume_ids]
 
-    async def _convert_files(self) -> None:
-        """Write this release's format after a switch, and drop the previous one after contract."""
-        if self._saved_contracted != self.link.state.contracted:
+    def _find_unsaved_volumes(self) -> list[str]:
+        differences = _index_by_volume(self._files.load()).items() ^ self._attachments.items()
+        return sorted({volume_id for volume_id, _ in differences})
+
+    async def _audit_files(self) -> None:
+        """Convert the files after a switch and after contract, and restore lost ones."""
+        self._audit_due.clear()
+        if self._saved_contracted != self.link.state.contracted or self._find_unsaved_volumes():
             await self._save({})
-        await asyncio.sleep(_CONTRACT_POLL_INTERVAL_S)
+        await wait_for_event(self._audit_due, _AUDIT_INTERVAL_S)
 
     async def _save(self, changes: Mapping[str, Attachment | None]) -> None:
         async with self._save_lock:

@@ -36,6 +36,7 @@ class StateFiles:
 
     def save(self, attachments: AttachmentList, contracted: int) -> None:
         """`contracted` is the oldest release that a rollback can return to."""
+        self._directory.mkdir(parents=True, exist_ok=True)  # The disk may have been replaced.
         newest = self._codec.newest_version
         versions = [
             v for v in sorted(self._codec.formats_by_version) if v >= min(contracted, newest)
