@@ -49,7 +49,6 @@ def test_only_permitted_traffic_passes(overlay):
         assert source.is_answered(address, timeout_s=5, payload=bytes(4000))  # In fragments.
         assert not source.is_answered(address, DENIED_PORT, timeout_s=0.05)
     assert all(node.query_problems() == () for node in overlay.nodes)
-    assert ReportRoutes(5) in overlay.gateways[0].conductor.reports
     assert ReportPorts({"guest4": 1}) in overlay.hosts[1].conductor.reports
 
 
@@ -207,10 +206,12 @@ def test_traffic_leaves_a_draining_or_dead_network_node(overlay):
     both = [first.tunnel_address, second.tunnel_address]
     with assert_no_loss(*list_paths(overlay)):
         first.conductor.update_state(draining=True)
-        wait_until(lambda: all(list_uplinks(host) == both[1:] for host in overlay.hosts))
+        wait_until(lambda: ReportRoutes(6) in first.conductor.reports)
+        assert all(list_uplinks(host) == both[1:] for host in overlay.hosts)
         assert "192.0.2.111" not in first.execute("ip", "address")
         first.conductor.update_state(draining=False)
-        wait_until(lambda: all(list_uplinks(host) == both for host in overlay.hosts))
+        wait_until(lambda: ReportRoutes(7) in first.conductor.reports)
+        assert all(list_uplinks(host) == both for host in overlay.hosts)
 
     # A restarted agent knows the network nodes even without a conductor.
     overlay.hosts[0].switch_agent(overlay.hosts[0].prepare_agent(1, Conductor()))

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import socket
+import time
 from collections.abc import Mapping
 
 from hitless.cloud.messages import ReportRoutes, WatchRoutes
@@ -15,6 +16,7 @@ from hitless.cloud.network.agent import (
     set_sysctl,
     synchronize_routes,
 )
+from hitless.cloud.network.health import MAX_MISSED_PROBES, PROBE_INTERVAL_S
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.ruleset import Ruleset
 from hitless.cloud.retry import repeat_forever
@@ -31,7 +33,18 @@ from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 
 HEALTH_LIFETIME_S = 6
+# Twice the time in which a host notices that a health address has appeared or disappeared.
+TRAFFIC_SETTLE_S = 2 * (MAX_MISSED_PROBES + 1) * PROBE_INTERVAL_S
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
+
+
+def _is_local_address(address: str) -> bool:
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((address, 0))
+        except OSError:
+            return False
+    return True
 
 
 class GatewayNetworkAgent(NetworkAgent):
@@ -49,6 +62,7 @@ class GatewayNetworkAgent(NetworkAgent):
         self._draining = False
         self._announced_draining: bool | None = None
         self._reported_revision = -1
+        self._traffic_settled_at = 0.0
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         await super().start(stored)
@@ -105,13 +119,19 @@ class GatewayNetworkAgent(NetworkAgent):
             self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
         self._changed_destinations = set()
         if self._announced_draining != self._draining:
+            was_announced = _is_local_address(self.config.node.health_address)
             self._announce_health()
+            if self._draining or not was_announced:
+                self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
 
     def find_route_problems(self) -> list[str]:
         return compare_routes(self.guest_table.read(), self._routes)
 
     async def report_state(self) -> None:
-        if (revision := self.applied_revision) > self._reported_revision:
+        if (remaining_s := self._traffic_settled_at - time.monotonic()) > 0:
+            # The report of a drain permits a reboot, and that of a return permits the next drain.
+            await asyncio.sleep(remaining_s)
+        elif (revision := self.applied_revision) > self._reported_revision:
             await self.link.call(ReportRoutes(revision))
             self._reported_revision = revision
         else:
