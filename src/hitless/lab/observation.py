@@ -4,7 +4,7 @@ import asyncio
 import math
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -24,8 +24,8 @@ from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.aim import LINGER_S, ProbeAim
 from hitless.lab.probes.database import DatabaseObserver
-from hitless.lab.probes.firewall import read_installed_rules
 from hitless.lab.probes.journal import JournalFollower
+from hitless.lab.probes.remote import RemoteMachine, issue_observer_certificate
 from hitless.lab.probes.shard import Aim, ProbeShard
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import ObserverTasks, Worker
@@ -76,6 +76,12 @@ class Observation:
         scenario = description.scenario
         self._aim = ProbeAim(scenario.probes.fast_interval_ms / 1000, scenario.seed)
         self._aim_changed = asyncio.Event()
+        self._tls = issue_observer_certificate(description)
+        self._machines = [
+            RemoteMachine(node, self._tls)
+            for node in description.get_nodes("client")
+            if node.machine != description.machine
+        ]
         self._counters = Counters()
         self._started = 0.0
 
@@ -84,6 +90,9 @@ class Observation:
         shutil.rmtree(Path(self._directory, HISTORY_DIRECTORY), ignore_errors=True)
         self._started = time.time()
         await self._start_workers()
+        await asyncio.gather(*(machine.start_watcher() for machine in self._machines))
+        for machine in self._machines:
+            self._tasks.spawn(self._follow_remote_guests(machine))
         self._population = Population(self._description, self._history, self._traffic, self._shards)
         await self._population.add_initial_guests()
         await asyncio.gather(
@@ -171,10 +180,6 @@ class Observation:
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
         await self._wait_until_settled()
         await self._tasks.cancel()
-        description = load_description(self._directory)  # With the hosts that were added.
-        history.installed_rules = await read_installed_rules(
-            description.get_local_nodes("host") + description.get_local_nodes("network")
-        )
         await asyncio.gather(
             self._traffic.call(ApiTraffic.finish),
             self._journal.call(JournalFollower.finish),
@@ -182,9 +187,11 @@ class Observation:
         )
         # Last: a migrated guest has touched all of its RAM only after its final memory check.
         await asyncio.gather(
-            self._watcher.call(ProcessWatcher.finish), self._database.call(DatabaseObserver.finish)
+            self._save_part("processes", self._watcher.call(ProcessWatcher.finish)),
+            self._database.call(DatabaseObserver.finish),
+            *(self._save_part(machine.name, machine.finish()) for machine in self._machines),
         )
-        nodes = description.nodes
+        nodes = load_description(self._directory).nodes  # With the hosts that were added.
         history.run = Run(
             self._description.scenario,
             {node.name: node.role for node in nodes},
@@ -202,6 +209,13 @@ class Observation:
         await self._tasks.cancel()
         workers, self._workers = self._workers, []
         await asyncio.gather(*(worker.close() for worker in workers))
+        await asyncio.gather(*(machine.release() for machine in self._machines))
+
+    async def _save_part(self, name: str, part: Awaitable[History]) -> None:
+        try:
+            save_history(await part, self._directory, name)
+        except OSError as error:
+            self._history.observer_errors.append(f"the evidence of {name} is missing: {error}")
 
     async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
         prefix = self._description.client.command_prefix
@@ -211,11 +225,9 @@ class Observation:
 
     async def _start_workers(self) -> None:
         description, directory = self._description, self._directory
-        volume_directory = description.get_nodes("storage")[0].volume_directory
-        probes = description.scenario.probes
         shards = asyncio.gather(
             *(
-                self._start_worker(ProbeShard, directory, f"guests-{i}", probes, volume_directory)
+                self._start_worker(ProbeShard, description, f"guests-{i}", self._tls)
                 for i in range(_get_shard_count(description))
             )
         )
@@ -269,6 +281,11 @@ class Observation:
     async def _follow_guests(self) -> None:
         while True:
             self._aim.update_guests(await self._watcher.call(ProcessWatcher.wait_for_guest_changes))
+            self._aim_changed.set()
+
+    async def _follow_remote_guests(self, machine: RemoteMachine) -> None:
+        while True:
+            self._aim.update_guests(await machine.wait_for_guest_changes(), machine.name)
             self._aim_changed.set()
 
     async def _send_aims(self) -> None:

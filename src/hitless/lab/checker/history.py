@@ -245,10 +245,14 @@ class CapturedMessage(msgspec.Struct, frozen=True, array_like=True):
     method: str
     version: int
     sender: str  # "NODE/COMPONENT"
-    sender_release: int
+    sender_release: int  # 0 for a sender on another machine.
     receiver: str
     receiver_release: int
     error: str = ""  # From the receiver's own decoder, or the refusal that the message carries.
+
+    @property
+    def is_between_releases(self) -> bool:
+        return self.sender_release not in (0, self.receiver_release)
 
 
 class Fault(msgspec.Struct):

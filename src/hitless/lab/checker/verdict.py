@@ -138,5 +138,5 @@ def _count_probes(timeline: Timeline) -> dict[str, int]:
         "reboots": sum(event.event == "reboot" for event in history.power_events),
         "rows_compared": sum(item.row_count for item in history.row_comparisons),
         "messages_decoded": len(messages),
-        "messages_between_releases": sum(m.sender_release != m.receiver_release for m in messages),
+        "messages_between_releases": sum(m.is_between_releases for m in messages),
     }

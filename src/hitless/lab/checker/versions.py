@@ -58,9 +58,9 @@ def check_messages(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if member and message.version not in early_versions:
             early_versions.add(message.version)
             yield Finding("V3", message.time, f"{name} was sent while {member} was a member")
-    if any(
-        item.finished and item.direction == "upgrade" for item in timeline.operations
-    ) and not any(message.sender_release != message.receiver_release for message in messages):
+    upgraded = any(item.finished and item.direction == "upgrade" for item in timeline.operations)
+    # The release of a sender on another machine is unknown.
+    if upgraded and not any(m.is_between_releases or not m.sender_release for m in messages):
         detail = "no message between two releases was captured"
         yield Finding(MISSING_EVIDENCE, timeline.run.finished, detail)
 

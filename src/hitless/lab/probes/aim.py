@@ -22,7 +22,7 @@ LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list an
 
 class ProbeAim:
     def __init__(self, fast_interval_s: float, seed: int) -> None:
-        self.hosts_by_guest: dict[str, list[str]] = {}
+        self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
@@ -39,14 +39,18 @@ class ProbeAim:
         self._recent_aims: dict[str, tuple[Aim, float]] = {}
         self._holding = False
 
-    def update_guests(self, changes: Mapping[str, list[str]]) -> None:
+    def update_guests(self, changes: Mapping[str, list[str]], machine: str = "") -> None:
+        """`changes` has all the hosts of `machine` on which each of its guests has a process."""
         for guest_id, hosts in changes.items():
-            for host in self.hosts_by_guest.pop(guest_id, ()):
+            hosts_by_machine = self.hosts_by_guest.setdefault(guest_id, {})
+            for host in hosts_by_machine.pop(machine, ()):
                 self._guests_by_host[host].discard(guest_id)
             for host in hosts:
                 self._guests_by_host[host].add(guest_id)
             if hosts:
-                self.hosts_by_guest[guest_id] = hosts
+                hosts_by_machine[machine] = hosts
+            elif not hosts_by_machine:
+                del self.hosts_by_guest[guest_id]
 
     def apply_event(self, event: records.Event) -> None:
         match event.record if isinstance(event, records.Entry) else event:

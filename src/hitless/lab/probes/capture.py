@@ -85,7 +85,7 @@ class MessageCapture:
         )
         self._nodes_by_address = {
             socket.inet_aton(node.addresses["management"]): node
-            for node in (*self._nodes, *description.get_local_nodes("control"))
+            for node in (*self._nodes, *description.get_nodes("control"))
         }
         self._sockets: dict[str, tuple[str, socket.socket]] = {}  # With the init process's path.
         self._connections: dict[tuple[Endpoint, Endpoint], _Connection] = {}
@@ -102,7 +102,7 @@ class MessageCapture:
                     code, text = msgspec.msgpack.decode(frame.body, type=tuple[str, str])
                     if code == "unreadable":
                         yield msgspec.structs.replace(message, error=text)
-                elif frame.version:  # Version 0 is the same in every release.
+                elif frame.version and message.receiver_release:  # Version 0 never changes.
                     by_release[message.receiver_release].append((frame, message))
         for release, items in by_release.items():
             path = Path(self._description.directory, f"release-{release}.zip")
@@ -199,7 +199,7 @@ class MessageCapture:
         self, connection: _Connection
     ) -> Iterator[tuple[Frame, CapturedMessage]]:
         client, server = connection.client, connection.server
-        if not (client.release and server.release):
+        if not (client.release and (server.release or server.node.machine != client.node.machine)):
             return
         for side, other, label in ((client, server, "CLIENT"), (server, client, "SERVER")):
             secrets = load_secrets(client.node.key_log, f"{label}_TRAFFIC_SECRET_0")

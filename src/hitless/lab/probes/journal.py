@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+from msgspec.structs import replace
+
 from hitless.lab.checker.history import History, save_history
 from hitless.lab.clients import create_operator_client
 from hitless.lab.description import LabDescription
@@ -14,6 +16,7 @@ from hitless.rpc.tasks import Signal
 class JournalFollower:
     def __init__(self, description: LabDescription) -> None:
         self._directory = description.directory
+        self._spans_machines = bool(description.machines)
         self._client = create_operator_client(description)
         self._history = History()
         self._tasks = ObserverTasks(self._history)
@@ -38,7 +41,21 @@ class JournalFollower:
             self._history.journal += await self._client.get_history(self._get_last_sequence())
         except ConnectionError as error:
             self._history.observer_errors.append(f"the journal's end is missing: {error}")
+        if self._spans_machines:
+            self._convert_times()
         save_history(self._history, self._directory, "journal")
+
+    def _convert_times(self) -> None:
+        """Move each leader's entries to this machine's clock, by its fastest delivery."""
+        receipts, offsets_s = dict(self._history.journal_receipts), dict[int, float]()
+        for entry in self._history.journal:
+            if entry.sequence in receipts:
+                offset_s = receipts[entry.sequence] - entry.time
+                offsets_s[entry.epoch] = min(offset_s, offsets_s.get(entry.epoch, offset_s))
+        self._history.journal = [
+            replace(entry, time=entry.time + offsets_s.get(entry.epoch, 0))
+            for entry in self._history.journal
+        ]
 
     def _get_last_sequence(self) -> int:
         return self._history.journal[-1].sequence if self._history.journal else self._first_sequence

@@ -10,7 +10,6 @@ import random
 import socket
 import time
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 from hitless.lab.checker.history import (
     EXCHANGE_ROW,
@@ -24,10 +23,11 @@ from hitless.lab.checker.history import (
 from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
 from hitless.lab.guest import protocol
 from hitless.lab.guest.protocol import Operation, Reply
+from hitless.lab.probes.remote import VOLUME_PREFIX_SIZE
 from hitless.lab.probes.sockets import GuestConnection, create_socket
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
-BLOCK_COUNT = 8  # Few, so that most writes overwrite acknowledged data.
+BLOCK_COUNT = VOLUME_PREFIX_SIZE // protocol.PAGE_SIZE  # Few, so that most writes overwrite.
 ECHOES_PER_NEW_CONNECTION = 5
 FAST_DISK_READ_INTERVAL_S = 0.05
 STATUS_INTERVAL_S = 0.5
@@ -107,7 +107,7 @@ class GuestSession:
             self._connections[0], Operation.SET_DIRTY_RATE, round(mib_per_s * 1024)
         )
 
-    async def stop(self, volume_directory: Path) -> None:
+    async def stop(self, read_volume: Callable[[str], Awaitable[bytes]]) -> None:
         """Finish the requests in flight, verify memory and disk, and close the connections."""
         self.stopping = True
         for event in (self._stop_requested, self._control_changed, self._data_changed):
@@ -122,7 +122,7 @@ class GuestSession:
         await asyncio.gather(*running, return_exceptions=True)
         for connection in self._connections:
             connection.close()
-        self._read_storage(volume_directory / self.guest.volume_id)
+        await self._read_storage(read_volume)
 
     def build_evidence(self) -> GuestEvidence:
         self.evidence.ping_times = self.ping_times.tobytes()
@@ -326,15 +326,15 @@ class GuestSession:
         self._written_blocks.add(index)
         await self._exchange(connection, Operation.WRITE_BLOCK, index, self._sequence)
 
-    def _read_storage(self, path: Path) -> None:
+    async def _read_storage(self, read_volume: Callable[[str], Awaitable[bytes]]) -> None:
         if not self._written_blocks:
             return
         size = protocol.PAGE_SIZE
         try:
-            with path.open("rb") as file:
-                content = file.read(BLOCK_COUNT * size)
+            content = await read_volume(self.guest.volume_id)
         except OSError as error:
-            self._record(Exchange(time.time(), 0, ExchangeKind.READ_STORAGE, error.errno or 0))
+            number = error.errno or errno.EIO
+            self._record(Exchange(time.time(), 0, ExchangeKind.READ_STORAGE, number))
             return
         for index in sorted(self._written_blocks):
             result = self._interpret_block(index, content[index * size : (index + 1) * size])

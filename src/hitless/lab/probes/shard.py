@@ -8,17 +8,18 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Mapping, Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless.lab.checker.limits import PING_TIMEOUT_S
+from hitless.lab.description import LabDescription
 from hitless.lab.guest import protocol
+from hitless.lab.probes.remote import RemoteMachine, read_volume_prefix
 from hitless.lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
 from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
 from hitless.lab.probes.worker import ObserverTasks
-from hitless.lab.scenario import Probes
 from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tls import TlsConfig
 
 IDLE_TICK_S = 0.01
 BOOT_PROBE_INTERVAL_S = 0.05
@@ -47,10 +48,14 @@ class PingCounters(NamedTuple):
 
 
 class ProbeShard:
-    def __init__(self, directory: str, name: str, probes: Probes, volume_directory: Path) -> None:
-        self._directory, self._name = directory, name
-        self._probes = probes
-        self._volume_directory = volume_directory
+    def __init__(self, description: LabDescription, name: str, tls: TlsConfig) -> None:
+        self._directory, self._name = description.directory, name
+        self._probes = description.scenario.probes
+        self._storage = storage = description.get_nodes("storage")[0]
+        self._storage_machine = None
+        if storage.machine != description.machine:
+            client_node = description.get_nodes("client")[storage.machine]
+            self._storage_machine = RemoteMachine(client_node, tls)
         self._history = History()
         self._tasks = ObserverTasks(self._history)
         self._socket = create_socket(socket.SOCK_DGRAM)
@@ -187,7 +192,7 @@ class ProbeShard:
         for target in [target for target, prober in self._probers.items() if prober is session]:
             self._release_prober(target)
             self._assign_prober(target)
-        await session.stop(self._volume_directory)
+        await session.stop(self._read_volume)
         if prober := self._last_probers.pop(session, None):
             # It answers its probes until the prober has stopped, which takes one request.
             await prober.wait_until_released(session.guest, FINAL_CHECK_TIMEOUT_S)
@@ -197,6 +202,11 @@ class ProbeShard:
                 lambda: UNANSWERED not in round_trips[-1000:],
                 times[-1] + PING_TIMEOUT_S - time.time(),
             )
+
+    async def _read_volume(self, volume_id: str) -> bytes:
+        if self._storage_machine:
+            return await self._storage_machine.read_volume(volume_id)
+        return await asyncio.to_thread(read_volume_prefix, self._storage, volume_id)
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
