@@ -90,7 +90,7 @@ class Observation:
         shutil.rmtree(Path(self._directory, HISTORY_DIRECTORY), ignore_errors=True)
         self._started = time.time()
         await self._start_workers()
-        await asyncio.gather(*(machine.start_watcher() for machine in self._machines))
+        await asyncio.gather(*(machine.connect() for machine in self._machines))
         for machine in self._machines:
             self._tasks.spawn(self._follow_remote_guests(machine))
         self._population = Population(self._description, self._history, self._traffic, self._shards)
@@ -285,7 +285,10 @@ class Observation:
 
     async def _follow_remote_guests(self, machine: RemoteMachine) -> None:
         while True:
-            self._aim.update_guests(await machine.wait_for_guest_changes(), machine.name)
+            try:
+                self._aim.update_guests(await machine.wait_for_guest_changes(), machine.name)
+            except OSError:  # It may return; `finish` reports it if it does not.
+                await asyncio.sleep(1)
             self._aim_changed.set()
 
     async def _send_aims(self) -> None:

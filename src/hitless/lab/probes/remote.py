@@ -28,7 +28,8 @@ from hitless.rpc.tls import TlsConfig, create_context
 EVIDENCE_PORT = 7010
 OBSERVER_ROLE = "observer"
 VOLUME_PREFIX_SIZE = 32 << 10  # The part of each volume that the probes write.
-CALL_TIMEOUT_S = 120
+UNREACHABLE_TIMEOUT_S = 120
+_CALL_TIMEOUT_S = 15  # Above the long poll for guest changes.
 _IDLE_MARGIN_S = 3600  # Beyond the scenario's deadline, for the start and the final checks.
 
 
@@ -48,25 +49,22 @@ def read_volume_prefix(storage: LabNode, volume_id: str) -> bytes:
 async def serve_evidence(description: LabDescription) -> None:
     """Serve until the first machine releases this one. Call it in the client's namespace."""
     released = asyncio.Event()
-    watcher: Worker[ProcessWatcher] | None = None
+    watcher: Worker[ProcessWatcher] = await Worker.start([], ProcessWatcher, description.directory)
 
     async def answer_request(method: str, argument: str) -> object:
-        nonlocal watcher
         match method:
-            case "start_watcher" if watcher is None:
-                watcher = await Worker.start([], ProcessWatcher, description.directory)
             case "get_time":
                 return time.time()
-            case "wait_for_guest_changes" if watcher:
+            case "wait_for_guest_changes":
                 return await watcher.call(ProcessWatcher.wait_for_guest_changes)
             case "read_volume":
                 return read_volume_prefix(description.get_nodes("storage")[0], argument)
-            case "finish" if watcher:
+            case "finish":
                 return await watcher.call(ProcessWatcher.finish)
             case "release":
                 asyncio.get_running_loop().call_later(1, released.set)  # After the reply.
             case _:
-                raise ValueError(f"method {method!r} is unknown, or out of order")
+                raise ValueError(f"method {method!r} is unknown")
         return None
 
     async def handle_frame(peer: Peer, frame: Frame) -> bytes:
@@ -81,12 +79,11 @@ async def serve_evidence(description: LabDescription) -> None:
     with socket.create_server((description.client.addresses["management"], EVIDENCE_PORT)) as port:
         with contextlib.closing(await serve(port, handle_frame, context)):
             await wait_for_event(released, description.scenario.deadline_s + _IDLE_MARGIN_S)
-        if watcher:
-            await watcher.close()
+        await watcher.close()
 
 
 class RemoteMachine:
-    """Methods raise OSError once the machine has been unreachable for `CALL_TIMEOUT_S`."""
+    """Methods raise OSError once the machine has been unreachable for `UNREACHABLE_TIMEOUT_S`."""
 
     def __init__(self, client_node: LabNode, tls: TlsConfig) -> None:
         self.name = f"machine-{client_node.machine}"
@@ -95,9 +92,9 @@ class RemoteMachine:
         self._peer: Peer | None = None
         self._connect_lock = asyncio.Lock()
 
-    async def start_watcher(self) -> None:
+    async def connect(self) -> None:
         try:
-            await self._call("start_watcher")
+            await self._call("get_time")
         except OSError as error:
             raise LabError(f"{self.name} serves no evidence; is `lab run` on it? {error}") from None
 
@@ -134,17 +131,20 @@ class RemoteMachine:
             self._peer.close()
 
     async def _call(self, method: str, argument: str = "") -> bytes:
-        deadline = time.monotonic() + CALL_TIMEOUT_S
+        deadline = time.monotonic() + UNREACHABLE_TIMEOUT_S
         while True:
             try:
                 async with self._connect_lock:
                     if self._peer is None or self._peer.closed.is_set():
                         address = f"{self._node.addresses['management']}:{EVIDENCE_PORT}"
                         self._peer = await connect_tls(address, self._node.name, self._context)
-                return await self._peer.call(method, argument.encode(), timeout_s=CALL_TIMEOUT_S)
+                timeout_s = UNREACHABLE_TIMEOUT_S if method == "finish" else _CALL_TIMEOUT_S
+                return await self._peer.call(method, argument.encode(), timeout_s=timeout_s)
             except RemoteError as error:
                 raise OSError(f"{self.name}: {error}") from None
             except OSError:
+                if self._peer is not None:  # After a power loss, nothing else would close it.
+                    self._peer.close()
                 if time.monotonic() > deadline:
                     raise
                 await asyncio.sleep(0.5)
