@@ -1,0 +1,49 @@
+# Observing the promises from outside
+
+## Problem
+
+A host is in maintenance for about 100 ms, and a handoff pauses a guest for a few. The checker must
+measure that on 9,000 guests, on the machine that also runs them, without counting its own delays
+and without passing a run that it did not really watch.
+
+## Decisions
+
+**Aim the fast probes; check the aim afterwards.** Probing all of Morrow at 100 Hz would be 900,000
+round trips a second. The orchestrator announces its next hosts, so only about four hosts are probed
+fast. The announcement is not trusted: each handoff in the process table needs probes dense enough
+that no gap plus the following round trip could hide 200 ms, or the run is invalid.
+
+**Kernel receive timestamps.** With `SO_TIMESTAMPNS` on the UDP and TCP sockets, the time of reading
+is irrelevant, so the ping socket is polled and not watched. The send time is still taken in user
+space, just before the call; that can only overstate a pause. A ping costs 12 bytes of history.
+
+**Linearizability without a search.** Each reply carries the record's revision, which fixes the only
+order that can be right. Checking it is a sort, where a general search is exponential in the
+concurrency on a hot key. Trusting a number from the system is sound: a wrong revision can only make
+the check fail. A test compares it with exhaustive search on 2,000 random histories.
+
+**The journal gives intervals, the process table gives effects.** No outside observer can see a
+100 ms cordon by polling. So the limit is checked on the journal's intervals, and every real switch
+and reboot must lie inside one.
+
+**Decrypting connections that predate the capture.** Their record numbers are unknown, so the
+decoder tries each secret in the node's key log against successive numbers. That needs no handshake
+parser, and no reconnect that would disturb the system.
+
+**Several machines keep all the evidence.** The alternative was to skip every check that needs a
+process table, a volume file or a rule listing. A small read-only service on each machine was
+cheaper than teaching each check to do without them.
+
+## What failed
+
+| Observation | Cause | Change |
+|---|---|---|
+| Exits seen 0.3 to 0.4 s late, reported as switches outside maintenance | The watcher read `/proc/net/tcp` to find a connection's owner: 40 ms for each node, as the kernel walks one table for all namespaces | `pidfd_getfd` and `getsockname`, cached by inode. The watcher also measures its own delay, which widens the tolerance |
+| Gaps of 200 to 380 ms in fast probes on a busy machine, at niceness -10 | With autogroups the scheduler divides CPU between sessions, and each service has its own | Each observer has its own session, with autogroup niceness -10. The gain was not measured by itself |
+| At 500 requests/s, a stall of 1 s never ended (p99 81 s) | Each request without an idle connection began a TLS handshake, and timed out behind the others | At most 8 handshakes at once; requests wait for whichever connection is free first |
+| A guest stopped for 450 ms across the start of a maintenance passed G4 | Only pings sent inside the interval counted | Pings outstanding at its start count too. Found by the test that breaks a running cloud |
+| A killed service counted as a switch | Its idle successor was the oldest surviving process | Outside maintenance or under a fault, a restarted process of the same release takes precedence |
+| Stale NAT entries reported at the end of a good run | A guest was deleted milliseconds before the listing | Deletes of the last 5 s are exempt, which is the time that G8 allows |
+
+Disk writes are left out of the 200 ms limit on purpose: their latency includes the storage server's
+flush, which no hypervisor controls. Reads every 50 ms pass through the same FUSE and NBD path.
