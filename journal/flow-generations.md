@@ -1,0 +1,46 @@
+# Switching flow rules inside a 100 ms maintenance
+
+**Problem.** Loading, reading back, switching and deleting one host's rules with `nft` took 64 ms in
+the prototype, and a host has about 100 ms for all four components.
+
+All figures are from one shared 32-core machine at a load average of 5 to 40, so they are noisy.
+
+## What each change gained
+
+| Change | Before | After | Method |
+|---|---|---|---|
+| libnftables by ctypes in place of an `nft` process | 20–28 ms | 0.2–0.6 ms | Four switches of one dispatch rule each way, 25 guests |
+| Load and compare while the successor is idle | 3–7 ms load, 4–7 ms read-back | none in maintenance | Timers in a lab, 20 guests a host |
+| Skip the read-back while the kernel's commit count is unchanged | 8–18 ms a listing of two generations | 0.8 ms for the whole query | Listing alone; timers in a lab |
+| Keep parsed routes by their netlink bytes | switch 195 ms, query 266 ms | 94 ms, 41 ms | `benchmarks/flow_switch.py`, 9,000 guests, medians of 12 and 8, not alternated |
+
+In a lab a host's `start` takes 3–4 ms: 1.1–1.5 ms for the transaction, 1 ms for two route dumps.
+The floor is the single-rule transaction of 0.2 ms. The switch rewrites all base chains, so that
+it also repairs them; the millisecond that this costs is small beside registration (6–12 ms).
+The benchmark shows 7 ms, since its nodes share one interpreter.
+
+The commit count (`NFT_MSG_GETGEN`) is evidence from the kernel: any transaction in the namespace
+changes it and forces a full read-back.
+
+## Decisions
+
+- **One table, prefixed objects.** `goto` cannot cross tables, and a table for each generation would
+  need its hooks registered and unregistered, which packets do not see as one step.
+- **Ownership by an abstract socket.** The serving agent must delete a crashed successor's
+  generation and spare an idle one's. The address is scoped to the network namespace, like the
+  rules, and needs no cleanup.
+- **Rules are compared by a digest in their comment**; elements, hooks and policies by value. nft
+  prints rules differently from their source (`tcp flags & (ack | rst) != 0` comes back as `tcp flags
+  rst,ack`), so a textual comparison would tie a release to one nft version. A rule that is replaced
+  by hand with its comment kept goes unnoticed.
+- **No concatenated interval set**, although it is compact: tenants' rules may overlap, and such a
+  set rejects overlapping elements. It was not built.
+- **Repair is a new generation.** It reuses the path that every upgrade tests.
+- **No connection tracking.** After a migration the peer may send first, and the destination would
+  drop that packet until the guest sent one. The price is the list of replies in `docs/agents.md`.
+
+## Failures
+
+- With a 1,450-byte interface on the host, a 1,468-byte datagram from outside was lost: "fragmentation
+  needed" quotes the translated header. Every hop behind the NAT now has an MTU of 1,500.
+- A guest interface that was still down failed the whole route batch. Such a route is now skipped.
