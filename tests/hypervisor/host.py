@@ -107,7 +107,7 @@ class Host(NodeHarness):
 
     def start_storage(self, *filter_arguments):
         options = f"-f --exit-with-parent --log=null --threads 1 -i 127.0.0.1 -p {NBD_PORT}".split()
-        plugin = ["ondemand", f"dir={self.directory}/volumes", "size=2G", "share=true"]
+        plugin = ["ondemand", f"dir={self.directory}/volumes", "size=2G"]
         plugin.append('command=truncate -s "$size" "$disk"')
         self.storage = subprocess.Popen(["nbdkit", *options, *plugin, *filter_arguments])
 

@@ -14,7 +14,8 @@ SO_RCVBUFFORCE = 33
 
 
 class Pinger:
-    def __init__(self, addresses, interval_s):
+    def __init__(self, addresses, interval_s, port=GUEST_PORT):
+        self.port = port
         self.sent_count = 0
         self.samples = {}  # By sequence number: the send time and the round trip, in seconds.
         self.duplicate_count = 0
@@ -37,7 +38,7 @@ class Pinger:
         for _ in range(int(MAX_DURATION_S / interval_s)):
             for address in addresses:
                 payload = PING.pack(self.sent_count, time.monotonic())
-                self.socket.sendto(payload, (address, GUEST_PORT))
+                self.socket.sendto(payload, (address, self.port))
                 self.sent_count += 1
             await asyncio.sleep(interval_s)
 

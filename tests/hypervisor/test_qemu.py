@@ -14,9 +14,9 @@ from hitless.cloud.config import HypervisorConfig
 from hitless.cloud.hypervisor.messages import DeleteGuest
 from hitless.lab.guest import image
 from hitless.lab.guest.build import build_guest
-from hitless.lab.guest.protocol import Workload
+from hitless.lab.guest.protocol import Operation, Workload
 from tests.hypervisor.faults import inject_signal
-from tests.migration.clients import Load
+from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
 
@@ -40,13 +40,13 @@ async def cluster(qemu_config):
 @pytest.fixture
 async def spec(cluster):
     spec = await cluster.start_guest(image.MIN_MEMORY_MIB, Workload(SEED, 1, 0.2))
-    await wait_until(lambda: is_listening(spec), timeout_s=90)
+    await wait_until(lambda: is_listening(spec.address), timeout_s=90)
     return spec
 
 
-async def is_listening(spec):
+async def is_listening(address):
     try:
-        _, writer = await asyncio.wait_for(asyncio.open_connection(spec.address, 7000), 0.5)
+        _, writer = await asyncio.wait_for(asyncio.open_connection(address, 7000), 0.5)
     except OSError:
         return False
     writer.close()
@@ -64,19 +64,25 @@ def list_qemu_releases(host):
 
 
 async def wait_until_replaced(host):
+    def is_replaced():
+        return list_qemu_releases(host) == [str(host.release)]
+
     assert await find_problems(host) == ()
-    await wait_until(lambda: list_qemu_releases(host) == [str(host.release)])
+    await wait_until(lambda: asyncio.to_thread(is_replaced))
 
 
 async def test_handoff_replaces_qemu_and_migration_moves_the_machine(cluster, spec):
     first, second = cluster.hosts
-    async with Load(spec.address, SEED, bulk=False):
+    async with Load(spec.address, SEED, bulk=False) as load:
         for release in (2, 1, 2):
             assert (await first.switch_release(release)).state == "succeeded"
             await wait_until_replaced(first)
         for _ in range(2):  # New to old, then old to new.
             assert (await cluster.migrate(spec)).status == "switched"
-        await first.kill_hypervisor()
+    await first.kill_hypervisor()
+    guest = await connect(spec.address)
+    assert {(await guest.call(Operation.READ_BLOCK)).nonce} == load.nonces
+    guest.writer.close()
     await first.call_hypervisor(DeleteGuest(spec.guest_id))
     assert list_qemu_releases(first) == list_qemu_releases(second) == []
 

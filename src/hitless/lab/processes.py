@@ -105,5 +105,6 @@ def _identify_process(
     environment = dict(entry.partition("=")[::2] for entry in entries)
     if guest_id := environment.get("HITLESS_GUEST_ID"):
         address = environment.get("HITLESS_GUEST_ADDRESS", "")
-        return LabProcess(node, pid, start_ticks, "guest", None, guest_id, address)
+        release = int(environment.get("HITLESS_RELEASE", 0)) or None  # That launched a QEMU.
+        return LabProcess(node, pid, start_ticks, "guest", release, guest_id, address)
     return LabProcess(node, pid, start_ticks, "")

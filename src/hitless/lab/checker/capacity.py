@@ -40,11 +40,15 @@ def check_capacity(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
 def _check_memory(timeline: Timeline) -> Iterator[Finding]:
     for host, processes in timeline.host_processes.items():
         changes = []
+        counted_until: dict[str, float] = {}  # QEMU processes of one guest share its RAM.
         for process in processes:
             (start, end), size = (
                 _get_certain_lifetime(timeline, process),
                 _get_memory_mib(timeline, process),
             )
+            if timeline.run.scenario.guests.runtime == "qemu":
+                start = max(start, counted_until.get(process.guest_id, start))
+                counted_until[process.guest_id] = max(start, end)
             changes += [(start, size), (end, -size)] if start < end else []
         used_mib, capacity_mib = 0, timeline.run.hosts[host].memory_mib
         for time, change_mib in sorted(changes):

@@ -20,6 +20,9 @@ from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_lif
 
 STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.
 MAX_HANDOFF_DURATION_S = 2.0  # How far before the predecessor's exit a handoff can begin.
+# A QEMU handoff includes the replacement of the process, which follows the switch.
+MAX_REPLACEMENT_DELAY_S = 15.0
+REPLACEMENT_WARM_UP_S = 0.05
 NEW_GUEST_GRACE_S = 0.5  # Fast probes of a new guest start within this time of its first reply.
 
 
@@ -97,9 +100,13 @@ class PauseAnalysis:
                 max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end
             )
             worst = (0.0, 0.0, "")
+            chain = timeline.guest_chains[guest_id]
+            is_replaced = any(a is process and b.node == host for a, b in itertools.pairwise(chain))
             for handoff in handoffs:
                 covered = probed.contains(handoff.start) and probed.contains(handoff.end)
                 if covered and not overlaps_any(exempt, *handoff):
+                    if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
+                        handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     pause_s = sum_stalls(*self._get_probes(guest_id, handoff, MAX_HANDOFF_PAUSE_S))
                     self.handoff_pauses_s.append(pause_s)
                     worst = max(worst, (pause_s, handoff.start, "pings"))

@@ -11,7 +11,6 @@ from hitless.cloud.config import (
     CloudConfig,
     ConductorAddress,
     ControlConfig,
-    HypervisorConfig,
     NetworkConfig,
 )
 from hitless.compat.membership import NodeDescription
@@ -19,6 +18,7 @@ from hitless.database.config import DatabaseConfig
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.lab import description as constants
 from hitless.lab.description import LabDescription, LabNode, LabTenant
+from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
@@ -31,7 +31,6 @@ from hitless.protocol.configuration import NodeConfig
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, TlsConfig
 from hitless.server.config import ClientConfig, OperatorConfig, ServerConfig, User
 
-GUEST_PROGRAM = "hitless-guest"
 NODE_AGENT_WATCHDOG_S = 30
 _HITLESS_COMMAND = (sys.executable, "-P", "-m", "hitless")
 
@@ -173,7 +172,8 @@ def _configure_node_agent(
     tool_path = directory / Path(bundles.KERNEL_TOOL_PATH).name
     write_file(tool_path, bundles.KERNEL_TOOL.encode(), mode=0o755, sync=False)
     if node.host:
-        os.link(Path(description.directory, GUEST_PROGRAM), directory / GUEST_PROGRAM)
+        runtime = description.scenario.guests.runtime
+        install_guest_files(runtime, Path(description.directory), directory)
     config = NodeConfig(
         name=node.name,
         role=node.role,
@@ -239,8 +239,7 @@ def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) 
             ),
         )
     else:
-        runtime = description.scenario.guests.runtime
-        hypervisor = HypervisorConfig((str(directory / GUEST_PROGRAM),), runtime)
+        hypervisor = describe_hypervisor(description.scenario.guests.runtime, directory)
     conductors = tuple(
         ConductorAddress(peer.name, _format_endpoint(peer, constants.CONDUCTOR_PORT))
         for peer in control_nodes

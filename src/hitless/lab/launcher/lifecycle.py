@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.lab.description import LabDescription, LabError, load_description, save_description
-from hitless.lab.guest.build import build_guest
+from hitless.lab.guest.program import build_guest_files
 from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
 from hitless.lab.launcher.bundles import build_bundles
@@ -201,7 +201,7 @@ async def _boot_nodes(
     configuration.configure_clients(description, credentials)
     await asyncio.gather(
         seed_databases(description, credentials),
-        asyncio.to_thread(build_guest, directory),
+        asyncio.to_thread(build_guest_files, description.scenario.guests.runtime, directory),
         asyncio.to_thread(build_bundles, description, credentials.release_keys.private),
     )
     for is_host in (False, True):

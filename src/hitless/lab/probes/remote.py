@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hitless.lab.checker.history import History
 from hitless.lab.description import LabDescription, LabError, LabNode
+from hitless.lab.guest.program import read_guest_blocks
 from hitless.lab.launcher.credentials import load_credentials
 from hitless.lab.launcher.lifecycle import CREDENTIALS_FILE
 from hitless.lab.probes.watcher import ProcessWatcher
@@ -42,8 +43,8 @@ def issue_observer_certificate(description: LabDescription) -> TlsConfig:
 
 def read_volume_prefix(storage: LabNode, volume_id: str) -> bytes:
     """Read the volume's file directly, past the NBD server and the hypervisor."""
-    with open(storage.volume_directory / str(uuid.UUID(volume_id)), "rb") as file:
-        return file.read(VOLUME_PREFIX_SIZE)
+    path = storage.volume_directory / str(uuid.UUID(volume_id))
+    return read_guest_blocks(path, VOLUME_PREFIX_SIZE)
 
 
 async def serve_evidence(description: LabDescription) -> None:

@@ -128,10 +128,13 @@ class Sender:
         machine = self._machine
         machine.inbound.hold()
         machine.outbound.hold()  # An ARP request would cause an inbound frame.
-        async with asyncio.timeout(_DRAIN_TIMEOUT_S):
-            while machine.inbound.has_unread_frames():
-                await asyncio.sleep(0.001)
-            self._first_index = await self._query_queue_index()
+        try:
+            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                while machine.inbound.has_unread_frames():
+                    await asyncio.sleep(0.001)
+                self._first_index = await self._query_queue_index()
+        except TimeoutError:
+            raise TimeoutError(f"QEMU did not read its frames in {_DRAIN_TIMEOUT_S} s") from None
         machine.inbound.set_logging(True)
         machine.release_packets()
 
