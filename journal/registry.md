@@ -36,3 +36,10 @@ which rolls the statement back first.
 Of three concurrent gate queries the first was answered in 2 ms and the others in 47 ms: asyncio sets
 `TCP_NODELAY` only on sockets whose `proto` is TCP, and `socket.create_server` leaves it 0. Setting it
 on the listener took gate plus uncordon from p50 57-65 ms to 24-42 ms (40 hosts, loaded machine).
+
+## A reply outlived the cap
+The checker caught a long poll from before a rollback being answered in version 2 after release 1
+had registered again. Its receiver could read it, but V3 forbids sending it. The caller had abandoned
+the call and the conductor did not know. An `ABANDON` frame now suppresses the reply; it precedes the
+acknowledgement on the same connection. Closing the connection would have worked too, at the price of
+1,600 handshakes for each cap change.

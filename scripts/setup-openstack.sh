@@ -4,14 +4,10 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/setup.sh mariadb-server rabbitmq-server
-install() {
-    local directory=.openstack/$1
-    shift
-    [[ $(cat "$directory/installed" 2>/dev/null) != "$*" ]] || return 0
-    .tools/bin/uv venv --quiet --clear --python /usr/bin/python3 "$directory"
-    VIRTUAL_ENV=$directory .tools/bin/uv pip install --quiet --compile-bytecode "$@"
-    echo "$*" >"$directory/installed"
-}
 for name in nova-32 nova-33 identity; do
-    install "$name" -r "tests/openstack/$name.lock"
+    directory=.openstack/$name lock=tests/openstack/$name.lock
+    cmp -s "$lock" "$directory/$name.lock" && continue
+    .tools/bin/uv venv --quiet --allow-existing --python /usr/bin/python3 "$directory"
+    VIRTUAL_ENV=$directory .tools/bin/uv pip sync --quiet --compile-bytecode "$lock"
+    cp "$lock" "$directory/"
 done

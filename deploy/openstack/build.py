@@ -22,5 +22,5 @@ template = string.Template((source_directory / "manifest.template.toml").read_te
 manifest = template.substitute(vars(arguments), run=json.dumps(run_prefix)[1:-1])
 arguments.output_directory.mkdir(parents=True)
 (arguments.output_directory / "manifest.toml").write_text(manifest)
-for name in ("run.sh", "ping.py", "proxy.py"):
+for name in ("run.sh", "nova_api.py", "ping.py", "proxy.py"):
     shutil.copy(source_directory / name, arguments.output_directory)

@@ -21,6 +21,8 @@ def build_context(directory, name, authority=AUTHORITY, server_side=False):
 async def handle_frame(peer, frame):
     if frame.method == "refuse":
         raise RemoteError("code", "reason")
+    if frame.method == "sleep":
+        await asyncio.sleep(0.5)
     if frame.method == "stall":
         await peer.closed.wait()
     return peer.identity.name.encode() + frame.body
@@ -44,6 +46,17 @@ async def test_calls_overlap_and_report_refusals_and_timeouts(address, tmp_path)
     with pytest.raises(RemoteError, match="reason") as caught:
         await peer.call("refuse", b"", timeout_s=30)
     assert caught.value.code == "code"
+    peer.close()
+
+
+async def test_abandoned_call_gets_no_reply(address, tmp_path, monkeypatch):
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    methods, dispatch = [], peer._dispatch
+    monkeypatch.setattr(peer, "_dispatch", lambda f: (methods.append(f.method), dispatch(f)))
+    with pytest.raises(TimeoutError):
+        await peer.call("sleep", b"abandoned", timeout_s=0.01)
+    await peer.call("sleep", b"", timeout_s=30)
+    assert methods == ["sleep"]
     peer.close()
 
 

@@ -28,6 +28,7 @@ class FrameKind(enum.IntEnum):
     REQUEST = 0
     REPLY = 1
     ERROR = 2
+    ABANDON = 3  # The caller no longer waits, so no reply is sent. The handler still finishes.
 
 
 class Frame(msgspec.Struct, array_like=True):
@@ -61,6 +62,7 @@ class Peer(asyncio.Protocol):
         self._buffer = bytearray()
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[Frame | None]] = {}
+        self._awaited_call_ids: set[int] = set()
         self._requests: set[asyncio.Task[None]] = set()
 
     async def call(self, method: str, body: bytes, *, version: int = 0, timeout_s: float) -> bytes:
@@ -82,6 +84,8 @@ class Peer(asyncio.Protocol):
             raise TimeoutError(f"no reply to {method} within {timeout_s:g} s") from None
         finally:
             del self._calls[call_id]
+            if future.cancelled():
+                self._send(Frame(FrameKind.ABANDON, call_id, "", 0, b""))
         if reply is None:
             raise ConnectionError(f"connection closed during the call of {method}")
         if reply.kind is FrameKind.ERROR:
@@ -128,13 +132,17 @@ class Peer(asyncio.Protocol):
         self.close()
 
     def _dispatch(self, frame: Frame) -> None:
-        if frame.kind is not FrameKind.REQUEST:
+        if frame.kind is FrameKind.ABANDON:
+            self._awaited_call_ids.discard(frame.call_id)
+        elif frame.kind is not FrameKind.REQUEST:
             future = self._calls.get(frame.call_id)
             if future is not None and not future.done():
                 future.set_result(frame)
-        elif self._handler is None or len(self._requests) >= MAX_CONCURRENT_REQUESTS:
-            self._send_error(frame, "overloaded", "this connection accepts no more requests")
         else:
+            self._awaited_call_ids.add(frame.call_id)
+            if self._handler is None or len(self._requests) >= MAX_CONCURRENT_REQUESTS:
+                self._send_error(frame, "overloaded", "this connection accepts no more requests")
+                return
             task = asyncio.get_running_loop().create_task(self._answer(self._handler, frame))
             self._requests.add(task)
             task.add_done_callback(self._requests.discard)
@@ -142,7 +150,7 @@ class Peer(asyncio.Protocol):
     async def _answer(self, handler: Handler, request: Frame) -> None:
         try:
             body = await handler(self, request)
-            self._send(msgspec.structs.replace(request, kind=FrameKind.REPLY, body=body))
+            self._send_reply(request, FrameKind.REPLY, body)
         except RemoteError as error:
             self._send_error(request, error.code, str(error))
         except OSError as error:
@@ -152,8 +160,12 @@ class Peer(asyncio.Protocol):
             self._send_error(request, "internal", f"{type(error).__name__}: {error}")
 
     def _send_error(self, request: Frame, code: str, message: str) -> None:
-        body = msgspec.msgpack.encode((code, message))
-        self._send(msgspec.structs.replace(request, kind=FrameKind.ERROR, body=body))
+        self._send_reply(request, FrameKind.ERROR, msgspec.msgpack.encode((code, message)))
+
+    def _send_reply(self, request: Frame, kind: FrameKind, body: bytes) -> None:
+        if request.call_id in self._awaited_call_ids:
+            self._send(msgspec.structs.replace(request, kind=kind, body=body))
+            self._awaited_call_ids.remove(request.call_id)
 
     def _send(self, frame: Frame) -> None:
         payload = msgspec.msgpack.encode(frame)
