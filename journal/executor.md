@@ -62,3 +62,9 @@ The guess for the slow gate was nftables. It was Nagle's algorithm: of three con
 first took 2 ms and the others 47 ms, because asyncio sets `TCP_NODELAY` only on sockets created with
 `IPPROTO_TCP`. Setting it on the node agent's listener, by itself, took gate and uncordon from 57-65 ms
 to 24-42 ms (3 hosts, four operations each).
+
+## Cost against the size of the fleet
+
+Simulated handoff upgrades, process CPU time for each host with the simulator included, run
+alternately: 1.24 and 1.76 ms at 400 hosts, 1.36 and 1.64 ms at 4,000. The health monitor asks only
+for unreachable members; listing all of them every second would have made the total quadratic.

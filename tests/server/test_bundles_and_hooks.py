@@ -1,0 +1,46 @@
+import pytest
+
+from hitless.node.certificates import create_release_keys
+from hitless.orchestrator.environment import RefusedError
+from hitless.protocol.bundle import pack_bundle
+from hitless.server.bundles import BundleDirectory
+from hitless.server.config import Hook
+from hitless.server.hooks import CommandHooks
+
+MANIFEST = b'format_version = 1\nrelease = "2"\nroles = []\ncomponents = []\n'
+
+
+def test_directory_serves_only_one_validly_signed_bundle_for_each_release(tmp_path):
+    keys = create_release_keys()
+    (tmp_path / "release.pub").write_bytes(keys.public)
+    bundles = BundleDirectory(str(tmp_path), str(tmp_path / "release.pub"))
+    assert bundles.get("2") is None
+
+    foreign_key = create_release_keys().private
+    (tmp_path / "a.bundle").write_bytes(pack_bundle({"manifest.toml": MANIFEST}, foreign_key))
+    with pytest.raises(RefusedError, match="signature"):
+        bundles.get("2")
+
+    (tmp_path / "b.bundle").write_bytes(pack_bundle({"manifest.toml": MANIFEST}, keys.private))
+    assert [bundle.manifest.release for bundle in bundles.values()] == ["2"]
+
+    files = {"manifest.toml": MANIFEST, "other": b""}
+    (tmp_path / "c.bundle").write_bytes(pack_bundle(files, keys.private))
+    with pytest.raises(RefusedError, match="2 bundles of release 2"):
+        bundles.get("2")
+
+
+async def test_hook_gets_the_host_as_text_and_its_failure_is_a_blocker():
+    command = ("sh", "-c", 'echo "$HITLESS_HOST $HITLESS_RELEASE"; exit 1')
+    hooks = CommandHooks(
+        [
+            Hook("raid", "check_host", command),
+            Hook("slow", "before_host", ("sleep", "60"), timeout_s=0.05),
+            Hook("notify", "after_host", ("true",)),
+        ]
+    )
+    [blocker] = await hooks.run("check_host", "$(id)", "2")
+    assert (blocker.reason, blocker.subject) == ("step_failed", "$(id)/raid")
+    assert "$(id) 2" in blocker.detail
+    assert [item.subject for item in await hooks.run("before_host", "a", "2")] == ["a/slow"]
+    assert await hooks.run("after_host", "a", "2") == []
