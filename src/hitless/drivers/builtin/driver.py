@@ -44,7 +44,8 @@ _FENCE_LOCK = 0x6665_6E63
 _OTHER_GATEWAYS_SQL = """
 SELECT FROM nodes JOIN node_state USING (name)
 WHERE role = 'network' AND name <> $1 AND NOT removed AND cordons = '{}'
-AND applied_route_revision >= 0
+AND applied_route_revision >= (
+    SELECT coalesce(drain_route_revision, 0) FROM node_state WHERE name = $1)
 AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
 """
 
@@ -129,19 +130,10 @@ class BuiltinDriver:
             await operations.set_preferred(connection, hosts)
 
     async def prepare_reboot(self, node: str) -> None:
-        role = await self._get_role(node)
-        if role == "network" and not await self._database.fetch(_OTHER_GATEWAYS_SQL, node):
-            detail = "no other network node is reachable and uncordoned to take its traffic"
-            raise BlockedError(Blocker("insufficient_capacity", node, detail))
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
-        while True:
-            async with self._database.transaction() as connection:
-                if await operations.is_drained(connection, node):
-                    break
+        while blocker := await self._find_drain_blocker(node):
             if time.monotonic() > deadline:
-                reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
-                detail = f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s"
-                raise BlockedError(Blocker(reason, node, detail))
+                raise BlockedError(blocker)
             await asyncio.sleep(_POLL_INTERVAL_S)
         await self._patroni.release_node(node)
 
@@ -227,6 +219,17 @@ class BuiltinDriver:
                 Blocker(member_reason, "/".join(item), str(error)) for item in error.members
             ]
             raise BlockedError(*blockers or [Blocker("step_failed", "cap", str(error))]) from None
+
+    async def _find_drain_blocker(self, node: str) -> Blocker | None:
+        role = await self._get_role(node)
+        async with self._database.transaction() as connection:
+            if role == "network" and not await connection.fetch(_OTHER_GATEWAYS_SQL, node):
+                detail = "no other network node is reachable and uncordoned to take its traffic"
+                return Blocker("insufficient_capacity", node, detail)
+            if await operations.is_drained(connection, node):
+                return None
+        reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
+        return Blocker(reason, node, f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s")
 
     async def _wait_for_acknowledgements(self) -> None:
         """A confirmed exit counts, so a crashing release cannot block its own rollback."""
