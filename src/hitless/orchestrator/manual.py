@@ -119,7 +119,8 @@ class ManualOperations:
         floor = (await self._driver.get_version()).floor
         if floor != release and floor not in manifest.upgrades_from:
             raise RefusedError(f"release {release} cannot run in a cloud whose floor is {floor}")
-        await self.get_node_status(node)
+        if release not in (await self.get_node_status(node)).staged:
+            raise RefusedError(f"release {release} is not staged; run `hitless node stage` first")
         self._recorder.submit(records.ManualCommand("node switch", node, release), actor)
         step_id = (
             f"manual-{int(self._environment.clock.get_time())}-{self._recorder.state.sequence}"
