@@ -176,6 +176,7 @@ class Observation:
     ) -> Report:
         """Stop the load, collect the final evidence from the running lab, and check the history."""
         history = self._history
+        self._aim.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
         await self._wait_until_settled()

@@ -20,7 +20,7 @@ from hitless.lab.checker.history import (
     format_rule,
     save_history,
 )
-from hitless.lab.checker.limits import FEATURES
+from hitless.lab.checker.limits import FEATURES, MAX_RETRY_DURATION_S
 from hitless.lab.description import LabDescription
 from hitless.lab.guest.protocol import Workload, encode_user_data
 from hitless.lab.guests import build_rules
@@ -164,10 +164,20 @@ class ApiTraffic:
 
     async def finish(self) -> None:
         """Read every record once more, so that the history shows any lost write."""
-        for tenant in self._tenants:
-            after: str | None = ""
-            while after is not None:
-                after = await self._list_servers(tenant, after, MAX_PAGE_SIZE, time.time())
+        tenants = iter(self._tenants)
+
+        async def list_tenants() -> None:
+            for tenant in tenants:
+                after: str | None = ""
+                while after is not None:
+                    after = await self._list_servers(tenant, after, MAX_PAGE_SIZE, time.time())
+                if time.time() > deadline:  # The API is down, as A1 reports.
+                    return
+
+        deadline = time.time() + MAX_RETRY_DURATION_S
+        await asyncio.gather(*(list_tenants() for _ in range(4)))
+        if next(tenants, None):
+            self._history.observer_errors.append("the final lists of servers are incomplete")
         for name in self._features:
             await self._probe_feature(name)
         save_history(self._history, self._directory, "api")

@@ -26,7 +26,7 @@ class ProbeAim:
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
-        self._imminent_aim = Aim(fast_interval_s, True)
+        self._imminent_aim = Aim(fast_interval_s, from_peer=True, disk_reads=True)
         self._slow_interval_s = max(fast_interval_s, SAMPLING_INTERVAL_S)
         self._plan: Plan | None = None
         self._started_steps: set[str] = set()
@@ -37,6 +37,7 @@ class ProbeAim:
         self._migrating_guests: dict[str, str] = {}  # By migration ID.
         self._network_sample: list[str] = []
         self._recent_aims: dict[str, tuple[Aim, float]] = {}
+        self._waiting_nodes: dict[str, set[str]] = defaultdict(set)  # By the name of their step.
         self._holding = False
 
     def update_guests(self, changes: Mapping[str, list[str]], machine: str = "") -> None:
@@ -57,6 +58,9 @@ class ProbeAim:
             case records.OperationStarted(plan=plan):
                 self._plan, self._holding = plan, False
                 self._started_steps, self._finished_steps = set(), set()
+                self._waiting_nodes.clear()
+                for item in plan.nodes:
+                    self._waiting_nodes[f"role:{item.role}"].add(item.name)
                 self._rebooting_nodes = {n.name for n in plan.nodes if n.strategy == "reboot"}
                 self._upcoming_hosts = [node.name for node in plan.nodes if node.runs_guests]
             case records.StepStarted(step=step):
@@ -67,6 +71,7 @@ class ProbeAim:
                 self._upcoming_hosts = list(nodes)
             case records.MaintenanceStarted(node=node, role=role):
                 self._roles_in_maintenance[node] = role
+                self._waiting_nodes[f"role:{role}"].discard(node)
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
@@ -82,7 +87,7 @@ class ProbeAim:
     def compute_aims(self, now: float) -> dict[str, Aim]:
         """Return the aim for each guest that needs fast probes at the monotonic time `now`."""
         aims: dict[str, Aim] = {}
-        steady_aim = Aim(self._slow_interval_s, True)
+        steady_aim = Aim(self._slow_interval_s, from_peer=True)
         # A drain needs no lookahead: each migration is announced before it is prepared.
         waiting = (
             host
@@ -94,7 +99,7 @@ class ProbeAim:
             limit = self._plan.policy.max_hosts_in_maintenance
             next_hosts = list(itertools.islice(waiting, limit))
             for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
-                aims |= dict.fromkeys(self._guests_by_host[host], Aim(self._slow_interval_s, False))
+                aims |= dict.fromkeys(self._guests_by_host[host], Aim(self._slow_interval_s))
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
             aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
@@ -104,7 +109,11 @@ class ProbeAim:
         aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)
         recent = {key: item for key, item in self._recent_aims.items() if item[1] > now}
         self._recent_aims = recent | {key: (aim, now + LINGER_S) for key, aim in aims.items()}
-        return {key: Aim(self._slow_interval_s, False) for key in recent} | aims
+        return {key: Aim(self._slow_interval_s) for key in recent} | aims
+
+    def stop(self) -> None:
+        """Aim at no upcoming node any more, even if the operation is unfinished."""
+        self._holding = True
 
     def get_next_guests(self) -> list[str]:
         """Return the guests of the hosts that are in maintenance or next."""
@@ -112,12 +121,15 @@ class ProbeAim:
         return sorted(guest for host in hosts for guest in self._guests_by_host.get(host, ()))
 
     def _is_role_near(self, role: str) -> bool:
-        """Whether the role's step runs, or waits only for steps that run."""
+        """Whether the role's step runs, or waits only for steps that are at their last node."""
         name = f"role:{role}"
         if self._plan is None or self._holding or name in self._finished_steps:
             return False
-        return any(
-            step.name == name and self._started_steps.issuperset(step.after)
+        return name in self._started_steps or any(
+            step.name == name
+            and all(
+                item in self._started_steps and not self._waiting_nodes[item] for item in step.after
+            )
             for step in self._plan.steps
         )
 

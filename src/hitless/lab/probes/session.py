@@ -80,7 +80,7 @@ class GuestSession:
         if counter > self.counter:
             self.counter = counter
 
-    def set_attention(self, *, sampling: bool, reading_fast: bool) -> None:
+    def set_fast_probes(self, *, sampling: bool, reading_fast: bool) -> None:
         if sampling != self._sampling:
             self._control_changed.set()
         if reading_fast != self._reading_fast:

@@ -37,7 +37,8 @@ class Aim(NamedTuple):
     """Fast probes for one guest."""
 
     interval_s: float
-    imminent: bool  # Adds disk reads, and probes from another guest.
+    from_peer: bool = False  # Another guest probes it too.
+    disk_reads: bool = False
 
 
 class PingCounters(NamedTuple):
@@ -146,9 +147,8 @@ class ProbeShard:
         else:
             self._aims[session] = aim
             self._fast_due.setdefault(session, time.time() + random.random() * aim.interval_s)
-        imminent = aim is not None and aim.imminent
-        session.set_attention(sampling=aim is not None, reading_fast=imminent)
-        if not imminent:
+        session.set_fast_probes(sampling=aim is not None, reading_fast=bool(aim and aim.disk_reads))
+        if not (aim and aim.from_peer):
             self._release_prober(session)
         elif session not in self._probers and self._is_established(session):
             self._assign_prober(session)
