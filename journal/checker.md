@@ -41,6 +41,7 @@ cheaper than teaching each check to do without them.
 | Exits seen 0.3 to 0.4 s late, reported as switches outside maintenance | The watcher read `/proc/net/tcp` to find a connection's owner: 40 ms for each node, as the kernel walks one table for all namespaces | `pidfd_getfd` and `getsockname`, cached by inode. The watcher also measures its own delay, which widens the tolerance |
 | Gaps of 200 to 380 ms in fast probes on a busy machine, at niceness -10 | With autogroups the scheduler divides CPU between sessions, and each service has its own | Each observer has its own session, with autogroup niceness -10. The gain was not measured by itself |
 | At 500 requests/s, a stall of 1 s never ended (p99 81 s) | Each request without an idle connection began a TLS handshake, and timed out behind the others | At most 8 handshakes at once; requests wait for whichever connection is free first |
+| With the load average above 100, an API outage at 500 requests/s did not end | Among other causes, up to 30 s of failed requests were each repeated once or twice a second | Random extra delay of up to 2 s. Its effect was not measured by itself |
 | A guest stopped for 450 ms across the start of a maintenance passed G4 | Only pings sent inside the interval counted | Pings outstanding at its start count too. Found by the test that breaks a running cloud |
 | A killed service counted as a switch | Its idle successor was the oldest surviving process | Outside maintenance or under a fault, a restarted process of the same release takes precedence |
 | Stale NAT entries reported at the end of a good run | A guest was deleted milliseconds before the listing | Deletes of the last 5 s are exempt, which is the time that G8 allows |

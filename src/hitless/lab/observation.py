@@ -175,7 +175,7 @@ class Observation:
         unfired_required_ids: Sequence[str] = (),
     ) -> Report:
         """Stop the load, collect the final evidence from the running lab, and check the history."""
-        history = self._history
+        history, load_stopped = self._history, time.time()
         self._aim.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
@@ -201,6 +201,7 @@ class Observation:
             time.time(),
             final_state,
             list(faults),
+            load_stopped,
         )
         save_history(history, self._directory, "run")
         await self.close()

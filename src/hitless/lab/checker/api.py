@@ -94,11 +94,11 @@ def _check_offered_load(timeline: Timeline) -> Iterator[Finding]:
     rates = [scenario.api.requests_per_s]
     rates += [item.requests_per_s for item in scenario.faults if item.requests_per_s is not None]
     if timeline.operations and any(guest.initial for guest in timeline.guests.values()):
-        period = Interval(timeline.operations[0].start, timeline.operations[-1].end)
+        end = min(timeline.operations[-1].end, timeline.run.load_stopped)
+        period = Interval(timeline.operations[0].start, end)
         calls = timeline.history.calls
         count = sum(call.kind in _LOAD_KINDS and period.contains(call.scheduled) for call in calls)
-        period_end = min(period.end, max((call.scheduled for call in calls), default=period.end))
-        expected = min(rates) * max(period_end - period.start, 0)
+        expected = min(rates) * max(period.end - period.start, 0)
         if count < expected - 6 * math.sqrt(expected) - 1:
             detail = f"{count} API requests were offered, expected about {expected:.0f}"
             yield Finding(MISSING_EVIDENCE, period.end, detail)

@@ -5,6 +5,7 @@ Each observer saves its own part as one MessagePack file, and `load_history` mer
 
 import array
 import enum
+import math
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -279,6 +280,7 @@ class Run(msgspec.Struct):
     finished: float
     final_state: str
     fault_outcomes: list[FaultOutcome] = []
+    load_stopped: float = math.inf  # The final evidence is collected from then until `finished`.
 
 
 class History(msgspec.Struct):

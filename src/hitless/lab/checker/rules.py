@@ -18,13 +18,14 @@ def check_rules(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     changes = sorted(history.rule_changes, key=lambda item: item.acknowledged_at)
     open_ids = {key for key, value in {c.guest_id: c.permitted for c in changes}.items() if value}
     unknown_ids = {c.server_id for c in history.calls if c.kind == "put_rules" and not c.succeeded}
+    undeleted_ids = {c.server_id for c in history.calls if c.kind == "delete" and not c.succeeded}
     yield from _check_changes(timeline, faults)
     yield from _check_installed_rules(timeline, faults, open_ids, unknown_ids)
     for guest_id, evidence in timeline.evidence.items():
         times = evidence.denied_replies + [s.time for s in evidence.statuses if s.denied_count]
         if times:
             yield Finding("G8", min(times), f"a denied probe reached guest {guest_id}")
-        if evidence.answered_after_delete:
+        if evidence.answered_after_delete and guest_id not in undeleted_ids:
             yield Finding("G8", end, f"deleted guest {guest_id} still answers")
         if evidence.raw_port_open in (None, guest_id in open_ids) or guest_id in unknown_ids:
             continue

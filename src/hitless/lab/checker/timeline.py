@@ -98,6 +98,10 @@ class Timeline:
         self.removed_nodes: set[str] = set()
         self.migrating_guest_ids: set[str] = set()  # At the end of the run.
         self._read_journal()
+        periods: list[PausePeriod | OperationPeriod] = [*self.pauses, *self.operations]
+        for period in periods:
+            if period.end == run.finished:  # It is still open.
+                period.end = max(min(period.end, run.load_stopped), period.start)
         self.power_offs: dict[str, list[float]] = defaultdict(list)
         for event in history.power_events:
             if event.event != "boot":

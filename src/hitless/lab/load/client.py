@@ -1,6 +1,7 @@
 """A tenant's client. It retries as the API's documentation says, and records each attempt."""
 
 import asyncio
+import random
 import secrets
 import time
 from typing import TypeVar
@@ -14,6 +15,8 @@ from hitless.lab.load.http import HttpClient, NotConnectedError, Response
 
 T = TypeVar("T")
 DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.
+# Spreads the retries of a long outage, and still leaves time to succeed after a 25 s failover.
+MAX_RETRY_JITTER_S = 2.0
 
 
 class _ErrorDetail(msgspec.Struct):
@@ -59,7 +62,8 @@ class RecordingClient:
             if not retryable or attempt.finished - call.scheduled > MAX_RETRY_DURATION_S:
                 self._history.calls.append(call)
                 return response.body if call.succeeded else None
-            await asyncio.sleep(response.retry_after_s or DEFAULT_RETRY_DELAY_S)
+            jitter_s = random.uniform(0, min((len(call.attempts) - 1) / 2, MAX_RETRY_JITTER_S))
+            await asyncio.sleep((response.retry_after_s or DEFAULT_RETRY_DELAY_S) + jitter_s)
 
     async def fetch(self, tenant: str, path: str, reply_type: type[T]) -> T:
         """Read for the lab's own use, outside the history. The tenant "" is the administrator."""
