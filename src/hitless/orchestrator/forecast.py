@@ -7,6 +7,8 @@ import heapq
 import itertools
 from collections.abc import Mapping, Sequence
 
+import msgspec
+
 from hitless.orchestrator.drain.destinations import describe_shortage, plan_drain
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import estimate_drain_s, find_guest_blocker, list_guests
@@ -14,6 +16,7 @@ from hitless.orchestrator.drain.links import get_drain_rate
 from hitless.orchestrator.drain.ordering import HostQueue, compute_memory_budget_s
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.orchestrator.plan import Forecast, Plan
 from hitless.placement.model import Host
 
@@ -43,12 +46,10 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
     """Schedule `plan.nodes` as the planner would, without placing single guests or any churn."""
     policy = plan.policy
     fleet = Fleet(policy.create_reserve_ratio)
-    fleet.update(hosts)
+    pending = {node.name for node in plan.nodes}
+    fleet.update({name: _reset_host(host, name in pending) for name, host in hosts.items()})
     jobs, blockers = _create_jobs(plan, fleet)
-    # After some hosts are done, `wave_sizes` still counts from the first host.
-    host_count = sum(node.runs_guests for node in plan.nodes)
-    done_count = max(plan.wave_sizes, default=0) - host_count
-    wave_ends = [size - done_count for size in plan.wave_sizes if size > done_count] or [host_count]
+    wave_ends = plan.wave_sizes or (len(jobs),)
     soak_s = policy.soak_s * (len(wave_ends) - 1)
     rack_count = len({job.host.rack for job in jobs})
     rack_limit = policy.max_hosts_in_maintenance_per_rack
@@ -74,6 +75,17 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
         effective_host_limit=max(schedule.peak_host_count, 1),
         migrated_mib=schedule.migrated_mib,
         blockers=tuple(blockers),
+    )
+
+
+def _reset_host(host: Host, is_pending: bool) -> Host:
+    """Return `host` as the operation's start would find it, without any drain under way."""
+    return msgspec.structs.replace(
+        host,
+        claimed_mib=sum(guest.memory_mib for guest in host.guests),
+        cordons=tuple(owner for owner in host.cordons if owner != CORDON_OWNER),
+        preferred=not is_pending,
+        incoming=(),
     )
 
 

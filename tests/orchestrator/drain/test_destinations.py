@@ -118,3 +118,14 @@ def test_every_plan_can_be_reserved(hosts):
         assert all(len(guest_ids) == 1 for guest_ids in members.values())
         for guest, source, _ in moves:
             claims[source].remove(guest)
+
+
+def test_evicts_a_larger_guest_from_the_only_permitted_rack():
+    first, second = (Guest(name, 8, group_id="pair", group_scope="rack") for name in "xy")
+    hosts = [
+        create_host("source", 100, [first]),
+        create_host("full", 32, [32]),
+        create_host("other-rack", 100, [second], rack="b"),
+    ]
+    _, plan = plan_first_host(hosts, allow_evictions=True)
+    assert (list_destinations(plan), plan.evictions[0].destination) == (["full"], "other-rack")

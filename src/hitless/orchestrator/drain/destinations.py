@@ -152,7 +152,7 @@ class _Draft:
         return Assignment(guest, source.name, destination.name)
 
     def evict_for(self, guest: Guest, evictions: list[Assignment]) -> Host | None:
-        """Extend `evictions` by moves of smaller guests, and return the host that they free."""
+        """Return a host for `guest`, and add the moves that free it to `evictions`."""
         domains = self._find_occupied_domains(guest)
         hosts = self._fleet.list_emptiest_hosts(self._source.pool, _MAX_EVICTION_HOST_COUNT)
         for host in sorted(hosts, key=self._get_free_mib, reverse=True):
@@ -202,7 +202,6 @@ class _Draft:
             guest
             for guest in host.guests
             if guest.running
-            and guest.memory_mib < needed_mib
             and guest.guest_id not in evicted_ids
             and not find_guest_blocker(guest, host)
         ]

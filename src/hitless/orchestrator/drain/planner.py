@@ -18,6 +18,7 @@ from hitless.orchestrator.drain.migrations import Drain, Migrations
 from hitless.orchestrator.drain.selection import HostSelector
 from hitless.orchestrator.drain_protocol import DrainContext, DrainPlanner, DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker, Move
+from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.placement.model import Host
 from hitless.rpc.tasks import wait_for_event
 
@@ -101,7 +102,7 @@ class Planner:
         )
         with self._register_drain(host) as drain:
             blockers = await self._empty_host(host, scope, drain)
-        if blockers and self._context.owner != "upgrade":
+        if blockers and self._context.owner != CORDON_OWNER:
             raise BlockedError(*blockers)  # A manual drain has no other host to go on with.
         return not blockers
 
