@@ -14,7 +14,10 @@ from hitless.rpc.tls import TlsConfig
 _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
 _PROXY_HEALTH_PATH = "/health/proxy"
 # After a stall, requests queue here instead of each starting a TLS handshake with the API.
-_MAX_API_CONNECTIONS = 64
+_MAX_API_CONNECTIONS = 32
+# A stopping API waits until its idle connections are closed, but a shorter delay makes requests wait
+# for TLS handshakes all the time (journal/lab.md).
+_PURGE_DELAY = "1s"
 # HAProxy's status, and the API's error code that says the same.
 _ERRORS = {
     502: ("outcome_unknown", "the API process failed before it answered"),
@@ -24,7 +27,7 @@ _ERRORS = {
 # Only a failed connection attempt is retried: nothing of the request was sent then.
 _COMMON_SETTINGS = """\
 global
-    nbthread 4
+    nbthread 1
     maxconn 8000
     hard-stop-after 2s
 
@@ -66,8 +69,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += [
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
-        # A stopping API waits until its idle connections are closed.
-        f"crt {_CONFIG_DIRECTORY}/haproxy.pem pool-purge-delay 200ms maxconn {_MAX_API_CONNECTIONS}"
+        f"pool-purge-delay {_PURGE_DELAY} maxconn {_MAX_API_CONNECTIONS}"
         for peer in description.get_nodes("control")
     ]
     return _write_configuration(node, lines)
