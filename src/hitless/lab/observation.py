@@ -4,7 +4,7 @@ import asyncio
 import math
 import shutil
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -188,9 +188,9 @@ class Observation:
         )
         # Last: a migrated guest has touched all of its RAM only after its final memory check.
         await asyncio.gather(
-            self._save_part("processes", self._watcher.call(ProcessWatcher.finish)),
+            self._watcher.call(ProcessWatcher.finish),
             self._database.call(DatabaseObserver.finish),
-            *(self._save_part(machine.name, machine.finish()) for machine in self._machines),
+            *map(self._save_remote_history, self._machines),
         )
         nodes = load_description(self._directory).nodes  # With the hosts that were added.
         history.run = Run(
@@ -213,11 +213,11 @@ class Observation:
         await asyncio.gather(*(worker.close() for worker in workers))
         await asyncio.gather(*(machine.release() for machine in self._machines))
 
-    async def _save_part(self, name: str, part: Awaitable[History]) -> None:
+    async def _save_remote_history(self, machine: RemoteMachine) -> None:
         try:
-            save_history(await part, self._directory, name)
+            save_history(await machine.finish(), self._directory, machine.name)
         except OSError as error:
-            self._history.observer_errors.append(f"the evidence of {name} is missing: {error}")
+            self._history.observer_errors.append(f"{machine.name} gave no evidence: {error}")
 
     async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
         prefix = self._description.client.command_prefix

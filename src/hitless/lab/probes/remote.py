@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import History
+from hitless.lab.checker.history import History, load_history
 from hitless.lab.description import LabDescription, LabError, LabNode
 from hitless.lab.guest.program import read_guest_blocks
 from hitless.lab.launcher.credentials import load_credentials
@@ -61,7 +61,8 @@ async def serve_evidence(description: LabDescription) -> None:
             case "read_volume":
                 return read_volume_prefix(description.get_nodes("storage")[0], argument)
             case "finish":
-                return await watcher.call(ProcessWatcher.finish)
+                await watcher.call(ProcessWatcher.finish)
+                return load_history(description.directory)
             case "release":
                 asyncio.get_running_loop().call_later(1, released.set)  # After the reply.
             case _:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.checker.history import History, PowerEvent, Process
+from hitless.lab.checker.history import History, PowerEvent, Process, save_history
 from hitless.lab.description import DESCRIPTION_FILE, load_description
 from hitless.lab.probes.capture import MessageCapture
 from hitless.lab.probes.firewall import read_installed_rules
@@ -62,8 +62,8 @@ class ProcessWatcher:
         changed, self._changed_guest_ids = self._changed_guest_ids, set()
         return {guest_id: self._guest_hosts[guest_id] for guest_id in changed}
 
-    async def finish(self) -> History:
-        """Return the history of this machine's nodes, with their rules and their messages."""
+    async def finish(self) -> None:
+        """Save the history of this machine's nodes, with their rules and their messages."""
         nodes = [n for n in self._description.get_local_nodes() if n.role in ("host", "network")]
         self._history.installed_rules = await read_installed_rules(nodes)
         await self._tasks.cancel()
@@ -81,7 +81,7 @@ class ProcessWatcher:
                 event = PowerEvent(node.name, entry.event, entry.monotonic_s + offset_s)
                 self._history.power_events.append(event)
         self._history.messages += self._capture.decode_messages()
-        return self._history
+        save_history(self._history, self._directory, "processes")
 
     async def _keep_scanning(self) -> None:
         delays_s = self._history.watcher_delays_s = [0.0]
