@@ -103,6 +103,7 @@ class Network:
             state = msgspec.msgpack.decode(content, type=SocketState)
             sockets.restore_socket(copy, state, GUEST_ADDRESS, destination.inject)
             self.guest = destination
+            self.relay_outbound()  # Ahead of the packets that were held for it.
         connection.close()
         copy.settimeout(TIMEOUT_S)
         return copy
@@ -288,7 +289,8 @@ def test_reset_connection_keeps_its_error(network):
         network.migrate(connection).recv(1)
 
 
-def test_connecting_socket_completes_its_handshake(network):
+@pytest.mark.parametrize("delay_s", [0, 0.01])
+def test_connecting_socket_completes_its_handshake(network, delay_s):
     listener = network.peer.create_socket()
     listener.bind((PEER_ADDRESS, 80))
     listener.listen()
@@ -296,6 +298,7 @@ def test_connecting_socket_completes_its_handshake(network):
     connection.setblocking(False)
     with network.lock:
         connection.connect_ex((PEER_ADDRESS, 80))
+        time.sleep(delay_s)
         connection = network.migrate(connection)
     listener.accept()[0].sendall(b"greeting")
     assert receive(connection) == b"greeting"

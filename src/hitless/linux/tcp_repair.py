@@ -4,12 +4,13 @@ No packet may reach either socket meanwhile. Nothing that the original sends aft
 read may reach the peer, which would then acknowledge data that the copy has not sent.
 """
 
+import contextlib
 import enum
 import fcntl
 import select
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -93,12 +94,22 @@ def get_backlog(listener: socket.socket) -> int:
 
 def read_connection(connection: socket.socket) -> Connection:
     """Return the state of a socket that is or was connected, and leave it unchanged."""
-    reuse = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
-    _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
-    try:
+    with _enter_repair_mode(connection):
         return _read_repair_state(connection)
-    finally:
-        _leave_repair_mode(connection, reuse)
+
+
+def get_initial_sequence(connection: socket.socket) -> int:
+    """Return the sequence number of the SYN of a socket in SYN_SENT."""
+    with _enter_repair_mode(connection):
+        _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+        return (_get_number(connection, _TCP_QUEUE_SEQ) - 1) % 2**32
+
+
+def set_initial_sequence(connection: socket.socket, sequence: int) -> None:
+    """Make the next `connect` repeat an earlier SYN. A peer may refuse a different one."""
+    with _enter_repair_mode(connection):
+        _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+        _set_number(connection, _TCP_QUEUE_SEQ, sequence)
 
 
 def cancel_repair(connection: socket.socket) -> None:
@@ -249,6 +260,16 @@ def _fill_queue(connection: socket.socket, content: bytes) -> None:
     remaining = memoryview(content)
     while remaining:
         remaining = remaining[connection.send(remaining, socket.MSG_DONTWAIT) :]
+
+
+@contextlib.contextmanager
+def _enter_repair_mode(connection: socket.socket) -> Iterator[None]:
+    reuse = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
+    _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
+    try:
+        yield
+    finally:
+        _leave_repair_mode(connection, reuse)
 
 
 def _leave_repair_mode(connection: socket.socket, reuse: int) -> None:

@@ -59,7 +59,8 @@ class SocketState(Strict, frozen=True, array_like=True):
     buffer_sizes: tuple[int, int]  # Send, receive.
     buffer_locks: int  # SO_BUF_LOCK: which of the sizes the program has fixed.
     backlog: int | None = None  # Of a listener.
-    connection: Connection | None = None  # None while a TCP socket is still connecting.
+    connection: Connection | None = None
+    initial_sequence: int | None = None  # Of a TCP socket that is still connecting.
     datagrams: tuple[tuple[Address, bytes], ...] = ()
 
 

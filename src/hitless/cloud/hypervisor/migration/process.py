@@ -27,6 +27,7 @@ from hitless.protocol.guest import INCOMING_VARIABLE
 
 TRANSFERABLE_TIMEOUT_S = 15.0
 _ATTEMPT_INTERVAL_S = 0.1
+_DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
 _log = logging.getLogger(__name__)
 
@@ -122,6 +123,7 @@ class ProcessMethod:
                     source.copied_mib = precopy.copied_size / MIB
                     packets = switchover.connection_requests
                     await source.decide(stream, packets, switchover.pause_start_time)
+                    await source.forwarder.wait_until_delivered(_DELIVERY_TIMEOUT_S)
             except sockets.NotTransferableError as error:
                 return str(error)
             finally:

@@ -167,7 +167,8 @@ def read_socket(
 ) -> SocketState:
     peer = _read_peer(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None
-    connected = peer is not None and state not in (None, TcpState.SYN_SENT)
+    connecting = state is TcpState.SYN_SENT
+    connected = peer is not None and state is not None and not connecting
     options = _read_options(protocol, connection).items() - _get_default_options(protocol).items()
     get_option = functools.partial(connection.getsockopt, socket.SOL_SOCKET)
     return SocketState(
@@ -181,6 +182,7 @@ def read_socket(
         buffer_locks=get_option(_SO_BUF_LOCK),
         backlog=tcp_repair.get_backlog(connection) if state is TcpState.LISTEN else None,
         connection=tcp_repair.read_connection(connection) if connected else None,
+        initial_sequence=tcp_repair.get_initial_sequence(connection) if connecting else None,
         datagrams=_peek_datagrams(connection) if protocol == "udp" else (),
     )
 
@@ -206,6 +208,8 @@ def restore_socket(
     _set_buffer_sizes(connection, 2 * send_size + (1 << 20), 2 * receive_size + (1 << 20))
     if state.connection is not None and state.peer is not None:
         tcp_repair.restore_connection(connection, state.connection, state.local, state.peer, inject)
+    if state.initial_sequence is not None:
+        tcp_repair.set_initial_sequence(connection, state.initial_sequence)
     for name, value in state.options.items():
         connection.setsockopt(*_OPTIONS[state.protocol][name], value)
     if state.connection is None and state.local[1]:
@@ -218,7 +222,7 @@ def restore_socket(
     if state.backlog is not None:
         connection.listen(state.backlog)
     elif state.connection is None and state.peer is not None:
-        with contextlib.suppress(BlockingIOError):  # A TCP handshake starts again.
+        with contextlib.suppress(BlockingIOError):  # A TCP socket repeats its SYN.
             connection.connect(state.peer)
     connection.setblocking(state.blocking)
 
