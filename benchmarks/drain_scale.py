@@ -85,11 +85,12 @@ def measure_fleet(factor: int, case: str, host_limit: int) -> str:
     async def simulate() -> str:
         simulation = Simulation(scenario, layout, TimedPlanner)
         started_at = time.process_time()
-        plan = await simulation.leaders.call(lambda item: item.create_plan("2", simulation.policy))
+        policy = replace(simulation.policy, window_s=8 * 3600)
+        plan = await simulation.leaders.call(lambda item: item.create_plan("2", policy))
         compute_forecast(plan, simulation.world.ledger.hosts)
         plan_s = time.process_time() - started_at
         report = await simulation.run()
-        host_ms = (time.process_time() - started_at - 2 * plan_s) * 1000 / report.host_count
+        host_ms = (time.process_time() - started_at - plan_s) * 1000 / report.host_count
         peak_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
         text = (
             f"{case}, {report.host_count} hosts, {report.guest_count} guests, limit {host_limit}:"

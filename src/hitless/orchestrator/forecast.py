@@ -3,9 +3,10 @@
 import bisect
 import collections
 import dataclasses
+import functools
 import heapq
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
@@ -55,6 +56,7 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
     rack_limit = policy.max_hosts_in_maintenance_per_rack
     max_limit = max(min(len(jobs), (rack_limit or len(jobs)) * rack_count), 1)
 
+    @functools.cache
     def compute_schedule(limit: int) -> _Schedule:
         schedule = _Scheduler(jobs, fleet, min(limit, max_limit)).run(wave_ends)
         schedule.duration_s = _add_other_nodes(plan, schedule.duration_s + soak_s)
@@ -65,17 +67,26 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
 
     schedule = compute_schedule(policy.max_hosts_in_maintenance)
     work_s = sum(job.drain_s + job.fixed_s for job in jobs)
-    limits = range(min(max(int(work_s / max(policy.window_s, 1)), 1), max_limit), max_limit + 1)
-    index = 0 if fits_window(limits[0]) else bisect.bisect_left(limits, True, 1, key=fits_window)
+    min_limit = min(max(int(work_s / max(policy.window_s, 1)), 1), max_limit)
     return Forecast(
         duration_s=schedule.duration_s,
         soak_s=soak_s,
         fits_window=schedule.duration_s <= policy.window_s,
-        smallest_host_limit=limits[index] if index < len(limits) else None,
+        smallest_host_limit=_find_smallest(fits_window, min_limit, max_limit),
         effective_host_limit=max(schedule.peak_host_count, 1),
         migrated_mib=schedule.migrated_mib,
         blockers=tuple(blockers),
     )
+
+
+def _find_smallest(predicate: Callable[[int], bool], low: int, high: int) -> int | None:
+    """Search upward in growing steps, because the result is usually near `low`."""
+    probe, step = low, 1
+    while not predicate(probe):
+        if probe == high:
+            return None
+        low, probe, step = probe + 1, min(probe + step, high), step * 4
+    return bisect.bisect_left(range(probe), True, low, key=predicate)
 
 
 def _reset_host(host: Host, is_pending: bool) -> Host:

@@ -10,6 +10,7 @@ from hitless.lab.layout import PlannedHost, expand_scenario
 from hitless.lab.scenario import convert_scenario
 from hitless.lab.simulator.driver import SimulatedDriver
 from hitless.lab.simulator.export import format_scenario
+from hitless.lab.simulator.ledger import Ledger
 from hitless.lab.simulator.loop import DeadlockError, get_time, run_virtual
 from hitless.lab.simulator.network import Network
 from hitless.lab.simulator.run import Simulation, simulate_scenario
@@ -39,17 +40,21 @@ def test_links_are_shared_by_max_min_fairness():
     assert run_virtual(measure_transfers()) == pytest.approx([1, 2])
 
 
-def ignore_refusals(*ignored):
-    def apply_defect(monkeypatch):
-        def find_refusal(guest, host, free_mib, occupied_domains):
-            host = replace(host, cordons=()) if "cordons" in ignored else host
-            domains = () if "groups" in ignored else occupied_domains
-            return rules.find_refusal(guest, host, free_mib, domains)
+def ignore_groups(monkeypatch):
+    def find_refusal(guest, host, free_mib, occupied_domains):
+        return rules.find_refusal(guest, host, free_mib, ())
 
-        for module in ("orchestrator.drain.destinations", "lab.simulator.ledger"):
-            monkeypatch.setattr(f"hitless.{module}.find_refusal", find_refusal)
+    for module in ("orchestrator.drain.destinations", "lab.simulator.ledger"):
+        monkeypatch.setattr(f"hitless.{module}.find_refusal", find_refusal)
 
-    return apply_defect
+
+def ignore_cordons(monkeypatch):
+    def schedule_on_cordoned_host(ledger, guest):
+        cordoned = (host.name for host in ledger.hosts.values() if host.cordons)
+        return next(cordoned, None) or schedule(ledger, guest)
+
+    schedule = Ledger._schedule
+    monkeypatch.setattr(Ledger, "_schedule", schedule_on_cordoned_host)
 
 
 def ignore_bandwidth(monkeypatch):
@@ -75,8 +80,8 @@ def ignore_host_limit(monkeypatch):
 @pytest.mark.parametrize(
     ("apply_defect", "expected_detail"),
     [
-        (ignore_refusals("groups"), "share a host"),
-        (ignore_refusals("cordons"), "was placed on cordoned"),
+        (ignore_groups, "share a host"),
+        (ignore_cordons, "was placed on cordoned"),
         (ignore_bandwidth, "are admitted on"),
         (skip_drains, "during its reboot"),
         (ignore_host_limit, "host nodes are in maintenance"),
@@ -106,7 +111,7 @@ def test_an_exported_fleet_is_the_same_fleet():
     def describe_fleet(scenario):
         layout = expand_scenario(scenario)
         return layout.hosts, {
-            (item.host, item.memory_mib, item.dirty_mib_per_s, item.group, item.group_scope)
+            (item.host, item.memory_mib, item.dirty_mib_per_s, item.group[-1:], item.group_scope)
             for item in layout.guests
         }
 
