@@ -15,7 +15,7 @@ _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
 _PROXY_HEALTH_PATH = "/health/proxy"
 # After a stall, requests queue here instead of each starting a TLS handshake with the API.
 _MAX_API_CONNECTIONS = 32
-# A stopping API waits until its idle connections are closed, but a shorter delay makes requests wait
+# A stopping API waits until its idle connections are closed. With a shorter delay, requests wait
 # for TLS handshakes all the time (journal/lab.md).
 _PURGE_DELAY = "1s"
 # HAProxy's status, and the API's error code that says the same.

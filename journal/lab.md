@@ -1,0 +1,72 @@
+# The lab's launcher and faults
+
+## Routed links instead of bridges
+
+400 hosts have 1,600 links. The neighbour table's limit (1,024) is shared by all namespaces, a bridge
+takes 1,024 ports, and each ARP broadcast would be copied 400 times. So every link is a veth pair to
+one router, with fixed MAC addresses and permanent neighbour entries, which are exempt from the limit.
+A rack is one more namespace, so that two tbf qdiscs shape its uplink. Bridges were not built.
+
+An `onlink` route fails with "Nexthop has invalid gateway" until the namespace's loopback is up.
+
+## Namespaces are held by processes, not by bind mounts
+
+Each guest copies its host's mount namespace. With `ip netns`, each copy would hold 400 mounts and
+keep rebooted nodes' namespaces alive. A node is instead reached through a symbolic link to its init
+process in the lab's /proc. That also gives each node's own process table, so a fault finds its
+victim by reading about 30 processes rather than 12,000.
+
+The supervisor is PID 1 of the lab and stops it when the launcher's socket closes, so a killed
+`lab run` leaves nothing behind.
+
+## Database start
+
+`initdb` and the schema run once in single-user mode, and the result is copied to the three nodes with
+Patroni's settings file. No node has a `bootstrap` section, so one with an empty disk can only copy
+from the primary, and never creates a second cluster. The whole smoke lab is ready in 9 s; Patroni's
+own bootstrap took 11 s by itself in the prototype.
+
+etcd with an old disk panics ("tocommit is out of range"), and with an empty disk it would vote under
+an identity whose log is lost. `start_etcd.sh` replaces the member in both cases. It deletes data only
+after the others, as a quorum, have removed the member, so a panic on every node destroys nothing.
+A stale member that starts while no leader exists cannot be detected this way.
+
+## One API address
+
+Options: a DNS name with three addresses (clients wait on a dead one), a moving address (breaks open
+connections when it moves), and a TCP balancer on the client. The balancer was chosen: it retries
+only connection attempts, and connections to healthy nodes are never disturbed.
+
+## HAProxy's connection pool
+
+At 500 requests/s on a busy machine, the API collapsed after one stall of about a second, and did not
+recover. The first guess, the load generator's unbounded TLS handshakes, was one cause. The other was
+the same behaviour behind HAProxy: a purge delay of 200 ms closed pooled connections all the time, a
+stall reopened them at once, health checks timed out behind the handshakes, and all servers were
+marked down. Single 4 s samples of reads at 500 requests/s, load average 35 to 60:
+
+| Threads, purge delay | Connections/s (9 are checks) | HAProxy CPU | p50 | p99 |
+|---|---|---|---|---|
+| 4, 200 ms | 28 | 0.45 core | 8.2 ms | 41 ms |
+| 1, 200 ms | 32 | 0.38 | 7.2 | 117 |
+| 1, 200 ms, no client certificate | 35 | 0.42 | 6.8 | 177 |
+| 1, 1 s (chosen) | 11 | 0.25 | 5.3 | 11 |
+| 4, 30 s | 11 | 0.29 | 5.0 | 10 |
+
+A stopping API waits for its idle connections, so the delay is paid in a control node's switch, which
+took 0.5 to 2 s with 1 s. `maxconn 32` bounds the handshakes after a stall.
+
+## nbdkit's lock
+
+Debian's nbdkit 1.32 takes `share=true` for a shell variable and still locks each export, which stalled
+every migration. A preloaded library that disabled the lock worked, and was removed once the cloud
+stopped opening a second connection: the lock is a real guard against two writers.
+
+## Hitting a step between its effect and its record
+
+The orchestrator announces an observed effect while its record is already on the way to the journal,
+so a kill at that notice comes too late. The lab watches the node's process table instead, and fires
+at the first exit of a replaced process, tens of milliseconds before the switch ends.
+
+A host's switch takes about 100 ms, so a straggler that was to be stopped after the second-last host
+was sometimes upgraded first, and the fault never fired. `straggler.toml` stops it one host earlier.
