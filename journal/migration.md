@@ -1,0 +1,87 @@
+# The live migration engine
+
+Figures are from one 32-core virtual machine that other work kept at the load averages given.
+
+## Who decides, and what must be durable
+
+A database call in the pause would tie the pause to a failover, so the source decides alone. Its
+decision is an overwrite of 11 bytes, with `O_DSYNC`, in a file created before the copy: a full disk
+then aborts early, and the sync touches no metadata. In a drain of 479 migrations it took 1.6 ms at
+the median and 12.5 ms at most. Every other stage is saved with the guest in the descriptor store.
+
+A slow sync cannot be abandoned. If the source resumed the guest and then lost power, the file might
+say "switched", and the destination would continue from stale memory against a newer disk. So once
+the write has begun, the guest leaves, even after an error or a cancellation.
+
+## Threads
+
+Each stream has a thread with a blocking TLS socket. OpenSSL and every copy release the GIL, so the
+relay of other guests waits only for Python code. The same connection carries the decision and the
+forwarded packets, as it is idle by then.
+
+Packets must not wait behind bulk data. Pacing each stream at its admitted share would do that, but
+wastes the link while the others are idle. Instead the send buffer holds a few milliseconds of the
+share, and the host's other copies wait while one guest is paused.
+
+## Throughput on an unshaped link
+
+MiB/s, each beside plain TLS from a Python sender to a Python receiver that discards the data.
+
+| Change | Load | Plain TLS | Migration |
+|---|---|---|---|
+| First version, with the machine's default of BBR | 13–27 | 246–330 | 225–384 |
+| CUBIC at both | 13–27 | 581–620 | 310–409 |
+| A second thread writes the destination's RAM | 30–50 | 644–806 | 410–535 |
+| `TCP_CORK` during a round | 20 | 762–774 | 430–551 |
+| Rejected: 4 streams, `pwrite` (a variant of the next) | 54 | 525–693 | 299–344 |
+| Rejected: 4 streams into a mapping (commit 60161d2) | 60 | 497–676 | 192–206 |
+| Rejected: 1 stream into a mapping | 39 | 528–785 | 334–406 |
+| Rejected: the source maps each range instead of reading it | 55–85 | 291–828 | 190–475 |
+
+- With BBR the migration beat plain TLS, and that would have met the target. The baseline was slow
+  for a reason that the migration shared, so both were changed.
+- Alone, `pwrite` into new memfd pages runs at 1,200 MiB/s and `pread` at 4,400. That is the work
+  that a migration does and plain TLS does not.
+- `TCP_CORK` lowered the sender's CPU time from 1.7–2.1 to 1.6–1.9 s a GiB, which is within the noise.
+- The guess that several streams would scale, as QEMU's do, was wrong. With `pwrite` the receiving
+  threads used up to 10 CPU-seconds a GiB, probably spinning on the memfd's lock.
+
+## TCP
+
+- **Zero windows.** The prototype's EINVAL and stall both point at `snd_wl1`. The copy sets it to one
+  less than the next expected sequence number, which is always valid and lets the peer's next window
+  update count. A stress test migrates a connection with both windows full 45 times.
+- **Nothing may leave the source after the snapshot.** The peer would acknowledge data that the copy
+  has not sent, and the copy would discard those ACKs. The outbound path is drained and held first.
+- **Closed with unsent data.** Waiting works only while the peer reads. Leaving the connection on the
+  source would block its reboot. Holding duplicates of the guest's sockets would suppress their FINs
+  and miss those closed earlier. So the hypervisor acknowledges the data in the peer's place and
+  builds a socket with a descriptor. It does so before the pause, because the orphan's pacing decides
+  how long it takes.
+- **Half-open and unaccepted connections** cannot be put into another listener's queue. New SYNs are
+  held until the existing handshakes finish, with the guest running.
+- **Finding such sockets** through `/proc/net/tcp` walks the whole machine's hash table. In the pause
+  the source only compares the namespace's socket count with the descriptors that it found.
+- **Connecting sockets.** The first version connected again with a new sequence number. One test run
+  failed: a number chosen within 4 ms lies in the peer's window, and the peer resets the connection.
+  The copy now repeats the original number, and the test forces that timing.
+
+## Dirty rates
+
+One sample saturates at the working set divided by the interval, so a guest at twice the link's rate
+would look harmless. Guests that wrote over 1 MiB since the last sample are therefore counted again
+after 10, 40, 160 and 640 ms, and the rate comes from the longest window that is under half of the
+working set. An idle guest costs one scan every 3 s.
+
+## Wrong guesses elsewhere
+
+- The destination's first volume request failed for some milliseconds, because nbdkit admits one
+  client for each export. The source now disconnects before it sends the checkpoint.
+- Reads on the destination returned EIO: asynchronous FUSE I/O ends at the cached file size, which
+  is 0 until something calls `fstat`.
+
+## The lab's guest
+
+It uses Linux AIO for its volume. Blocking calls would stop its network probes during a storage
+stall, and io_uring would add a thread to each of 9,000 guests. A background write would hide a stale
+page from the next full check, so each write first compares both ends of the page.
