@@ -48,3 +48,11 @@ cheaper than teaching each check to do without them.
 
 Disk writes are left out of the 200 ms limit on purpose: their latency includes the storage server's
 flush, which no hypervisor controls. Reads every 50 ms pass through the same FUSE and NBD path.
+
+## Probes at 1 ms
+
+Pinging all 20 guests of a host every millisecond offered 17,000 to 21,000 pings a second to one
+hypervisor. The median round trip grew by 200 ms or more each half second, past 1 s, and 26,814 of
+202,879 pings were late or lost (load average about 50 on 32 cores). At 13,000 a second the median
+was already 6 to 115 ms. That measures the relay's queue, not the handoff. All guests of a host share
+one pause, so 4 of them now get the 1 ms probes and the rest keep 10 ms.

@@ -17,12 +17,12 @@ from hitless.lab.checker.history import (
     load_history,
     save_history,
 )
-from hitless.lab.checker.limits import MAX_CREATE_DURATION_S
+from hitless.lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_S
 from hitless.lab.checker.verdict import build_report
 from hitless.lab.description import LabDescription, LabError, load_description
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
-from hitless.lab.probes.aim import LINGER_S, ProbeAim
+from hitless.lab.probes.aim import FINE_SAMPLE_SIZE, LINGER_S, ProbeAim
 from hitless.lab.probes.database import DatabaseObserver
 from hitless.lab.probes.journal import JournalFollower
 from hitless.lab.probes.remote import RemoteMachine, issue_observer_certificate
@@ -54,8 +54,11 @@ class Counters(NamedTuple):
 def _get_shard_count(description: LabDescription) -> int:
     scenario, guest_count = description.scenario, len(description.guests)
     # The hosts in maintenance and as many upcoming ones get the fastest probes.
-    host_ratio = min(2 * scenario.upgrade.max_hosts_in_maintenance / scenario.fleet.host_count, 1)
-    fast_pings_per_s = guest_count * host_ratio * 1000 / scenario.probes.fast_interval_ms
+    host_count = min(2 * scenario.upgrade.max_hosts_in_maintenance, scenario.fleet.host_count)
+    fast_pings_per_s = host_count * (
+        guest_count / scenario.fleet.host_count / SAMPLING_INTERVAL_S
+        + FINE_SAMPLE_SIZE * 1000 / scenario.probes.fast_interval_ms
+    )
     demand = max(guest_count / GUESTS_PER_SHARD, fast_pings_per_s / FAST_PINGS_PER_SHARD_PER_S)
     return min(max(math.ceil(demand), 1), 16)
 

@@ -108,7 +108,8 @@ class PauseAnalysis:
                     if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     pause_s = sum_stalls(*self._get_probes(guest_id, handoff, MAX_HANDOFF_PAUSE_S))
-                    self.handoff_pauses_s.append(pause_s)
+                    if self._has_finest_probes(guest_id, handoff):
+                        self.handoff_pauses_s.append(pause_s)
                     worst = max(worst, (pause_s, handoff.start, "pings"))
             for item in (*maintenances, *handoffs):
                 if present.overlaps(*item):
@@ -117,6 +118,14 @@ class PauseAnalysis:
             if worst[0] > MAX_HANDOFF_PAUSE_S:
                 detail = f"guest {guest_id} on {host} was paused for {worst[0] * 1000:.0f} ms"
                 self.findings.append(Finding("G4", worst[1], f"{detail} ({worst[2]})", guest_id))
+
+    def _has_finest_probes(self, guest_id: str, handoff: Interval) -> bool:
+        """Coarser probes understate a short pause, and would dilute the percentiles."""
+        if self._timeline.run.scenario.probes.fast_interval_ms / 1000 > SAMPLING_INTERVAL_S / 2:
+            return True
+        times, (start, end) = self._timeline.evidence[guest_id].get_pings()[0], handoff.widen(0.02)
+        count = bisect.bisect(times, end) - bisect.bisect(times, start)
+        return count > 1.5 * (end - start) / SAMPLING_INTERVAL_S
 
     def _analyze_migrations(self, guest_id: str) -> None:
         timeline, evidence = self._timeline, self._timeline.evidence[guest_id]

@@ -17,6 +17,9 @@ from hitless.orchestrator.plan import Plan
 
 LOOKAHEAD_HOST_COUNT = 2  # Beyond the hosts that can enter maintenance next.
 NETWORK_SAMPLE_SIZE = 100
+# Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
+# the hypervisor's relay, and measure its queue instead of the handoff (journal/checker.md).
+FINE_SAMPLE_SIZE = 4
 LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list and its maintenance.
 
 
@@ -104,8 +107,12 @@ class ProbeAim:
             aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
-            aim = steady_aim if host in self._rebooting_nodes else self._imminent_aim
-            aims |= dict.fromkeys(self._guests_by_host.get(host, ()), aim)
+            guest_ids = sorted(self._guests_by_host.get(host, ()))
+            if host in self._rebooting_nodes:
+                aims |= dict.fromkeys(guest_ids, steady_aim)
+            else:
+                aims |= dict.fromkeys(guest_ids, steady_aim._replace(disk_reads=True))
+                aims |= dict.fromkeys(guest_ids[:FINE_SAMPLE_SIZE], self._imminent_aim)
         aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)
         recent = {key: item for key, item in self._recent_aims.items() if item[1] > now}
         self._recent_aims = recent | {key: (aim, now + LINGER_S) for key, aim in aims.items()}
