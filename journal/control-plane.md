@@ -33,6 +33,9 @@ placements, or every report that arrived during the previous commit). 9,000 plac
 
 The API never takes that lock. It locks a guest and then its host, so ledger transactions advance
 host revisions last, in name order. `tests/control/test_concurrency.py` ran 24 seeds with no deadlock.
+A longer version of it then failed 9 of 24 seeds, six at a time on an overloaded machine, and its
+output was not kept. All 28 later runs that finished passed, those nine seeds included. The test
+treats the database's 1 s lock timeout as a failure, which is the likely cause, and is not confirmed.
 
 Claimed memory is a sum over `guests`, not a counter, so it cannot leak. The sum over 400 hosts took
 23 ms under the lock, and 16 ms once the query skipped guest lists that no group needs (one run each).
