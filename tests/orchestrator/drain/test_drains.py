@@ -4,7 +4,13 @@ import collections
 
 import pytest
 
+from hitless.lab.layout import expand_scenario
+from hitless.lab.simulator.loop import run_virtual
+from hitless.lab.simulator.run import Simulation
 from hitless.orchestrator import records
+from hitless.orchestrator.context import DrainSupport
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.driver import BlockedError
 from tests.support.simulation import (
     build_scenario,
     list_entries,
@@ -255,3 +261,18 @@ def test_a_repeated_drain_migrates_each_guest_once():
     assert collections.Counter(item.move.guest_id for item in finished) == dict.fromkeys(
         expected, 1
     )
+
+
+def test_a_manual_drain_that_cannot_finish_moves_nothing():
+    async def drain_host():
+        scenario = build_scenario(4, guests={"sizes": [{"memory_mib": 128, "count": 28}]})
+        simulation = Simulation(scenario, expand_scenario(scenario))
+        await simulation.leaders.call(lambda leader: leader.wait_until_ready())
+        environment = simulation.leaders.current.orchestrator.environment
+        await environment.driver.cordon("host-0", "operator")
+        with pytest.raises(BlockedError, match="pool general needs one more host"):
+            await create_planner(DrainSupport(environment, None)).drain("host-0", "all_guests")
+        return simulation.world.migrator
+
+    migrator = run_virtual(drain_host())
+    assert (migrator.unfinished, migrator.finished) == ({}, {})

@@ -74,34 +74,17 @@ class Planner:
         raise BlockedError(*result.list_blockers())
 
     async def reserve(self, host: str, scope: DrainScope) -> bool:
-        for _ in range(_MAX_RESERVE_ATTEMPT_COUNT):
-            await self._synchronize()
-            if (source := self._fleet.hosts.get(host)) is None:
-                return False
-            if self._context.owner in source.cordons:
-                break  # A previous call took effect, but its reply was lost.
-            guests = list_guests(source, scope)
-            backlog_mib = self._migrations.compute_backlog_mib()
-            plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
-            if not plan.is_feasible and (guests or scope == "all_guests"):
-                return False
-            if plan.evictions:
-                await self._evict(host, plan.evictions)
-            elif await self._reserve_moves(host, plan.moves, cordon=host):
-                break
-        else:
+        if await self._reserve_host(host, scope) or not self._is_cordoned(host):
             return False
         self._selector.mark_started(host, scope)
         return True
 
     async def drain(self, host: str, scope: DrainScope) -> bool:
-        await self._synchronize()
-        transfers = list(self._migrations.transfers.values())
-        await self._migrations.cancel(
-            item for item in transfers if item.move.destination == host and item.state == "reserved"
-        )
-        with self._register_drain(host) as drain:
-            blockers = await self._empty_host(host, scope, drain)
+        # Without `reserve`, the drain still starts only if all of it is possible.
+        blockers = await self._reserve_host(host, scope)
+        if not blockers:
+            with self._register_drain(host) as drain:
+                blockers = await self._empty_host(host, scope, drain)
         if blockers and self._context.owner != CORDON_OWNER:
             raise BlockedError(*blockers)  # A manual drain has no other host to go on with.
         return not blockers
@@ -154,6 +137,37 @@ class Planner:
             yield drain
         finally:
             del self._migrations.drains[host]
+
+    def _is_cordoned(self, host: str) -> bool:
+        return host in self._fleet.hosts and self._context.owner in self._fleet.hosts[host].cordons
+
+    async def _reserve_host(self, host: str, scope: DrainScope) -> list[Blocker]:
+        """Cordon `host` and reserve for all its guests, or return the shortage that prevents it."""
+        for _ in range(_MAX_RESERVE_ATTEMPT_COUNT):
+            await self._synchronize()
+            if (source := self._fleet.hosts.get(host)) is None:
+                break
+            guests, is_cordoned = list_guests(source, scope), self._is_cordoned(host)
+            if is_cordoned:
+                guests = [guest for guest in guests if guest.running and guest.migratable]
+                transfers = list(self._migrations.transfers.values())
+                await self._migrations.cancel(
+                    item
+                    for item in transfers
+                    if item.move.destination == host and item.state == "reserved"
+                )
+                if not guests or any(item.move.source == host for item in transfers):
+                    break
+            backlog_mib = self._migrations.compute_backlog_mib()
+            plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
+            if not plan.is_feasible and (guests or scope == "all_guests"):
+                return [describe_shortage(self._fleet, source, plan)]
+            if plan.evictions:
+                await self._evict(host, plan.evictions)
+            elif await self._reserve_moves(host, plan.moves, None if is_cordoned else host):
+                await self._migrations.refresh_host(host)
+                break
+        return []
 
     async def _reserve_moves(
         self, host: str, assignments: Sequence[Assignment], cordon: str | None = None
