@@ -21,7 +21,7 @@ from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.launcher.units import SHARED_NODE_NICE
+from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
 from hitless.lab.report import Report, Violation, decide_result
@@ -52,7 +52,9 @@ async def run_scenario(
     if options.machine:
         raise LabError(f"machine={options.machine} takes `lab up`; `lab run` is for machine 0")
     async with open_lab(scenario, options) as description:
-        os.setpriority(os.PRIO_PROCESS, 0, SHARED_NODE_NICE)  # The load and the probes inherit it.
+        os.setpriority(
+            os.PRIO_PROCESS, 0, HIGHEST_PRIORITY_NICE
+        )  # The load and the probes inherit it.
         async with contextlib.aclosing(_ScenarioRun(description, options.report_progress)) as run:
             report = await run.execute(show_status)
         options.report_progress("Stopping the lab")

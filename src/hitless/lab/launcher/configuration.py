@@ -22,7 +22,7 @@ from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
-from hitless.lab.launcher.units import SHARED_NODE_NICE, BootFile, Unit
+from hitless.lab.launcher.units import BootFile, Unit, compute_shared_nice
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -141,9 +141,10 @@ def configure_node(
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
+    nice = 0 if node.host else compute_shared_nice(len(description.get_local_nodes("host")))
     boot = BootFile(
         node.name,
-        0 if node.host else SHARED_NODE_NICE,
+        nice,
         clock.configure_clock(description, node),
         sysctls,
         commands,

@@ -25,6 +25,7 @@ REBOOT_EXIT_CODE = 75
 _RESTART_DELAY_S = 0.1
 _MIN_START_INTERVAL_S = 1.0
 _STOP_TIMEOUT_S = 3.0
+_PRIORITY_INTERVAL_S = 0.25
 
 
 def _write_log(message: str) -> None:
@@ -73,9 +74,6 @@ class _Unit:
             log_path = f"{NODE_MOUNT}/logs/{self.name}.log"
             self.pid = _spawn_process(self._definition["command"], environment, log_path)
             self._started_at, self.deadline = now, float("inf")
-            # With CONFIG_SCHED_AUTOGROUP, each session has a nice value of its own.
-            with contextlib.suppress(OSError), open(f"/proc/{self.pid}/autogroup", "w") as file:
-                file.write(str(os.getpriority(os.PRIO_PROCESS, 0)))
 
     def handle_exit(self, status: int) -> None:
         _write_log(f"{self.name} exited with {os.waitstatus_to_exitcode(status)}")
@@ -127,7 +125,16 @@ def _reap_children(units: list[_Unit]) -> bool:
     return False
 
 
-def _supervise_units(units: list[_Unit]) -> None:
+def _prioritize_sessions(nice: int, known_names: set[str]) -> set[str]:
+    """With CONFIG_SCHED_AUTOGROUP, a new session does not inherit its weight. Returns all PIDs."""
+    names = {name for name in os.listdir("/proc") if name.isdigit() and name != "1"}
+    for name in names - known_names:
+        with contextlib.suppress(OSError), open(f"/proc/{name}/autogroup", "w") as file:
+            file.write(str(nice))
+    return names
+
+
+def _supervise_units(units: list[_Unit], nice: int) -> None:
     """Return when a reboot is requested."""
     signals, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
@@ -139,12 +146,16 @@ def _supervise_units(units: list[_Unit]) -> None:
             listener = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
             listener.bind(f"\0notify-{unit.name}")
             watched[listener.detach()] = unit
+    known_names: set[str] = set()
     while True:
         _reap_children(units)
         for unit in units:
             if unit.deadline <= time.monotonic():
                 unit.handle_deadline()
-        timeout_s = min(3600, *(unit.deadline - time.monotonic() for unit in units))
+        if nice:
+            known_names = _prioritize_sessions(nice, known_names)
+        idle_s = _PRIORITY_INTERVAL_S if nice else 3600
+        timeout_s = min(idle_s, *(unit.deadline - time.monotonic() for unit in units))
         for descriptor in select.select([signals, *watched], [], [], max(0, timeout_s))[0]:
             content = os.read(descriptor, 4096)
             if descriptor == signals:
@@ -179,7 +190,7 @@ def main() -> None:
     _boot_node(boot, boot_id)
     _write_log(f"booted with boot_id={boot_id}")
     units = [_Unit(definition) for definition in boot["units"]]
-    _supervise_units(units)
+    _supervise_units(units, boot["nice"])
     _write_log("rebooting")
     _stop_processes(units)
     os._exit(REBOOT_EXIT_CODE)

@@ -12,7 +12,7 @@ from hitless.linux.files import write_file
 from hitless.rpc.tls import TlsConfig
 
 _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
-_PROXY_HEALTH_PATH = "/health/proxy"
+_HEALTH_PORT = 8404
 # After a stall, requests queue here instead of each starting a TLS handshake with the API.
 _MAX_API_CONNECTIONS = 32
 # A stopping API waits until its idle connections are closed. With a shorter delay, requests wait
@@ -51,7 +51,6 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         f"bind {node.addresses['public']}:{PROXY_PORT} ssl crt {_CONFIG_DIRECTORY}/haproxy.pem",
         "option idle-close-on-response",
         "option httpchk GET /health",
-        f"monitor-uri {_PROXY_HEALTH_PATH}",
         "timeout queue 1s",
         "retry-on conn-failure",
         "http-reuse always",
@@ -72,6 +71,9 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         f"pool-purge-delay {_PURGE_DELAY} maxconn {_MAX_API_CONNECTIONS}"
         for peer in description.get_nodes("control")
     ]
+    # It says only that this process runs. Without TLS, the check costs almost nothing.
+    lines += ["frontend health", "mode http", "monitor-uri /"]
+    lines.append(f"bind {node.addresses['public']}:{_HEALTH_PORT}")
     return _write_configuration(node, lines)
 
 
@@ -81,12 +83,12 @@ def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
         "listen proxies",
         "mode tcp",
         f"bind {BALANCER_ADDRESS}:{PROXY_PORT}",
-        f"option httpchk GET {_PROXY_HEALTH_PATH}",
+        "option httpchk GET /",
         "timeout server 120s",
     ]
     lines += [
-        f"server {peer.name} {peer.addresses['public']}:{PROXY_PORT} check-ssl verify required "
-        f"ca-file {_CONFIG_DIRECTORY}/authority.crt on-marked-down shutdown-sessions"
+        f"server {peer.name} {peer.addresses['public']}:{PROXY_PORT} port {_HEALTH_PORT} "
+        "on-marked-down shutdown-sessions"
         for peer in description.get_nodes("control")
     ]
     return _write_configuration(node, lines)

@@ -1,10 +1,11 @@
 """What a node's init process runs: the content of its boot file."""
 
+import math
+
 import msgspec
 
-# In production, hundreds of hosts that start processes at once cannot take the CPUs of the nodes
-# that serve them all, or of the clients. In the lab, a priority keeps it so.
-SHARED_NODE_NICE = -10
+HIGHEST_PRIORITY_NICE = -10
+_UNWEIGHTED_HOST_COUNT = 8
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -22,3 +23,13 @@ class BootFile(msgspec.Struct, frozen=True):
     sysctls: dict[str, int]
     boot_commands: list[tuple[str, ...]]
     units: list[Unit]
+
+
+def compute_shared_nice(local_host_count: int) -> int:
+    """Return the nice value of the nodes that serve all hosts.
+
+    In production, hosts that start processes at once cannot take those nodes' CPUs. Here a weight
+    that grows with the number of hosts (by 1.25 for each nice level) keeps it so.
+    """
+    weight = max(1, local_host_count / _UNWEIGHTED_HOST_COUNT)
+    return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))

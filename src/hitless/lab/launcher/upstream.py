@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from hitless.lab.description import FLOATING_NETWORK, LabDescription, LabNode, load_description
 from hitless.lab.launcher import network, topology
-from hitless.lab.launcher.units import SHARED_NODE_NICE
+from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 
 _INTERVAL_S = 0.05
 _MAX_MISS_COUNT = 4
@@ -21,7 +21,7 @@ _ECHO_REQUEST = struct.pack("!BBHHH", 8, 0, 0, 0, 0)  # The kernel fills in the 
 
 
 def main() -> NoReturn:
-    os.setpriority(os.PRIO_PROCESS, 0, SHARED_NODE_NICE)
+    os.setpriority(os.PRIO_PROCESS, 0, HIGHEST_PRIORITY_NICE)
     description = load_description(sys.argv[1])
     nodes = {topology.get_health_address(n, "public"): n for n in description.get_nodes("network")}
     Path("/proc/sys/net/ipv4/ping_group_range").write_text("0 0")
