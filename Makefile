@@ -1,16 +1,26 @@
 BIN := .venv/bin
 
-.PHONY: setup lock demo lint test test-openstack
+.PHONY: benchmark setup lock demo lint test test-openstack
 
 setup:
 	@scripts/setup.sh
 
 lock:
 	.tools/bin/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes \
-		--no-header --no-annotate --group dev --extra openstack pyproject.toml -o requirements.lock
+		--no-header --no-annotate --group dev --group benchmark --extra openstack pyproject.toml -o requirements.lock
 
 demo: setup
 	$(BIN)/hitless lab demo
+
+# The figures of docs/performance.md. Needs 32 idle cores and 128 GiB.
+benchmark: setup
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --ansible
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --requests-per-s 2000 --kill-control-node
+	$(BIN)/python -m benchmarks.handoff_pause
+	$(BIN)/python -m benchmarks.handoff_pause --guests 200
+	$(BIN)/python -m benchmarks.handoff_pause --busy
+	$(BIN)/python -m benchmarks.migration_throughput
+	$(BIN)/python -m benchmarks.drain_scale
 
 lint: setup
 	$(BIN)/ruff check .

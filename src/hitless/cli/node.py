@@ -65,6 +65,21 @@ def switch_node(name: str, release: str, as_json: bool) -> None:
     _print_node_status(lambda client: client.switch_node(name, release), as_json)
 
 
+@node.command("check")
+@click.argument("name")
+@config_option
+def check_node(name: str) -> None:
+    """Run a gate's checks on a node."""
+    from hitless.cli.session import exit_blocked, run_with_client
+
+    async def run(client: "OperatorClient") -> None:
+        if blockers := (await client.check_node(name)).blockers:
+            exit_blocked(blockers)
+        click.echo(f"{name} passes its checks.")
+
+    run_with_client(run)
+
+
 def _print_node_status(
     request: "Callable[[OperatorClient], Awaitable[NodeStatus]]", as_json: bool
 ) -> None:

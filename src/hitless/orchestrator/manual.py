@@ -4,7 +4,7 @@ import asyncio
 import collections
 
 from hitless.orchestrator import records
-from hitless.orchestrator.calls import call_with_retry
+from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.context import DrainSupport
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain_protocol import DrainPlanner
@@ -26,6 +26,7 @@ class ManualOperations:
         self._nodes = orchestrator.environment.nodes
         self._recorder = orchestrator.environment.recorder
         self._drain_lock = asyncio.Lock()  # Two planners would compete for the same bandwidth.
+        self._baselines: dict[str, bytes] = {}  # From before a switch, until a check passes.
 
     async def list_hosts(self) -> list[HostStatus]:
         members = collections.defaultdict(list)
@@ -121,6 +122,8 @@ class ManualOperations:
             raise RefusedError(f"release {release} cannot run in a cloud whose floor is {floor}")
         if release not in (await self.get_node_status(node)).staged:
             raise RefusedError(f"release {release} is not staged; run `hitless node stage` first")
+        if node not in self._baselines:
+            self._baselines[node] = await self._driver.record_baseline(node)
         self._recorder.submit(records.ManualCommand("node switch", node, release), actor)
         step_id = (
             f"manual-{int(self._environment.clock.get_time())}-{self._recorder.state.sequence}"
@@ -131,6 +134,16 @@ class ManualOperations:
             detail = f"switch to release {release} {outcome.state}: {outcome.detail}"
             raise BlockedError(Blocker("step_failed", node, detail))
         return await self.get_node_status(node)
+
+    async def check_node(self, node: str) -> list[Blocker]:
+        await self._require_node(node)
+        baseline = self._baselines.get(node) or await self._driver.record_baseline(node)
+        node_blockers, cloud_blockers = await run_concurrently(
+            self._driver.check_node(node, baseline), self._driver.check_cloud()
+        )
+        if not node_blockers:
+            self._baselines.pop(node, None)
+        return node_blockers + cloud_blockers
 
     async def _drain(self, planner: DrainPlanner, host: str) -> None:
         for _ in range(_MAX_DRAIN_ATTEMPT_COUNT):

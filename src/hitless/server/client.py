@@ -150,6 +150,9 @@ class OperatorClient:
         path = _format_path("nodes", node, "switch")
         return await self.request("POST", path, NodeStatus, ReleaseRequest(release))
 
+    async def check_node(self, node: str) -> CheckReply:
+        return await self.request("POST", _format_path("nodes", node, "check"), CheckReply)
+
     async def follow_events(self, after_sequence: int = 0) -> AsyncIterator[Event]:
         """Yield each entry after `after_sequence` once and in order, and the live notices."""
         decoder = msgspec.json.Decoder(Event)

@@ -5,7 +5,7 @@ from hitless.orchestrator.status import HostStatus
 from hitless.orchestrator.survey import list_hosts as list_inventory
 from hitless.placement.model import Host
 from hitless.protocol.node_api import NodeStatus
-from hitless.server.messages import ReleaseRequest, RemoveHostReply, RemoveHostRequest
+from hitless.server.messages import CheckReply, ReleaseRequest, RemoveHostReply, RemoveHostRequest
 from hitless.server.routing import Call, Endpoint
 
 
@@ -82,6 +82,11 @@ async def switch_node(call: Call) -> NodeStatus:
     return await call.term.manual.switch_node(node, call.body.release, actor=call.actor)
 
 
+async def check_node(call: Call) -> CheckReply:
+    """Run the checks of a gate once. Guests that answered before `switch` must answer again."""
+    return CheckReply(tuple(await call.term.manual.check_node(call.get_path_parameter("node"))))
+
+
 ENDPOINTS = (
     Endpoint("GET", "/v1/hosts", "viewer", list_hosts, list[HostStatus]),
     Endpoint("GET", "/v1/inventory", "viewer", get_inventory, list[Host]),
@@ -105,4 +110,5 @@ ENDPOINTS = (
     Endpoint(
         "POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest
     ),
+    Endpoint("POST", "/v1/nodes/{node}/check", "operator", check_node, CheckReply),
 )
