@@ -37,14 +37,21 @@ MiB/s, each beside plain TLS from a Python sender to a Python receiver that disc
 | Rejected: 4 streams into a mapping (commit 60161d2) | 60 | 497–676 | 192–206 |
 | Rejected: 1 stream into a mapping | 39 | 528–785 | 334–406 |
 | Rejected: the source maps each range instead of reading it | 55–85 | 291–828 | 190–475 |
+| Rejected: no socket timeout, so no `poll` for each record | 40–55 | 383–790 | 257–434 |
+| Rejected: that, and a second thread reads the source's RAM | 41–59 | 345–814 | 209–643 |
+| The kept version, alternately with the last two | 43–45 | 467–749 | 231–502 |
 
 - With BBR the migration beat plain TLS, and that would have met the target. The baseline was slow
   for a reason that the migration shared, so both were changed.
 - Alone, `pwrite` into new memfd pages runs at 1,200 MiB/s and `pread` at 4,400. That is the work
   that a migration does and plain TLS does not.
 - `TCP_CORK` lowered the sender's CPU time from 1.7–2.1 to 1.6–1.9 s a GiB, which is within the noise.
-- The guess that several streams would scale, as QEMU's do, was wrong. With `pwrite` the receiving
-  threads used up to 10 CPU-seconds a GiB, probably spinning on the memfd's lock.
+- Several streams did not scale here, as QEMU's do. With `pwrite` the receiving threads used up to
+  10 CPU-seconds a GiB, probably spinning on the memfd's lock.
+- The same code varied by a factor of two, more than any of the last three variants could gain, so
+  they are unproven rather than disproven. A likely cause is the first touch of memory in this
+  virtual machine, which only the migration pays. Repeat them on an idle machine.
+- The target of 80% of plain TLS is missed; `docs/migration.md` has the figures.
 
 ## TCP
 
