@@ -4,7 +4,7 @@ import asyncpg
 import msgspec
 import pytest
 
-from hitless.database.client import Database
+from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
 from tests.support.postgres import PostgresServer, find_free_port
 from tests.support.waiting import wait_until
@@ -101,3 +101,21 @@ async def test_listener_is_told_of_a_reconnect(server, database):
 
     await database.execute("NOTIFY changes, 'payload'")
     await wait_until(lambda: payloads == ["", "", "payload"])
+
+
+@pytest.mark.parametrize("condition", ["true", "false"])
+async def test_statement_with_its_own_barrier_needs_a_quorum(server, database, condition):
+    sql = f"SELECT {BARRIER_CALL} WHERE {condition}"
+    assert len(await database.execute_with_barrier(sql)) == (condition == "true")
+    await remove_quorum(server)
+    with pytest.raises(OutcomeUnknownError):
+        await database.execute_with_barrier(sql)
+
+
+async def test_cancelled_wait_of_a_statement_with_a_barrier_is_not_a_success(server, database):
+    await remove_quorum(server)
+    commit = asyncio.create_task(database.execute_with_barrier(f"SELECT {BARRIER_CALL}"))
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    await wait_until(lambda: commit.done() or server.run_sql(cancel))
+    with pytest.raises(OutcomeUnknownError):
+        await commit

@@ -8,20 +8,21 @@ member sees the new floor. The lock is advisory because shared row locks overtak
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable, Callable
 
+import asyncpg
 import msgspec
 
 from hitless.compat.membership import (
     HEARTBEAT_INTERVAL_S,
     Heartbeat,
     HeartbeatReply,
-    NodeDescription,
     Registration,
     RegistrationRefusedError,
     Retirement,
     VersionState,
 )
-from hitless.database.client import Connection, Database
+from hitless.database.client import BARRIER_CALL, Connection, Database
 from hitless.rpc.tasks import Signal, TaskSet, wait_for_event
 
 REGISTRY_LOCK = 0x6869_746C
@@ -31,35 +32,13 @@ _FLUSH_INTERVAL_S = 0.5
 _MIN_FLUSH_INTERVAL_S = 0.02
 _MAX_STATE_AGE_S = 3.0
 
-_NODE_COLUMNS = NodeDescription.__struct_fields__
-_UPSERT_NODE_SQL = f"""
-INSERT INTO nodes ({", ".join(_NODE_COLUMNS)})
-SELECT new.* FROM json_to_record($1::text::json) AS new(
-    name text, role text, agent_address text, rack text, pool text, memory_mib bigint,
-    tunnel_address text, health_address text, migration_address text,
-    migration_mib_per_s float8, rack_uplink_mib_per_s float8)
-WHERE NOT EXISTS (
-    SELECT FROM nodes WHERE nodes.name = new.name AND NOT removed
-    AND ({", ".join(f"nodes.{column}" for column in _NODE_COLUMNS)}) = ROW(new.*))
-ON CONFLICT (name) DO UPDATE
-SET removed = false, {", ".join(f"{column} = excluded.{column}" for column in _NODE_COLUMNS)}
-"""
-_INSERT_MEMBER_SQL = """
-WITH replaced AS (
-    DELETE FROM members WHERE $6 AND node = $2 AND component = $3 AND incarnation <> $1
-    RETURNING incarnation
-), forgotten AS (
-    DELETE FROM heartbeats WHERE incarnation IN (TABLE replaced)
-), first_heartbeat AS (
-    INSERT INTO heartbeats VALUES ($1, now()) ON CONFLICT DO NOTHING
-)
-INSERT INTO members (incarnation, node, component, release, acknowledged_epoch)
-VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING
-"""
-_RETIRE_SQL = """
+_REGISTER_SQL = f"""
+SELECT *, {BARRIER_CALL} FROM register_member({REGISTRY_LOCK}, $1, $2::text::jsonb, $3, $4, $5)"""
+_RETIRE_SQL = f"""
 WITH retired AS (DELETE FROM members WHERE incarnation = $2 AND node = $1),
-     forgotten AS (DELETE FROM heartbeats WHERE incarnation = $2)
-INSERT INTO fenced_incarnations VALUES ($2) ON CONFLICT DO NOTHING
+     forgotten AS (DELETE FROM heartbeats WHERE incarnation = $2),
+     fenced AS (INSERT INTO fenced_incarnations VALUES ($2) ON CONFLICT DO NOTHING)
+SELECT {BARRIER_CALL}
 """
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
 _FLUSH_SQL = """
@@ -92,31 +71,23 @@ class RegistryIsolatedError(ConnectionError):
 
 async def register_member(connection: Connection, registration: Registration) -> VersionState:
     """Insert the member inside the caller's transaction. Raises RegistrationRefusedError."""
-    await connection.execute(f"SELECT pg_advisory_xact_lock_shared({REGISTRY_LOCK})")
-    [(*fields, fenced)] = await connection.fetch(
-        "SELECT epoch, cap, floor, contracted,"
-        " EXISTS (SELECT FROM fenced_incarnations WHERE incarnation = $1) FROM version_state",
+    return await _run_registration(connection.fetch, registration)
+
+
+async def _run_registration(
+    fetch: Callable[..., Awaitable[list[asyncpg.Record]]], registration: Registration
+) -> VersionState:
+    [(*fields, refusal, _)] = await fetch(
+        _REGISTER_SQL,
         registration.incarnation,
-    )
-    state = VersionState(*fields)
-    if fenced:
-        raise RegistrationRefusedError(f"incarnation {registration.incarnation} is fenced")
-    if not state.floor <= registration.release <= state.contracted + 1:
-        raise RegistrationRefusedError(
-            f"release {registration.release} is outside the admitted range"
-            f" {state.floor} to {state.contracted + 1}"
-        )
-    await connection.execute(_UPSERT_NODE_SQL, msgspec.json.encode(registration.node).decode())
-    await connection.execute(
-        _INSERT_MEMBER_SQL,
-        registration.incarnation,
-        registration.node.name,
+        msgspec.json.encode(registration.node).decode(),
         registration.component,
         registration.release,
-        state.epoch,
         registration.sole,
     )
-    return state
+    if refusal:
+        raise RegistrationRefusedError(refusal)
+    return VersionState(*fields)
 
 
 class Registry:
@@ -140,13 +111,14 @@ class Registry:
         await self._tasks.cancel()
 
     async def register(self, registration: Registration) -> VersionState:
-        async with self._database.transaction() as connection:
-            state = await register_member(connection, registration)
+        state = await _run_registration(self._database.execute_with_barrier, registration)
         self._unregistered.discard(registration.incarnation)
         return state
 
     async def retire(self, retirement: Retirement) -> None:
-        await self._database.execute(_RETIRE_SQL, retirement.node, retirement.incarnation)
+        await self._database.execute_with_barrier(
+            _RETIRE_SQL, retirement.node, retirement.incarnation
+        )
 
     async def is_registered(self, node: str, incarnation: str) -> bool:
         sql = "SELECT FROM members WHERE node = $1 AND incarnation = $2"

@@ -52,6 +52,46 @@ FROM members LEFT JOIN heartbeats USING (incarnation);
 
 CREATE TABLE fenced_incarnations (incarnation text PRIMARY KEY);
 
+-- One round trip, since each host's maintenance waits for it. In a volatile function each statement
+-- takes a new snapshot, so the state is read after the lock is granted.
+CREATE FUNCTION register_member(
+    lock_key bigint, new_incarnation text, node_description jsonb, new_component text,
+    new_release integer, sole boolean,
+    OUT epoch bigint, OUT cap integer, OUT floor integer, OUT contracted integer, OUT refusal text
+) LANGUAGE plpgsql VOLATILE AS $$
+DECLARE
+    new_node nodes := jsonb_populate_record(NULL::nodes, node_description || '{"removed": false}');
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(lock_key);
+    SELECT s.epoch, s.cap, s.floor, s.contracted INTO STRICT epoch, cap, floor, contracted
+    FROM version_state s;
+    IF EXISTS (SELECT FROM fenced_incarnations WHERE incarnation = new_incarnation) THEN
+        refusal := format('incarnation %s is fenced', new_incarnation);
+        RETURN;
+    ELSIF new_release NOT BETWEEN floor AND contracted + 1 THEN
+        refusal := format(
+            'release %s is outside the admitted range %s to %s', new_release, floor, contracted + 1);
+        RETURN;
+    END IF;
+    IF NOT EXISTS (SELECT FROM nodes WHERE name = new_node.name AND nodes = new_node) THEN
+        INSERT INTO nodes SELECT new_node.* ON CONFLICT (name) DO UPDATE
+        SET (name, role, agent_address, rack, pool, memory_mib, tunnel_address, health_address,
+             migration_address, migration_mib_per_s, rack_uplink_mib_per_s, removed)
+            = ROW(excluded.*);
+    END IF;
+    WITH replaced AS (
+        DELETE FROM members WHERE sole AND node = new_node.name AND component = new_component
+        AND incarnation <> new_incarnation RETURNING incarnation
+    ), forgotten AS (
+        DELETE FROM heartbeats WHERE incarnation IN (TABLE replaced)
+    ), first_heartbeat AS (
+        INSERT INTO heartbeats VALUES (new_incarnation, now()) ON CONFLICT DO NOTHING
+    )
+    INSERT INTO members (incarnation, node, component, release, acknowledged_epoch)
+    VALUES (new_incarnation, new_node.name, new_component, new_release, epoch)
+    ON CONFLICT DO NOTHING;
+END $$;
+
 CREATE TABLE schema_progress (
     release integer NOT NULL,
     step text NOT NULL,

@@ -32,7 +32,8 @@ OPERATION_TIMEOUT_S = 2.0
 BARRIER_TIMEOUT_S = 2.0
 DISCOVERY_TIMEOUT_S = 1.5
 _KEEPALIVE_INTERVAL_S = 0.5
-_BARRIER_SQL = "SELECT pg_logical_emit_message(true, 'b', '')"
+BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction wait for a quorum.
+_BARRIER_SQL = f"SELECT {BARRIER_CALL}"
 _SESSION_SETTINGS = {
     # Bounds how long a stopped or partitioned client holds its locks.
     "idle_in_transaction_session_timeout": "2s",
@@ -153,6 +154,12 @@ class Database:
         """Run one writing statement as its own transaction, and return its rows."""
         return await self._run(sql, arguments, timeout_s, OutcomeUnknownError)
 
+    async def execute_with_barrier(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
+        """Like `execute`, in one round trip: each row of `sql` must evaluate BARRIER_CALL."""
+        return await self._run(
+            sql, arguments, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
+        )
+
     async def warm_up(self, connection_count: int | None = None) -> None:
         """Open connections ahead, so that the first requests do not wait for handshakes."""
         primary = await self._get_primary()
@@ -171,7 +178,13 @@ class Database:
             self._primary.close()
 
     async def _run(
-        self, sql: str, arguments: tuple[object, ...], timeout_s: float, failure: type[Exception]
+        self,
+        sql: str,
+        arguments: tuple[object, ...],
+        timeout_s: float,
+        failure: type[Exception],
+        *,
+        rows_are_confirmed: bool = False,
     ) -> list[asyncpg.Record]:
         statement_error: Exception | None = None
         async with self._acquire(timeout_s) as (primary, connection):
@@ -183,6 +196,9 @@ class Database:
                 if _is_failure(connection, error):
                     raise failure(f"statement failed on {primary.address}: {error}") from error
                 statement_error = error
+            else:
+                if rows_are_confirmed and rows and not connection.is_closed():
+                    return rows
         # Also after a write: one that changed no row waited for no standby.
         if not await primary.pass_barrier():
             raise failure(f"no quorum confirmed the statement on {primary.address}")

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from hitless.database.client import Database
+from hitless.database.client import BARRIER_CALL, Database
 from hitless.orchestrator.records import JOURNAL_FORMAT_VERSION, Entry
 from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
@@ -29,14 +29,14 @@ CREATE TABLE IF NOT EXISTS journal (
 CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
 CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
 """
-_APPEND_SQL = """
+_APPEND_SQL = f"""
 WITH lease AS (SELECT FROM leader_lease WHERE epoch = $1 FOR KEY SHARE),
 inserted AS (
     INSERT INTO journal (sequence, format_version, entry)
     SELECT sequence, $2, entry FROM lease, unnest($3::bigint[], $4::text[]) AS new (sequence, entry)
     ON CONFLICT (sequence) DO NOTHING
 )
-SELECT count(*) FROM lease
+SELECT {BARRIER_CALL} FROM lease
 """
 
 
@@ -94,15 +94,13 @@ class JournalStore:
         return [self._decoder.decode(row["entry"]) for row in rows]
 
     async def append(self, epoch: int, entries: Sequence[Entry]) -> None:
-        async with self._database.transaction() as connection:
-            is_leader = await connection.fetchval(
-                _APPEND_SQL,
-                epoch,
-                JOURNAL_FORMAT_VERSION,
-                [entry.sequence for entry in entries],
-                [msgspec.json.encode(entry).decode() for entry in entries],
-            )
-        if not is_leader:
+        if not await self._database.execute_with_barrier(
+            _APPEND_SQL,
+            epoch,
+            JOURNAL_FORMAT_VERSION,
+            [entry.sequence for entry in entries],
+            [msgspec.json.encode(entry).decode() for entry in entries],
+        ):
             raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
 
 
