@@ -122,8 +122,11 @@ class Driver(Protocol):
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Undo a step that was applied wholly, partly or not at all."""
 
-    async def cordon(self, node: str, owner: str) -> None:
-        """Keep new guests off a host, or move a node's traffic away. `owner` names the reason."""
+    async def cordon(self, node: str, owner: str) -> Host | None:
+        """Keep new guests off a host, or move a node's traffic away. `owner` names the reason.
+
+        May return the cordoned host, which saves the caller a `get_host`.
+        """
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         """Remove the cordon of `owner` only, and optionally set the host's preference."""

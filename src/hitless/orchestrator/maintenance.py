@@ -18,6 +18,7 @@ from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.hooks import HookKind
 from hitless.orchestrator.plan import Strategy
+from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 
 CORDON_OWNER = "upgrade"
@@ -33,6 +34,10 @@ class _NodeFailedError(BlockedError):
 
 class _AbandonedError(BlockedError):
     """The node is intact, and leaves maintenance without the change. It may have no blockers."""
+
+
+def _can_hand_off(host: Host | None) -> bool:
+    return host is not None and not host.incoming and all(guest.handoff for guest in host.guests)
 
 
 class NodeMaintenance:
@@ -82,9 +87,9 @@ class NodeMaintenance:
 
     async def _change(self, *, is_adopted: bool) -> None:
         context, target = self._context, self._context.transition.target
-        await self._cordon(is_adopted=is_adopted)
+        cordoned_host = await self._cordon(is_adopted=is_adopted)
         if self._start.runs_guests and not await self.actions.has_any_started():
-            await self._evacuate()
+            await self._evacuate(cordoned_host)
         if self.actions.is_first_action_unsent:
             await self._require_reachable()
         if self._start.strategy == "reboot":
@@ -96,7 +101,7 @@ class NodeMaintenance:
             await self._apply("switch", target)
         await self._pass_gate(target)
 
-    async def _cordon(self, *, is_adopted: bool) -> None:
+    async def _cordon(self, *, is_adopted: bool) -> Host | None:
         context, scope = self._context, self._scope
         try:
             if scope and not is_adopted:
@@ -104,20 +109,24 @@ class NodeMaintenance:
                 if not await self.actions.call(lambda: planner.reserve(self._node, scope)):
                     raise _AbandonedError
             elif self._needs_cordon:
-                await self.actions.call(lambda: context.driver.cordon(self._node, CORDON_OWNER))
+                return await self.actions.call(
+                    lambda: context.driver.cordon(self._node, CORDON_OWNER)
+                )
+            return None
         except BlockedError as error:
             raise (error if is_adopted else _AbandonedError(*error.blockers)) from None
         finally:
             self.is_reserved.set()
 
-    async def _evacuate(self) -> None:
+    async def _evacuate(self, cordoned_host: Host | None) -> None:
         context, node, scope = self._context, self._node, self._scope
         if blockers := await self._run_hooks("before_host"):
             raise _AbandonedError(*blockers)
         if scope is None:
             # Guests can arrive until the cordon. The next survey then chooses a partial drain.
-            host = await self.actions.call(lambda: context.driver.get_host(node))
-            if host is None or host.incoming or not all(guest.handoff for guest in host.guests):
+            if not _can_hand_off(cordoned_host) and not _can_hand_off(
+                await self.actions.call(lambda: context.driver.get_host(node))
+            ):
                 raise _AbandonedError
             return
         try:

@@ -117,9 +117,10 @@ class BuiltinDriver:
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         await self._schema.undo(bundle, step)
 
-    async def cordon(self, node: str, owner: str) -> None:
+    async def cordon(self, node: str, owner: str) -> Host | None:
         async with self._change() as connection:
             await operations.cordon(connection, node, owner)
+            return await operations.get_host(connection, node)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         async with self._change() as connection:
