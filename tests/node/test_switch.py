@@ -129,3 +129,11 @@ async def test_unsupervised_service_is_ready_when_its_command_says_so(stopped_no
     assert (await node.switch_to(build_bundle("2", listen), "up")).state == "succeeded"
     assert (await node.switch_to(build_bundle("3", "pass"), "broken")).state == "failed"
     assert get_releases(await node.wait_until_settled()) == {"plain": "2"}
+
+
+async def test_successor_has_the_normal_priority_once_it_is_idle(node):
+    await node.client.stage(node.name, node.build_bundle("2"))
+    await node.client.prepare(node.name, "2")
+    processes = (await node.client.get_status(node.name)).processes
+    nice_values = [os.getpriority(os.PRIO_PROCESS, process.pid) for process in processes]
+    assert nice_values == [os.getpriority(os.PRIO_PROCESS, 0)] * 6

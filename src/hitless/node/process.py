@@ -23,6 +23,7 @@ from hitless.rpc.channel import Channel
 from hitless.rpc.tasks import wait_for_event
 
 Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
+_MAX_NICE = 19
 
 
 class ServiceError(Exception):
@@ -124,6 +125,15 @@ class ServiceProcess:
         record = self.record
         name = record.component.name
         return ProcessStatus(name, record.release, record.incarnation, record.pid, self.phase)
+
+    def set_nice(self, increment: int) -> None:
+        """Set the priority relative to the node agent's. Only root could raise it again."""
+        if os.geteuid() == 0 and not self.exited.is_set():
+            nice = min(os.getpriority(os.PRIO_PROCESS, 0) + increment, _MAX_NICE)
+            with contextlib.suppress(OSError):
+                os.setpriority(os.PRIO_PGRP, self.record.pid, nice)
+                # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.
+                Path(f"/proc/{self.record.pid}/autogroup").write_text(str(nice))
 
     def send_entry(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
         if self.channel is not None:

@@ -22,6 +22,8 @@ QUERY_TIMEOUT_S = 15.0
 _WATCHDOG_PING_COUNT = 4
 _MAX_RESTART_DELAY_S = 5.0
 _READINESS_INTERVAL_S = 0.1
+# A tenth of the normal CPU share: guests and requests come first, and a busy node still gets ready.
+_WARM_UP_NICE = 10
 _log = logging.getLogger(__name__)
 
 
@@ -126,7 +128,7 @@ class ProcessSupervisor:
             raise ServiceError(f"no process of {self._name} is serving")
         return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
 
-    async def prepare(self, release: StagedRelease) -> None:
+    async def prepare(self, release: StagedRelease, warm_up_nice: int = _WARM_UP_NICE) -> None:
         """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
         if release.components[self._name].readiness_command:
             return  # Such a service has no idle state.
@@ -135,7 +137,7 @@ class ProcessSupervisor:
                 await self._successor.call("ping", PING_TIMEOUT_S)
                 return
         await self.discard_successor()
-        self._successor = await self._launch(release)
+        self._successor = await self._launch(release, warm_up_nice)
 
     async def discard_successor(self) -> None:
         successor, self._successor = self._successor, None
@@ -144,7 +146,7 @@ class ProcessSupervisor:
             self._unretired.discard(successor.record.incarnation)  # It never registered.
 
     async def switch(self, release: StagedRelease) -> float | None:
-        await self.prepare(release)
+        await self.prepare(release, warm_up_nice=0)
         if self.get_serving() is None:
             # A release that cannot start must not keep the lock from its own replacement.
             await asyncio.gather(*(p.kill() for p in self.processes if p is not self._successor))
@@ -218,12 +220,13 @@ class ProcessSupervisor:
             )
         return result.duration_ms
 
-    async def _launch(self, release: StagedRelease) -> ServiceProcess:
+    async def _launch(self, release: StagedRelease, warm_up_nice: int = 0) -> ServiceProcess:
         try:
             process = ServiceProcess.launch(self._config, release, self._name)
         except OSError as error:
             raise ServiceError(f"cannot start {self._name} of {release.name}: {error}") from None
         self.track(process)
+        process.set_nice(warm_up_nice)
         if process.is_supervised:
             timeout_s = process.record.component.start_timeout_s
             try:
@@ -233,6 +236,7 @@ class ProcessSupervisor:
                 await process.kill()
                 self._unretired.discard(process.record.incarnation)
                 raise
+            process.set_nice(0)
             process.phase = "idle"
         return process
 
