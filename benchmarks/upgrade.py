@@ -25,7 +25,7 @@ from hitless.lab.clients import create_api_client, create_operator_client, get_c
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab, remove_directory
-from hitless.lab.launcher.units import SHARED_NODE_NICE
+from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 from hitless.lab.observation import Observation
 from hitless.lab.report import format_report, summarize_values
 from hitless.lab.scenario import load_scenario
@@ -196,7 +196,7 @@ async def run_benchmark(arguments):
     api = msgspec.structs.replace(scenario.api, requests_per_s=rate)
     scenario = msgspec.structs.replace(scenario, upgrade=upgrade, api=api)
     async with open_lab(scenario, LaunchOptions(arguments.directory, print_line)) as description:
-        os.setpriority(os.PRIO_PROCESS, 0, SHARED_NODE_NICE)  # As `lab run` does.
+        os.setpriority(os.PRIO_PROCESS, 0, HIGHEST_PRIORITY_NICE)  # As `lab run` does.
         async with create_operator_client(description) as client:
             makespan_s, report = await measure_orchestrator(description, client, arguments)
             print(format_report(report), flush=True)
