@@ -70,3 +70,24 @@ at the first exit of a replaced process, tens of milliseconds before the switch 
 
 A host's switch takes about 100 ms, so a straggler that was to be stopped after the second-last host
 was sometimes upgraded first, and the fault never fired. `straggler.toml` stops it one host earlier.
+
+## Sharing one machine's CPUs
+
+Each service and guest has its own session, and the kernel schedules sessions as equal groups, where
+a nice value has no effect. So 27 starting successors on two cores left the API a thirtieth of them.
+The demo on two cores of a busy machine (load average 30 to 80), one run each:
+
+| Change | Result |
+|---|---|
+| None, or nice −10 for the units of shared nodes only | The API timed out, reconnected and never recovered |
+| One PBKDF2 iteration for the database passwords | No gain, and reverted: the guess that asyncpg iterates in Python was wrong |
+| Pools and `prepare_concurrency` sized by CPU count, and a weight for all that serves on shared nodes | No refused request, but the guests starved: pauses up to 966 ms |
+| That weight for every session that has finished starting, guests included | Pass; longest pause 15.5 ms |
+
+The changes in the third row were not measured separately.
+
+## Probe shards
+
+With one shard for 900 guests, `handoff.toml` was `invalid`: the shard also made about 5,400 TCP
+exchanges a second, so its loop sent the 10 ms pings every 150 to 200 ms. The number of shards now
+follows the rate of exchanges, not the number of guests.

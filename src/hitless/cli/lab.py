@@ -21,7 +21,6 @@ from hitless.lab.launcher import lifecycle
 from hitless.lab.launcher.control import get_supervisor_pid
 from hitless.lab.launcher.credentials import create_credentials, load_credentials, save_credentials
 from hitless.lab.launcher.lifecycle import LaunchOptions
-from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.report import Report, format_report, write_report
 from hitless.lab.scenario import Scenario, load_scenario
 from hitless.protocol.configuration import ConfigurationError
@@ -229,8 +228,6 @@ def _run_and_report(
             raise
     if report.result == "pass":
         lifecycle.remove_directory(temporary_directory)
-    else:
-        click.echo(summarize_logs(options.directory), err=True)
     _finish_run(report, report_path)
 
 

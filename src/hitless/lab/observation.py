@@ -35,8 +35,10 @@ from hitless.orchestrator.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
 
 T = TypeVar("T")
-GUESTS_PER_SHARD = 2000
-FAST_PINGS_PER_SHARD_PER_S = 15_000
+# About a third of a core each. A busier shard sends its fast probes late (journal/lab.md).
+EXCHANGES_PER_SHARD_PER_S = 1000
+FAST_PINGS_PER_SHARD_PER_S = 5000
+_EXTRA_EXCHANGES_PER_ECHO_INTERVAL = 3  # A status, a page, and a share of the new connections.
 START_TIMEOUT_S = 60
 
 
@@ -59,7 +61,13 @@ def _get_shard_count(description: LabDescription) -> int:
         guest_count / scenario.fleet.host_count / SAMPLING_INTERVAL_S
         + FINE_SAMPLE_SIZE * 1000 / scenario.probes.fast_interval_ms
     )
-    demand = max(guest_count / GUESTS_PER_SHARD, fast_pings_per_s / FAST_PINGS_PER_SHARD_PER_S)
+    echo_count = scenario.guests.connection_count + _EXTRA_EXCHANGES_PER_ECHO_INTERVAL
+    exchanges_per_s = guest_count * (
+        echo_count / scenario.probes.echo_interval_s + 2 * scenario.guests.disk_writes_per_s
+    )
+    demand = (
+        exchanges_per_s / EXCHANGES_PER_SHARD_PER_S + fast_pings_per_s / FAST_PINGS_PER_SHARD_PER_S
+    )
     return min(max(math.ceil(demand), 1), 16)
 
 

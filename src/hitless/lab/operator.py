@@ -3,7 +3,10 @@
 import contextlib
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from hitless.lab.faults.schedule import FaultSchedule
+from hitless.lab.launcher.units import count_cpus
 from hitless.lab.observation import Observation
 from hitless.lab.scenario import Scenario
 from hitless.orchestrator.status import Status
@@ -20,6 +23,8 @@ class ScenarioOperator:
         client: OperatorClient,
         observation: Observation,
         report_progress: Callable[[str], None],
+        *,
+        is_one_machine: bool,
     ) -> None:
         self.client = client
         self.status: Status | None = None
@@ -29,6 +34,9 @@ class ScenarioOperator:
         self._observation = observation
         self._report_progress = report_progress
         self._policy = scenario.upgrade.create_policy()
+        if is_one_machine:  # Every node starts its successors on the same CPUs.
+            count = min(self._policy.prepare_concurrency, max(1, count_cpus() // 4))
+            self._policy = replace(self._policy, prepare_concurrency=count)
         self._release = scenario.upgrade.releases[0]  # Of the last upgrade that was requested.
         self._resumed_change_count = 0
 

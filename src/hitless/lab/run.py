@@ -21,6 +21,7 @@ from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
@@ -57,6 +58,8 @@ async def run_scenario(
         )  # The load and the probes inherit it.
         async with contextlib.aclosing(_ScenarioRun(description, options.report_progress)) as run:
             report = await run.execute(show_status)
+        if report.result != "pass":  # Now, because stopping the lab adds errors to its logs.
+            options.report_progress(summarize_logs(options.directory))
         options.report_progress("Stopping the lab")
     return report
 
@@ -70,7 +73,11 @@ class _ScenarioRun:
         self._client = create_operator_client(description)
         self._database = Database(description.database)
         self._operator = ScenarioOperator(
-            description.scenario, self._client, self._observation, report_progress
+            description.scenario,
+            self._client,
+            self._observation,
+            report_progress,
+            is_one_machine=not description.machines,
         )
         translator = EventTranslator()
         self._targets = TargetResolver(description, translator, self._client, self._database)

@@ -22,7 +22,7 @@ from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
-from hitless.lab.launcher.units import BootFile, Unit, compute_shared_nice
+from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -32,6 +32,7 @@ from hitless.rpc.tls import ORCHESTRATOR_ROLE, TlsConfig
 from hitless.server.config import ClientConfig, OperatorConfig, ServerConfig, User
 
 NODE_AGENT_WATCHDOG_S = 30
+_MAX_POOL_SIZE = 10
 _HITLESS_COMMAND = (sys.executable, "-P", "-m", "hitless")
 
 
@@ -80,6 +81,8 @@ def _describe_database(control_nodes: list[LabNode], directory: Path, name: str)
         user=name,
         password_file=_get_token_path(directory, name),
         authority=str(directory / "authority.crt"),
+        # On a small machine, more connections only add backends that start during each burst.
+        pool_size=min(_MAX_POOL_SIZE, count_cpus() + 1),
     )
 
 
@@ -141,7 +144,7 @@ def configure_node(
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
-    nice = 0 if node.host else compute_shared_nice(len(description.get_local_nodes("host")))
+    nice = compute_serving_nice(len(description.get_local_nodes("host")))
     boot = BootFile(
         node.name,
         nice,

@@ -99,7 +99,6 @@ def _mount_filesystems(directory: str, lab_directory: str) -> None:
 
 def _boot_node(boot: dict[str, Any], boot_id: str) -> None:
     socket.sethostname(boot["name"])
-    os.setpriority(os.PRIO_PROCESS, 0, boot["nice"])
     os.environ.update(boot["environment"])
     files = {f"/proc/sys/{name}": value for name, value in boot["sysctls"].items()}
     for path, value in {**files, BOOT_ID_FILE: boot_id}.items():
@@ -126,11 +125,20 @@ def _reap_children(units: list[_Unit]) -> bool:
 
 
 def _prioritize_sessions(nice: int, known_names: set[str]) -> set[str]:
-    """With CONFIG_SCHED_AUTOGROUP, a new session does not inherit its weight. Returns all PIDs."""
+    """Set the weight of each session, which CONFIG_SCHED_AUTOGROUP schedules as a unit.
+
+    A process gets it once it sleeps, so that its start does not compete with those that serve.
+    Returns the PIDs that have it.
+    """
     names = {name for name in os.listdir("/proc") if name.isdigit() and name != "1"}
     for name in names - known_names:
-        with contextlib.suppress(OSError), open(f"/proc/{name}/autogroup", "w") as file:
-            file.write(str(nice))
+        with contextlib.suppress(OSError):
+            with open(f"/proc/{name}/stat") as file:
+                if file.read().rpartition(") ")[2][0] != "S":
+                    names.remove(name)
+                    continue
+            with open(f"/proc/{name}/autogroup", "w") as file:
+                file.write(str(nice))
     return names
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import BALANCER_ADDRESS
-from hitless.lab.launcher.units import Unit
+from hitless.lab.launcher.units import Unit, count_cpus
 from hitless.linux.files import write_file
 from hitless.rpc.tls import TlsConfig
 
@@ -68,7 +68,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += [
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
-        f"pool-purge-delay {_PURGE_DELAY} maxconn {_MAX_API_CONNECTIONS}"
+        f"pool-purge-delay {_PURGE_DELAY} maxconn {min(_MAX_API_CONNECTIONS, 2 * count_cpus())}"
         for peer in description.get_nodes("control")
     ]
     # It says only that this process runs. Without TLS, the check costs almost nothing.

@@ -1,11 +1,12 @@
 """What a node's init process runs: the content of its boot file."""
 
 import math
+import os
 
 import msgspec
 
 HIGHEST_PRIORITY_NICE = -10
-_UNWEIGHTED_HOST_COUNT = 8
+_SERVICES_PER_HOST = 4
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -25,11 +26,15 @@ class BootFile(msgspec.Struct, frozen=True):
     units: list[Unit]
 
 
-def compute_shared_nice(local_host_count: int) -> int:
-    """Return the nice value of the nodes that serve all hosts.
+def count_cpus() -> int:
+    return len(os.sched_getaffinity(0))
 
-    In production, hosts that start processes at once cannot take those nodes' CPUs. Here a weight
-    that grows with the number of hosts (by 1.25 for each nice level) keeps it so.
+
+def compute_serving_nice(local_host_count: int) -> int:
+    """Return the nice value of the processes that have finished starting.
+
+    In production, the successors that start on one node cannot take another's CPUs. Here a weight
+    that grows with the hosts for each CPU (by 1.25 for each nice level) keeps it so.
     """
-    weight = max(1, local_host_count / _UNWEIGHTED_HOST_COUNT)
+    weight = max(1, local_host_count * _SERVICES_PER_HOST / count_cpus())
     return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))
