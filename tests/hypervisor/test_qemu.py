@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import tempfile
 from pathlib import Path
 
@@ -118,3 +119,12 @@ async def test_machine_continues_when_its_destination_dies_or_stalls(cluster, sp
             await migration.advance("aborting")
             assert (await migration.finish()).status == "aborted"
         assert (await cluster.migrate(spec)).status == "switched"
+
+
+async def test_booting_machine_with_waiting_packets_migrates(cluster):
+    spec = await cluster.start_guest(image.MIN_MEMORY_MIB, Workload(SEED))
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        for _ in range(3):
+            client.sendto(b"early", (spec.address, 7000))
+    assert (await cluster.migrate(spec)).status == "switched"
+    await wait_until(lambda: is_listening(spec.address), timeout_s=90)

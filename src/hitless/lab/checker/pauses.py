@@ -141,9 +141,10 @@ class PauseAnalysis:
                 probed = Interval(
                     max(window.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), window.end
                 )
-                round_trips = self._get_probes(guest_id, probed, MAX_MIGRATION_PAUSE_S)[1]
-                if window.end in switchovers and round_trips:
-                    self.migration_pauses_s.append(max(round_trips))
+                if probed.start < probed.end:  # A virtual machine may migrate while it boots.
+                    round_trips = self._get_probes(guest_id, probed, MAX_MIGRATION_PAUSE_S)[1]
+                    if window.end in switchovers and round_trips:
+                        self.migration_pauses_s.append(max(round_trips))
                 self._check_work(guest_id, window)
             if stalls and (worst := max(stalls))[0] > MAX_MIGRATION_PAUSE_S:
                 detail = f"a migration paused guest {guest_id} for {worst[0] * 1000:.0f} ms"

@@ -19,6 +19,7 @@ _ARP = b"\x08\x06"
 _ARP_ADDRESS_TYPES = bytes.fromhex("000108000604")  # Ethernet and IPv4, and their lengths.
 _HEADER_BYTES = 14
 _IPV4_HEADER = GUEST_MAC + _GATEWAY_MAC + _IPV4
+PADDING_FRAME = GUEST_MAC + _GATEWAY_MAC + b"\x88\xb5" + bytes(46)  # An experimental EtherType.
 _SO_SNDBUFFORCE = 32
 _SOCKET_BUFFER_BYTES = 2 << 20
 _LOG_LENGTH = 8192  # More frames than the socket holds.
@@ -55,7 +56,7 @@ class InboundPath(PacketPath):
 
     def get_last_packets(self, frame_count: int) -> list[bytes]:
         """Return the IPv4 packets among the last `frame_count` logged frames."""
-        frames = list(self._log)[-frame_count:] if frame_count else []
+        frames = list(self._log)[-frame_count:] if 0 < frame_count <= len(self._log) else []
         return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(_IPV4_HEADER)]
 
 

@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 from hitless.cloud.hypervisor.migration.messages import MigrationError
+from hitless.cloud.hypervisor.qemu.ethernet import PADDING_FRAME
 from hitless.cloud.hypervisor.qemu.machines import (
     ENDED_STATUSES,
     NETWORK_DEVICE_PATH,
@@ -21,7 +22,9 @@ from hitless.cloud.hypervisor.qemu.machines import (
 )
 from hitless.cloud.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
 
-_DRAIN_TIMEOUT_S = 0.05
+_DRAIN_TIMEOUT_S = 0.01
+_RECEIVING_TIMEOUT_S = 8.0
+_RECEIVING_INTERVAL_S = 0.2
 _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
@@ -124,19 +127,26 @@ class Sender:
         self._machine.release_packets()
 
     async def _start_logging(self) -> None:
-        """Read the queue's index at a moment when no frame is on its way."""
+        """Wait for a guest that is booting. One that never receives has no packets to lose."""
+        deadline = time.monotonic() + _RECEIVING_TIMEOUT_S
+        while not await self._align_log() and time.monotonic() < deadline:
+            await asyncio.sleep(_RECEIVING_INTERVAL_S)
+
+    async def _align_log(self) -> bool:
+        """Start the log at the queue's index. Return whether the guest has every earlier frame."""
         machine = self._machine
+        earlier_index = await self._query_queue_index()
         machine.inbound.hold()
         machine.outbound.hold()  # An ARP request would cause an inbound frame.
-        try:
-            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
-                while machine.inbound.has_unread_frames():
-                    await asyncio.sleep(0.001)
-                self._first_index = await self._query_queue_index()
-        except TimeoutError:
-            raise TimeoutError(f"QEMU did not read its frames in {_DRAIN_TIMEOUT_S} s") from None
+        machine.inbound.send_frame(PADDING_FRAME)  # Moves the index even if the link is idle.
+        deadline = time.monotonic() + _DRAIN_TIMEOUT_S
+        while machine.inbound.has_unread_frames() and time.monotonic() < deadline:
+            await asyncio.sleep(0.001)
+        is_drained = not machine.inbound.has_unread_frames()
+        self._first_index = await self._query_queue_index()
         machine.inbound.set_logging(True)
         machine.release_packets()
+        return is_drained and self._first_index != earlier_index
 
     async def _query_queue_index(self) -> int:
         arguments = {"path": NETWORK_DEVICE_PATH, "queue": 0}
