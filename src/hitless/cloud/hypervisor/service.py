@@ -43,7 +43,7 @@ def _raise_priority() -> None:
     A nice value would not do: it has no effect between sessions or control groups.
     """
     try:
-        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(2))
     except PermissionError:
         _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 

@@ -22,6 +22,8 @@ if [ ! -e /volume/data ]; then
     mount -t ext4 /dev/vda /volume
 fi
 
+# Each datagram occupies a full receive buffer here, so the default limit holds only 180 pings.
+echo 4194304 > /proc/sys/net/core/rmem_max
 ip link set lo up
 ip link set eth0 mtu 1450 up
 ip address add "$(read_setting address)/32" dev eth0

@@ -9,12 +9,14 @@ stored process is the one to continue, and the other is killed.
 import asyncio
 import contextlib
 import logging
+import os
 import signal
 import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 
 from hitless.cloud.hypervisor.guest import Guest
+from hitless.cloud.hypervisor.guests import read_pid
 from hitless.cloud.hypervisor.local_runtime import LocalRuntime
 from hitless.cloud.hypervisor.migration.messages import MigrationError
 from hitless.cloud.hypervisor.qemu.machines import (
@@ -24,6 +26,7 @@ from hitless.cloud.hypervisor.qemu.machines import (
     get_machine,
 )
 from hitless.cloud.hypervisor.qemu.method import QemuMethod
+from hitless.cloud.hypervisor.qemu.priority import boost_process, restore_process
 from hitless.cloud.hypervisor.qemu.sending import Sender, receive_state
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.messages import GuestSpec
@@ -33,7 +36,8 @@ from hitless.rpc.tasks import wait_for_event
 
 PAUSE_TIMEOUT_S = 0.15  # Then the old process continues, inside the 200 ms limit.
 CHECK_TIMEOUT_S = 12.0  # Below the node agent's timeout for a query.
-_CONCURRENT_REPLACEMENT_COUNT = 4
+# Each one may occupy a core at real-time priority.
+_CONCURRENT_REPLACEMENT_COUNT = max(1, min(4, len(os.sched_getaffinity(0)) // 4))
 _MAX_ATTEMPT_COUNT = 3
 _RETRY_INTERVAL_S = 0.5
 _log = logging.getLogger(__name__)
@@ -85,6 +89,7 @@ class QemuRuntime(LocalRuntime):
         if spares:
             self._machines.store(guest)
         close_descriptors(spares)
+        restore_process(guest.pid, guest.pidfd)
         super()._adopt(guest)
         if guest.state == "running":
             self._machines.continue_machine(get_machine(guest))
@@ -140,6 +145,8 @@ class QemuRuntime(LocalRuntime):
     async def _move_guest(self, machine: VirtualMachine, emulator: Emulator) -> Emulator:
         """Continue the guest in `emulator`, and return the process that it has left."""
         sender = Sender(self._machines, machine, PAUSE_TIMEOUT_S)
+        boost_process(machine.pid, machine.pidfd)
+        boost_process(read_pid(emulator.pidfd), emulator.pidfd)
         output, source = socket.socketpair()
         try:
             with output, source:
@@ -155,8 +162,10 @@ class QemuRuntime(LocalRuntime):
             emulator.kill()
             sender.cancel()
             raise
+        previous_pid = machine.pid
         previous = machine.exchange_emulator(emulator)
         self._machines.store_spare(machine, previous)
+        restore_process(previous_pid, previous.pidfd)  # Its exit is long, and not urgent.
         previous.kill()  # Before the RAM changes, which would make its device state stale.
         machine.monitor.post("cont")
         self._machines.watch_exit(machine)
