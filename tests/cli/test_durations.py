@@ -23,7 +23,7 @@ def test_window_is_a_duration_or_an_end_time(text):
     assert window.end == (None if text == "8h" else NOW.timestamp() + 8 * 3600)
 
 
-@pytest.mark.parametrize("text", ["", "-5m", "5 m", "nan", "99d", "25:00", "2020-01-01T06:00"])
+@pytest.mark.parametrize("text", ["", "8", "-5m", "5 m", "nan", "99d", "25:00", "2020-01-01T06:00"])
 def test_invalid_window_is_named_in_the_error(text):
     with pytest.raises(ValueError, match=repr(text)):
         parse_window(text, NOW)

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
+from hitless.cli.options import report_errors
 from hitless.lab.clients import get_client_environment
 from hitless.lab.description import LabError, load_description
 from hitless.lab.faults.external import DeclaredFault, declare_fault
@@ -55,10 +56,8 @@ def _add_machine_options(command: Callable[..., None]) -> Callable[..., None]:
 
 class _LabGroup(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
-        try:
+        with report_errors(LabError, ConfigurationError):
             return super().invoke(ctx)
-        except (LabError, ConfigurationError, OSError) as error:
-            raise click.ClickException(str(error)) from None
 
 
 @click.group(cls=_LabGroup)

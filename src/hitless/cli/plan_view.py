@@ -47,8 +47,12 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
     lines += _format_section("Steps", _format_steps(plan))
     lines += _format_section("Limits", _format_limits(plan))
     if plan.features:
-        sign = "+" if plan.direction == "upgrade" else "-"
-        features = [f"{sign} {item.name} (starts at {item.gate})" for item in plan.features]
+        features = [
+            f"+ {item.name} (starts at {item.gate})"
+            if plan.direction == "upgrade"
+            else f"- {item.name}"
+            for item in plan.features
+        ]
         lines += _format_section("Features", features)
     if plan.forecast:
         lines += _format_section("Forecast", _format_forecast(plan, plan.forecast))
@@ -133,9 +137,8 @@ def _format_limits(plan: Plan) -> list[str]:
         sizes = ", ".join(
             str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes))
         )
-        lines.append(
-            f"waves of {sizes} hosts; a soak of {format_duration(policy.soak_s)} between them"
-        )
+        soak = f"a soak of {format_duration(policy.soak_s)}" if policy.soak_s else "no soak"
+        lines.append(f"waves of {sizes} hosts; {soak} between them")
     if policy.canary_hosts:
         lines.append(f"canaries: {format_names(policy.canary_hosts)}")
     return lines + [

@@ -20,6 +20,7 @@ from hitless.server.client import OperatorClient
 from hitless.server.messages import ApplyRequest, PolicyChange, RollbackRequest
 
 Decorator = Callable[[Callable[..., None]], Callable[..., None]]
+_HOST_LIMIT = click.IntRange(min=1)
 
 
 def _combine_options(*options: Decorator) -> Decorator:
@@ -42,8 +43,8 @@ def _parse_throttles(
 
 # Each option's name but `window` is a field of Policy. None stands for "not given".
 _limit_options = _combine_options(
-    click.option("--max-hosts-in-maintenance", type=int, metavar="N", help="Default: 1."),
-    click.option("--max-hosts-in-maintenance-per-rack", type=int, metavar="N"),
+    click.option("--max-hosts-in-maintenance", type=_HOST_LIMIT, metavar="N", help="Default: 1."),
+    click.option("--max-hosts-in-maintenance-per-rack", type=_HOST_LIMIT, metavar="N"),
     click.option(
         "--soak", "soak_s", type=DURATION, help="Between waves. Default: 5m; 0 in a rollback."
     ),
@@ -86,7 +87,18 @@ def _select_given(options: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def _build_policy(options: dict[str, Any], direction: Direction) -> Policy:
+async def _check_pools(client: OperatorClient, options: dict[str, Any]) -> None:
+    """A misspelled pool would leave its guests unthrottled, with no error."""
+    if ratios := options.get("max_throttle_ratios"):
+        pools = {host.pool for host in await client.list_hosts()}
+        if unknown := sorted(ratios.keys() - pools):
+            raise click.UsageError(f"--throttle names {unknown}, but the pools are {sorted(pools)}")
+
+
+async def _build_policy(
+    client: OperatorClient, options: dict[str, Any], direction: Direction
+) -> Policy:
+    await _check_pools(client, options)
     defaults = ApplyRequest("_").policy if direction == "upgrade" else RollbackRequest().policy
     fields = msgspec.structs.asdict(defaults) | _select_given(options)
     if window := fields.pop("window", None):
@@ -97,7 +109,8 @@ def _build_policy(options: dict[str, Any], direction: Direction) -> Policy:
         raise click.UsageError(str(error)) from None
 
 
-def _build_change(options: dict[str, Any]) -> PolicyChange:
+async def _build_change(client: OperatorClient, options: dict[str, Any]) -> PolicyChange:
+    await _check_pools(client, options)
     fields = _select_given(options)
     if window := fields.pop("window", None):
         fields["window_s"] = window.duration_s
@@ -111,7 +124,7 @@ def _load_plan(path: Path, direction: Direction, options: dict[str, Any]) -> Pla
     if given := sorted(_select_given(options)):
         raise click.UsageError(f"a saved plan fixes its own options; remove {given}")
     try:
-        plan = msgspec.json.decode(path.read_bytes(), type=Plan)
+        plan = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Plan)
     except (ValueError, RecursionError) as error:
         raise click.ClickException(f"{path} is not a saved plan: {error}") from None
     if plan.direction != direction:
@@ -178,9 +191,13 @@ async def show_plan(
     if rollback == (release is not None):
         raise click.UsageError("pass either --to RELEASE or --rollback")
     if release is None:
-        plan = await client.plan_rollback(RollbackRequest(_build_policy(options, "rollback")))
+        plan = await client.plan_rollback(
+            RollbackRequest(await _build_policy(client, options, "rollback"))
+        )
     else:
-        plan = await client.plan(ApplyRequest(release, _build_policy(options, "upgrade")))
+        plan = await client.plan(
+            ApplyRequest(release, await _build_policy(client, options, "upgrade"))
+        )
     if as_json:
         print_json(plan)
     else:
@@ -220,7 +237,9 @@ async def apply_plan(
     elif release is None:
         raise click.UsageError("pass --to RELEASE or --plan FILE")
     else:
-        plan = await client.plan(ApplyRequest(release, _build_policy(options, "upgrade")))
+        plan = await client.plan(
+            ApplyRequest(release, await _build_policy(client, options, "upgrade"))
+        )
         print_lines([*format_plan(plan, details=False), ""])
         if plan.blockers:
             raise click.exceptions.Exit(EXIT_BLOCKED)
@@ -247,7 +266,7 @@ async def roll_back(
         plan = _load_plan(plan_path, "rollback", options)
         request = RollbackRequest(plan.policy, plan.fingerprint)
     else:
-        request = RollbackRequest(_build_policy(options, "rollback"))
+        request = RollbackRequest(await _build_policy(client, options, "rollback"))
         if not yes:
             print_lines([*format_plan(await client.plan_rollback(request), details=False), ""])
             confirm("Start this rollback?", yes=False)
@@ -268,7 +287,9 @@ async def finalize_upgrade(
         question = f"After this, release {status.source_release} cannot be restored."
         confirm(question, yes=yes, expected_answer=f"finalize {status.target_release}")
     elif status.state != "finalized" and (status.can_roll_back or status.direction != "upgrade"):
-        raise click.ClickException(f"cannot finalize in the state {status.state}")
+        raise click.ClickException(
+            f"cannot finalize in the state {status.state}, expected ready_to_finalize"
+        )
     await _follow(client, await client.finalize(), detach, wait_on_pause)
 
 
@@ -285,7 +306,7 @@ async def pause_operation(client: OperatorClient, comment: str) -> None:
 @pass_client
 async def resume_operation(client: OperatorClient, **options: Any) -> None:
     """Go on after a pause, in a new window."""
-    print_lines(format_status(await client.resume(_build_change(options))))
+    print_lines(format_status(await client.resume(await _build_change(client, options))))
 
 
 @click.command("set")
@@ -295,4 +316,4 @@ async def change_limits(client: OperatorClient, **options: Any) -> None:
     """Change the limits or the window of the running operation."""
     if not _select_given(options):
         raise click.UsageError("pass at least one limit to change")
-    print_lines(format_status(await client.change_policy(_build_change(options))))
+    print_lines(format_status(await client.change_policy(await _build_change(client, options))))

@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Callable
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import asyncpg
@@ -20,6 +19,7 @@ from hitless.database.config import (
     LockTimeoutError,
     OutcomeUnknownError,
 )
+from hitless.linux.files import read_secret
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet
 
@@ -104,7 +104,7 @@ class Database:
 
     def __init__(self, config: DatabaseConfig) -> None:
         self._config = config
-        self._password = Path(config.password_file).read_text().strip()
+        self._password = read_secret(config.password_file)
         self._tls = config.authority and ssl.create_default_context(cafile=config.authority)
         self._primary: _Primary | None = None
         self._discovery: asyncio.Task[_Primary | str] | None = None

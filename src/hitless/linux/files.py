@@ -1,4 +1,4 @@
-"""Atomic, durable file replacement."""
+"""Atomic, durable file replacement, and files that hold a secret."""
 
 import os
 from pathlib import Path
@@ -20,6 +20,14 @@ def write_file(path: Path, content: bytes, *, mode: int = 0o600, sync: bool = Tr
         temporary_path.unlink(missing_ok=True)
     if sync:
         sync_directory(path.parent)
+
+
+def read_secret(path: str) -> str:
+    """Return the one line in `path`. The OSError for any other content does not quote it."""
+    secret = Path(path).read_text(encoding="utf-8-sig", errors="replace").strip()
+    if not secret or not secret.isprintable() or "\ufffd" in secret:
+        raise OSError(f"{path}: expected one line of printable UTF-8 text")
+    return secret
 
 
 def sync_directory(directory: Path) -> None:

@@ -20,7 +20,8 @@ REMEDIES: dict[PauseReason, str] = {
     " `hitless host defer HOST`; for a host that will not return, `hitless host remove HOST`.",
     "member_version_mismatch": "Run `hitless host defer --undo HOST` for a deferred host;"
     " otherwise `hitless node switch NODE --to RELEASE`, or remove the member.",
-    "insufficient_capacity": "Add a host to the pool, uncordon one, or free memory in it.",
+    "insufficient_capacity": "Add a host to the pool, free memory in it, or run"
+    " `hitless host uncordon HOST` for a host that `hitless host list` shows as cordoned.",
     "migration_not_converging": "Wait until the guest writes less, or allow throttling for its"
     " pool with `hitless resume --throttle POOL=0.4`.",
     "guest_not_migratable": "Have the tenant delete the guest, or run `hitless host defer HOST`.",

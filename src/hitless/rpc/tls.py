@@ -1,7 +1,9 @@
 """Mutual TLS. A certificate names a node (common name and DNS name) and a role (unit name)."""
 
+import contextlib
 import os
 import ssl
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -22,13 +24,24 @@ class Identity(NamedTuple):
     role: str
 
 
+@contextlib.contextmanager
+def name_files_in_errors(*paths: str) -> Iterator[None]:
+    """The ssl module reports a missing or invalid PEM file without its path."""
+    try:
+        yield
+    except OSError as error:
+        raise OSError(f"cannot load {' with '.join(paths)}: {error}") from None
+
+
 def create_context(config: TlsConfig, *, server_side: bool) -> ssl.SSLContext:
     """Return a TLS 1.3 context that requires a peer certificate from `config.authority`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(config.authority)
-    context.load_cert_chain(config.certificate, config.key)
+    with name_files_in_errors(config.authority):
+        context.load_verify_locations(config.authority)
+    with name_files_in_errors(config.certificate, config.key):
+        context.load_cert_chain(config.certificate, config.key)
     if server_side:
         context.num_tickets = 0
     # The convention of ssl.create_default_context, which lets an operator decode a capture.

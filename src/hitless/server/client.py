@@ -6,19 +6,20 @@ Every command is idempotent, so a request whose outcome is unknown is sent again
 import asyncio
 import ssl
 from collections.abc import AsyncIterator
-from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
+from hitless.linux.files import read_secret
 from hitless.orchestrator.driver import Member
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.records import Entry, Event, Heartbeat
 from hitless.orchestrator.status import HostStatus, ReleaseStatus, Status
 from hitless.placement.model import Host
 from hitless.protocol.node_api import NodeStatus
+from hitless.rpc.tls import name_files_in_errors
 from hitless.server.config import ClientConfig
 from hitless.server.messages import (
     ApplyRequest,
@@ -55,10 +56,15 @@ class OperatorClient:
         self._urls = [url.rstrip("/") for url in config.urls]
         self._retry_timeout_s = retry_timeout_s
         self._leader_url: str | None = None
-        token = Path(config.token_file).read_text().strip()
+        token = read_secret(config.token_file)
+        with name_files_in_errors(config.authority):
+            context = ssl.create_default_context(cafile=config.authority)
         self._http = httpx.AsyncClient(
-            verify=ssl.create_default_context(cafile=config.authority),
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+            verify=context,
+            headers={
+                b"Authorization": f"Bearer {token}".encode(),
+                b"Content-Type": b"application/json",
+            },
             timeout=_RESPONSE_TIMEOUT_S,
             trust_env=False,
         )

@@ -1,6 +1,8 @@
 """The operator's configuration file. `hitless server` reads `[server]`, the CLI `[client]`."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
+
+import msgspec
 
 from hitless.database.config import DatabaseConfig
 from hitless.orchestrator.hooks import HookKind
@@ -8,11 +10,13 @@ from hitless.protocol.configuration import Strict
 from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig
 
+HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://[^\s/]+/?$")]
+
 
 class User(Strict, frozen=True):
     name: str
     role: Literal["viewer", "operator"]
-    token_sha256: str
+    token_sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
 
 
 class Hook(Strict, frozen=True):
@@ -34,7 +38,7 @@ class Webhook(Strict, frozen=True):
 class ServerConfig(Strict, frozen=True):
     name: str
     listen: str  # HOST:PORT, HTTPS.
-    url: str  # How clients reach this server.
+    url: HttpsUrl  # How clients reach this server.
     tls: TlsConfig  # A certificate with the orchestrator role.
     journal: DatabaseConfig  # An existing database; the server creates its tables.
     release_key: str
@@ -46,7 +50,7 @@ class ServerConfig(Strict, frozen=True):
 
 
 class ClientConfig(Strict, frozen=True):
-    urls: tuple[str, ...]
+    urls: Annotated[tuple[HttpsUrl, ...], msgspec.Meta(min_length=1)]
     authority: str
     token_file: str
 

@@ -6,13 +6,13 @@ import hashlib
 import hmac
 import ssl
 import time
-from pathlib import Path
 from typing import Literal, NoReturn
 
 import httpx
 import msgspec
 import structlog
 
+from hitless.linux.files import read_secret
 from hitless.orchestrator import records
 from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
@@ -63,8 +63,8 @@ class WebhookSender:
 
     def __init__(self, webhook: Webhook, leadership: Leadership) -> None:
         self._name = webhook.name
-        self._url = Path(webhook.url_file).read_text(encoding="utf-8-sig").strip()
-        self._secret = Path(webhook.secret_file).read_text(encoding="utf-8-sig").strip().encode()
+        self._url = read_secret(webhook.url_file)
+        self._secret = read_secret(webhook.secret_file).encode()
         self._tls_context = ssl.create_default_context(cafile=webhook.authority or None)
         self._leadership = leadership
 

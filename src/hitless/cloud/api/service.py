@@ -3,7 +3,6 @@
 import gc
 import ssl
 from collections.abc import Mapping, Sequence
-from pathlib import Path
 
 from hitless.cloud.api import administration, groups, volumes
 from hitless.cloud.api.application import Application
@@ -13,6 +12,7 @@ from hitless.cloud.api.operation import Operation
 from hitless.cloud.api.rows import RowFormat
 from hitless.cloud.api.servers import Servers
 from hitless.cloud.service import ControlBase, adopt_listener
+from hitless.linux.files import read_secret
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 
@@ -25,7 +25,7 @@ class Api(ControlBase):
         features: Sequence[Operation],
     ) -> None:
         super().__init__(context)
-        admin_token = Path(self.control.admin_token_file).read_text().strip()
+        admin_token = read_secret(self.control.admin_token_file)
         if not admin_token:
             raise ConfigurationError(f"{self.control.admin_token_file}: the token is empty")
         self._servers = Servers(row_formats, self.config.network, self.control.storage_addresses)

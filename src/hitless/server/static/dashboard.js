@@ -3,6 +3,7 @@ import { drawChart, formatTime } from "./chart.js";
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const DENSE_HOST_COUNT = 600;
+const SPARSE_HOST_COUNT = 60;
 const MAX_BLOCKER_COUNT = 5;
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -76,10 +77,12 @@ function buildFleet(hosts) {
     if (!racks.has(host.rack)) racks.set(host.rack, createElement("div", ""));
     const cell = createElement("span", "host");
     cell.dataset.name = host.name;
+    cell.dataset.number = host.name.match(/\d{1,3}$/)?.[0] ?? "";
     cellsByName.set(host.name, cell);
     racks.get(host.rack).append(cell);
   }
-  getElement("fleet").className = hosts.length > DENSE_HOST_COUNT ? "dense" : "";
+  getElement("fleet").className =
+    hosts.length > DENSE_HOST_COUNT ? "dense" : hosts.length <= SPARSE_HOST_COUNT ? "sparse" : "";
   getElement("fleet").replaceChildren(...[...racks].map(([name, cells]) =>
     createElement("div", "rack", createElement("small", "", name), cells)));
 }
