@@ -15,7 +15,7 @@ import uvloop
 from hitless.protocol import supervision
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
-from hitless.rpc.channel import Channel
+from hitless.rpc.channel import Channel, close_descriptors
 from hitless.rpc.tasks import TaskSet
 
 _RECONNECT_INTERVAL_S = 0.05
@@ -147,6 +147,10 @@ class _Runner:
                 gc.freeze()  # Keeps full collections short once the service is in a data path.
             case "register" | "register_sole":
                 await self._service.register(sole=command.action == "register_sole")
+            case "start" if self._serving:  # A late import has completed meanwhile.
+                stored, self._received = self._received, {}
+                for entry in stored.values():
+                    close_descriptors(entry.descriptors)
             case "start":
                 stored, self._received = self._received, {}
                 self._held.update(stored)
