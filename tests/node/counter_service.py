@@ -58,11 +58,14 @@ class CounterService:
     async def export_state(self, channel, successor_release):
         self.fail_at("export")
         socket.send_fds(channel, [b"counter"], [self.descriptor])
+        self.fail_at("exported")
 
     async def import_state(self, channel):
         self.fail_at("import")
         channel.setblocking(True)
         _, [self.descriptor], _, _ = socket.recv_fds(channel, 100, 1)
+        if DEFECT == "slow_import":
+            await asyncio.sleep(1)
 
     def resume(self):
         self.fail_at("resume")
@@ -72,4 +75,6 @@ class CounterService:
         self.descriptor = None
 
 
+if DEFECT == "stop_at_launch":
+    os.kill(os.getpid(), signal.SIGSTOP)
 run_service(CounterService)

@@ -137,3 +137,27 @@ async def test_successor_has_the_normal_priority_once_it_is_idle(node):
     processes = (await node.client.get_status(node.name)).processes
     nice_values = [os.getpriority(os.PRIO_PROCESS, process.pid) for process in processes]
     assert nice_values == [os.getpriority(os.PRIO_PROCESS, 0)] * 6
+
+
+async def test_late_successor_does_not_adopt_the_state_twice(stopped_node):
+    node = stopped_node
+    await node.start(node.build_bundle("1", {"handed": "stop_at_exported"}))
+    await node.increment_counters()
+    outcome = await node.switch_to(node.build_bundle("2", {"handed": "slow_import"}), "up")
+    assert outcome.state == "succeeded"
+    assert "handed 2 start" not in node.read_events()
+    assert await node.increment_counters() == [2, 2, 2]
+
+
+async def test_switch_ignores_the_successor_of_another_release(node):
+    plain = {
+        "name": "restarted",
+        "roles": ["host"],
+        "command": ["sleep", "99"],
+        "readiness_command": ["true"],
+    }
+    await node.client.stage(node.name, node.build_bundle("2"))
+    await node.client.stage(node.name, node.build_bundle("3", components=[plain]))
+    await node.client.prepare(node.name, "2")
+    assert (await node.client.switch(node.name, "up", "3")).state == "succeeded"
+    assert get_releases(await node.wait_until_settled()) == {"restarted": "3"}

@@ -117,6 +117,11 @@ class ServiceProcess:
     def is_supervised(self) -> bool:
         return not self.record.component.readiness_command
 
+    @property
+    def has_unstored_descriptors(self) -> bool:
+        """An adopted process has not sent its store yet, so killing it would end its guests."""
+        return self.record.component.switch == "handoff" and not self.connected.is_set()
+
     def describe(self) -> str:
         record = self.record
         return f"{record.component.name} of release {record.release} (PID {record.pid})"
@@ -212,9 +217,9 @@ class ServiceProcess:
         if self.channel is not None:
             self.channel.receive_pending()  # Its last entries are needed for the recovery.
             self.channel.close()
-        self._path.unlink(missing_ok=True)
         self.exited.set()
         self.connected.set()  # Ends wait_until_connected.
         for command_id in list(self._replies):
             self.receive_reply(Reply(command_id, False, error=f"it {self.describe_exit()}"))
         self.on_exit()
+        self._path.unlink(missing_ok=True)  # After on_exit has recorded the pending retirement.

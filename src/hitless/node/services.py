@@ -17,6 +17,7 @@ from hitless.node.process import (
     get_record_directory,
 )
 from hitless.node.releases import ReleaseStore, StagedRelease
+from hitless.node.retirements import PendingRetirements
 from hitless.node.supervisor import ProcessSupervisor, Supervisor
 from hitless.node.systemd import SystemdSupervisor
 from hitless.protocol import supervision
@@ -142,10 +143,12 @@ class Services:
         directory.mkdir(exist_ok=True)
         processes = []
         for path in directory.glob("*.json"):
+            record = msgspec.json.decode(path.read_bytes(), type=ProcessRecord)
             try:
-                record = msgspec.json.decode(path.read_bytes(), type=ProcessRecord)
                 processes.append(ServiceProcess(record, path))
             except (ProcessLookupError, FileNotFoundError):
+                if not record.component.readiness_command:
+                    PendingRetirements(self._config, record.component.name).add(record.incarnation)
                 path.unlink()
         for process in sorted(processes, key=lambda item: item.record.start_time):
             name = process.record.component.name
@@ -157,12 +160,14 @@ class Services:
         return processes
 
     def _settle(self, supervisor: ProcessSupervisor, selected_release: str | None) -> None:
-        """Decide which adopted process serves. One that is silent may only be stopped."""
+        """Decide which adopted process serves. A silent one counts until its Hello denies it."""
         silent = [item for item in supervisor.processes if not item.connected.is_set()]
         if supervisor.get_serving() is None and silent:
             silent[0].phase = "serving"
         serving = supervisor.get_serving()
-        name = serving.record.release if serving is not None else selected_release
+        name = selected_release
+        if serving is not None and (serving.connected.is_set() or not serving.is_supervised):
+            name = serving.record.release
         supervisor.release = self._releases.staged.get(name or "", supervisor.release)
 
     def _listen(self) -> None:
@@ -186,12 +191,26 @@ class Services:
             if isinstance(hello, supervision.Hello) and isinstance(supervisor, ProcessSupervisor):
                 for process in supervisor.processes:
                     if process.record.incarnation == hello.incarnation:
-                        process.channel = channel
-                        if hello.serving and process.phase == "starting":
-                            process.phase = "serving"
-                        channel.on_message = functools.partial(_receive, supervisor, process)
+                        self._attach(supervisor, process, channel, hello)
                         return
         channel.close()  # An unknown process was never activated, and exits on this.
+
+    def _attach(
+        self,
+        supervisor: ProcessSupervisor,
+        process: ServiceProcess,
+        channel: Channel,
+        hello: supervision.Hello,
+    ) -> None:
+        if process.phase == "serving" and not hello.serving:
+            channel.close()  # It was silent because it was starting. It exits, and is replaced.
+            return
+        if hello.serving and process.phase in ("starting", "serving"):
+            process.phase = "serving"
+            if process is supervisor.get_serving():
+                supervisor.release = self._releases.get_release(process.record.release)
+        process.channel = channel
+        channel.on_message = functools.partial(_receive, supervisor, process)
 
 
 def _receive(

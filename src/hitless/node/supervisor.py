@@ -11,6 +11,7 @@ from hitless.node.descriptors import DescriptorStore
 from hitless.node.handoff import hand_off
 from hitless.node.process import ServiceError, ServiceProcess
 from hitless.node.releases import StagedRelease
+from hitless.node.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component
 from hitless.protocol.node_api import ProcessStatus
@@ -85,7 +86,7 @@ class ProcessSupervisor:
         self._config = config
         self._name = name
         self._successor: ServiceProcess | None = None
-        self._unretired: set[str] = set()  # Exited incarnations that may still be registered.
+        self._retirements = PendingRetirements(config, name)
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._tasks = TaskSet()
@@ -99,7 +100,7 @@ class ProcessSupervisor:
                 _log.warning("%s %s", process.describe(), process.describe_exit())
             self.processes.remove(process)
             if process.is_supervised:
-                self._unretired.add(process.record.incarnation)
+                self._retirements.add(process.record.incarnation)
             self._changed.set()
 
         self.processes.append(process)
@@ -131,6 +132,7 @@ class ProcessSupervisor:
     async def prepare(self, release: StagedRelease, warm_up_nice: int = _WARM_UP_NICE) -> None:
         """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
         if release.components[self._name].readiness_command:
+            await self.discard_successor()  # One of another release must not be activated.
             return  # Such a service has no idle state.
         if self._successor is not None and self._successor.record.release == release.name:
             with contextlib.suppress(ServiceError):
@@ -143,7 +145,7 @@ class ProcessSupervisor:
         successor, self._successor = self._successor, None
         if successor is not None:
             await successor.kill()
-            self._unretired.discard(successor.record.incarnation)  # It never registered.
+            self._retirements.discard(successor.record.incarnation)  # It never registered.
 
     async def switch(self, release: StagedRelease) -> float | None:
         await self.prepare(release, warm_up_nice=0)
@@ -185,7 +187,7 @@ class ProcessSupervisor:
             if predecessor is not None:
                 await run_pre_stop_command(self.release, self._name)
                 await predecessor.stop()
-                self._unretired.discard(predecessor.record.incarnation)  # register_sole does it.
+                self._retirements.discard(predecessor.record.incarnation)  # register_sole does it.
             successor = successor or await self._launch(release)
             await self._activate(successor, release, sole=True)
         elif method == "socket_pass":
@@ -234,7 +236,7 @@ class ProcessSupervisor:
                 await process.call("prepare", timeout_s)
             except ServiceError:
                 await process.kill()
-                self._unretired.discard(process.record.incarnation)
+                self._retirements.discard(process.record.incarnation)
                 raise
             process.set_nice(0)
             process.phase = "idle"
@@ -272,12 +274,12 @@ class ProcessSupervisor:
             await self._activate(await self._launch(self.release), self.release, sole=True)
 
     async def _retire_exited(self) -> None:
-        for incarnation in list(self._unretired):
+        for incarnation in list(self._retirements.incarnations):
             if (serving := self.get_serving()) is None or not serving.is_supervised:
                 return
             with contextlib.suppress(ServiceError):  # _keep_serving tries again.
                 await serving.call("retire_peer", PING_TIMEOUT_S, incarnation)
-                self._unretired.discard(incarnation)
+                self._retirements.discard(incarnation)
 
     async def _keep_serving(self) -> None:
         await self._stop_leftovers()
@@ -316,7 +318,7 @@ class ProcessSupervisor:
             serving = self.get_serving()
             if serving is not suspect:
                 missed_count, suspect = 0, serving
-            if serving is None or not serving.is_supervised:
+            if serving is None or not serving.is_supervised or serving.has_unstored_descriptors:
                 await asyncio.sleep(interval_s)
                 continue
             ping = serving.send_command("ping")

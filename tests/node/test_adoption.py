@@ -1,0 +1,64 @@
+"""A node agent that restarts while its services are starting, stopped or exiting."""
+
+import asyncio
+import os
+import signal
+
+from tests.support.waiting import wait_until
+
+
+async def list_processes(node, release):
+    status = await node.client.get_status(node.name)
+    return [process for process in status.processes if process.release == release]
+
+
+async def test_process_that_exited_without_a_node_agent_is_retired(node):
+    """Otherwise it stays registered, and blocks the activation or the rollback."""
+    switch = asyncio.create_task(
+        node.switch_to(node.build_bundle("2", {"handed": "slow_register"}), "up")
+    )
+    await wait_until(lambda: "handed 2 register sole=False" in node.read_events())
+    [successor] = [item for item in await list_processes(node, "2") if item.component == "handed"]
+    node.kill_agent()
+    await asyncio.gather(switch, return_exceptions=True)
+    os.kill(successor.pid, signal.SIGKILL)
+    await wait_until(lambda: not os.path.exists(f"/proc/{successor.pid}"))
+    await node.start()
+    expected_event = f"handed 1 retire {successor.incarnation}"
+    await wait_until(lambda: expected_event in node.read_events(), timeout_s=10)
+
+
+async def test_silent_successor_is_not_adopted_as_the_serving_process(node):
+    predecessor = (await node.wait_until_settled())["restarted"]
+    await node.client.stage(node.name, node.build_bundle("2", {"restarted": "stop_at_launch"}))
+    preparation = asyncio.create_task(node.client.prepare(node.name, "2"))
+
+    async def find_stopped_successor():
+        for process in await list_processes(node, "2"):
+            with open(f"/proc/{process.pid}/stat") as file:
+                if file.read().rpartition(")")[2].split()[0] == "T":
+                    return process
+        return None
+
+    successor = await wait_until(find_stopped_successor)
+    node.kill_agent()
+    await asyncio.gather(preparation, return_exceptions=True)
+    os.kill(predecessor.pid, signal.SIGKILL)
+    await node.start()
+    os.kill(successor.pid, signal.SIGCONT)
+    await wait_until(lambda: node.read_events().count("restarted 1 start") == 2, timeout_s=10)
+    assert (await node.wait_until_settled())["restarted"].release == "1"
+
+
+async def test_stopped_process_with_the_only_descriptors_is_not_killed(node):
+    await node.increment_counters()
+    processes = await node.wait_until_settled()
+    node.kill_agent()
+    os.kill(processes["handed"].pid, signal.SIGSTOP)
+    await node.start()
+    await asyncio.sleep(3)  # Longer than the watchdog's timeout.
+    assert await node.wait_until_settled() == processes
+    os.kill(processes["handed"].pid, signal.SIGCONT)
+    await asyncio.sleep(1)  # It reconnects, and no missed ping from before counts.
+    assert await node.wait_until_settled() == processes
+    assert await node.increment_counters() == [2, 2, 2]
