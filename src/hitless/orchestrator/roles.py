@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 
 import msgspec
 
@@ -112,6 +113,8 @@ class RoleRunner:
         if self._queue and (not canaries or self._queue[0].name in canaries):
             if not context.may_start:
                 return None
+            if not canaries and (drain := await self._select_early_drain(full_racks)):
+                return drain
             self._preparer.look_ahead(self._queue, with_baselines=True)
             for node in self._queue:
                 if canaries and node.name not in canaries:
@@ -146,6 +149,17 @@ class RoleRunner:
             return []
         pending = {node.name for node in self._queue} | self._drain_nodes.keys()
         return [name for name in operation.policy.canary_hosts if name in pending]
+
+    async def _select_early_drain(self, full_racks: set[str]) -> NodePlan | None:
+        """In the last wave drains go first: they take longest, and creates use up spare memory."""
+        if not (self._drain_nodes and self._waves.is_last_wave):
+            return None
+        planner, name = self._context.drain_planner, None
+        with contextlib.suppress(BlockedError):  # Reported once no other host is left.
+            name = await call_with_retry(
+                lambda: planner.select_host(self._drain_scopes, full_racks)
+            )
+        return self._drain_nodes[name] if name else None
 
     async def _select_drain(
         self, candidates: dict[str, DrainScope], full_racks: set[str]

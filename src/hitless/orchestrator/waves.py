@@ -16,12 +16,16 @@ class Waves:
         self._soak_lock = asyncio.Lock()  # Several roles can run guests.
         self._extra_host_count = 0
 
+    @property
+    def is_last_wave(self) -> bool:
+        operation = self._context.operation
+        return operation.wave_index >= len(operation.plan.wave_sizes) - 1
+
     def count_free_slots(self, hosts_in_maintenance: int) -> float:
         operation = self._context.operation
-        sizes = operation.plan.wave_sizes
-        if operation.wave_index >= len(sizes) - 1:
+        if self.is_last_wave:
             return float("inf")
-        size = sizes[operation.wave_index] + self._extra_host_count
+        size = operation.plan.wave_sizes[operation.wave_index] + self._extra_host_count
         return size - len(operation.completed_hosts) - hosts_in_maintenance
 
     async def finish_wave(self) -> None:

@@ -276,3 +276,11 @@ def test_a_manual_drain_that_cannot_finish_moves_nothing():
 
     migrator = run_virtual(drain_host())
     assert (migrator.unfinished, migrator.finished) == ({}, {})
+
+
+def test_the_last_wave_drains_before_it_switches():
+    scenario = build_scenario(12, fleet={"reboot_required_ranges": [[0, 1]]})
+    simulation, _ = run_passing_simulation(scenario)
+    starts = list_records(simulation, records.MaintenanceStarted)
+    strategies = [start.strategy for start in starts if start.runs_guests]
+    assert strategies == ["switch"] * 6 + ["reboot"] * 2 + ["switch"] * 4
