@@ -1,0 +1,45 @@
+# Simulator
+
+## Problem
+
+Morrow's drain moves 140 TiB in six hours, and crash safety needs thousands of runs. Neither fits
+real processes. A separate model of the planner would test the model, so the production
+`Orchestrator` runs unchanged on an asyncio loop whose `select` advances the clock.
+
+## Decisions
+
+- **Requests outlive their sender.** Each write is its own task. Cancelling the call together with
+  the leader would have hidden the dangerous case: a request that lands after the next leader has
+  acted.
+- **Reads are not fenced**, as in the built-in driver, so a stale leader sees a live cloud until it
+  writes.
+- **Links are shared by max-min fairness, not by the admitted rates.** The engine does not pace, and
+  a policy that overcommits a link has to pay for it.
+- **The checker keeps its own books.** Tests break anti-affinity, cordons, bandwidth admission, the
+  drain, the host limit and a node's step memory, and each must be reported.
+- **Triggers are the lab's own** (`lab/faults/schedule.py`), so a scenario means the same in both.
+
+## Calibration
+
+The first guesses gave 35.5 s for `drain-serial.toml`, against 40.9 s with real processes (45.6 s at
+a load average of 100). The journals showed where: a drain took 3.14 s instead of 2.55 s, and a
+control node's switch 0.31 s instead of 0.06 s. Migration set-up went from 0.15 to 0.3 s, clean-up
+from 0.1 to 0.12 s and the service start from 1.0 to 1.1 s, which gave 39.7 s. Nothing was fitted
+after that; `docs/simulator.md` has the other runs.
+
+## What the schedules found
+
+No duplicate, skipped or misordered effect in the executor. The first 2,000 random schedules had 42
+failures, all one mistake in the model: it required an acknowledgement from a rebooting host for a
+cap that had not changed. They also showed a stale leader logging its closed journal as failed
+steps.
+
+## Regressions
+
+| Report | Test in `tests/orchestrator/drain/test_drains.py` |
+|---|---|
+| apache/cloudstack#12045 | `test_replans_when_a_destination_is_cordoned` |
+| harvester/harvester#9595 | `test_keeps_the_cordon_while_a_draining_host_is_silent` |
+| harvester/harvester#8147 | `test_a_failed_migration_leaves_no_constraint` |
+| harvester/harvester#11248 | `test_pauses_without_copying_until_a_busy_guest_slows` |
+| apache/cloudstack#14026 | `test_a_repeated_drain_migrates_each_guest_once` |
