@@ -165,6 +165,20 @@ async def test_member_replaced_by_a_delayed_registration_registers_again(databas
     await wait_until(lambda: database.fetch("SELECT FROM members WHERE incarnation = 'host-0:a'"))
 
 
+async def test_refused_member_registers_after_a_rollback(database, create_link):
+    """As on a host that starts the old release from an old disk after the activation."""
+    await run(database, cap.move_cap, 2)
+    link = create_link(build_registration(1))
+    registration = asyncio.create_task(link.register_when_admitted())
+    await wait_until(lambda: link.state.floor == 2)
+    assert not (await asyncio.wait([registration], timeout=1))[0]
+    assert await database.fetch("TABLE members") == []
+    await run(database, cap.move_cap, 1)
+    await run(database, cap.lower_floor)
+    await asyncio.wait_for(registration, 30)
+    assert await link.call(Report()) == 1
+
+
 async def test_certificate_cannot_register_another_node(create_link):
     with pytest.raises(RegistrationRefusedError, match="not one of node host-0"):
         await create_link(build_registration(1, node="host-1")).register(sole=True)

@@ -86,11 +86,12 @@ class AgentBase(_ServiceBase):
         await wait_for_event(self.link.state_known, self.conductor_wait_s)
 
     async def register(self, *, sole: bool) -> None:
-        registration = self.tasks.spawn(self.link.register(sole=sole))
-        await asyncio.wait([registration], timeout=self.conductor_wait_s if sole else None)
         # A refusal stops only a successor: otherwise nothing else would serve the guests.
-        if not sole:
-            registration.result()
+        if sole:
+            registration = self.tasks.spawn(self.link.register_when_admitted())
+            await asyncio.wait([registration], timeout=self.conductor_wait_s)
+        else:
+            await self.link.register(sole=False)
 
 
 class ControlBase(_ServiceBase):

@@ -78,6 +78,17 @@ class Member:
         self._apply_state(await retry_until_answered(lambda: self._registry.register(registration)))
         self._registered = True
 
+    async def register_when_admitted(self) -> None:
+        """Register as the sole process. After a refusal, retry with each new version state."""
+        while not self.fenced.is_set():
+            epoch = self._state.epoch
+            try:
+                return await self.register(sole=True)
+            except RegistrationRefusedError as error:
+                _log.error("registration refused: %s", error)
+            while self._state.epoch == epoch and not self.fenced.is_set():
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
     async def retire_peer(self, incarnation: str) -> None:
         retirement = Retirement(self.registration.node.name, incarnation)
         await retry_until_answered(lambda: self._registry.retire(retirement))
