@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import asyncpg
 import msgspec
@@ -82,6 +83,13 @@ async def test_write_behind_a_lock_is_refused_with_a_known_outcome(database):
         with pytest.raises(DatabaseUnavailableError, match="lock timeout"):
             await database.execute("INSERT INTO items VALUES (1)")
     assert await database.fetch("TABLE items") == []
+
+
+async def test_silent_server_is_reported_with_a_cause(database_config):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(DatabaseUnavailableError, match=f"{address}: timeout"):
+            await Database(database_config)._connect(address)
 
 
 async def test_statement_error_reaches_the_caller(database):

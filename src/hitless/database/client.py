@@ -263,7 +263,7 @@ class Database:
                 max_cached_statement_lifetime=0,
             )
         except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
-            raise DatabaseUnavailableError(f"{address}: {error or 'timeout'}") from error
+            raise DatabaseUnavailableError(f"{address}: {str(error) or 'timeout'}") from error
         connection.add_log_listener(_terminate_if_unreplicated)
         return connection
 
