@@ -5,7 +5,7 @@ comes first in the lock order. Reading operations take no lock.
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import Literal, NamedTuple, Protocol
+from typing import Literal, Protocol
 
 import msgspec
 
@@ -27,12 +27,6 @@ class Move(Protocol):
     def source(self) -> str: ...
     @property
     def destination(self) -> str: ...
-
-
-class GuestAddress(NamedTuple):
-    guest_id: str
-    floating_address: str
-    host: str
 
 
 # A network or control node learns of its drain through a new route revision, and reports that
@@ -57,10 +51,6 @@ WHERE id = ANY ($1) AND state = 'running' AND NOT deleted AND migration_id IS NU
 _INSERT_MIGRATION_SQL = """
 WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $2)
 INSERT INTO migrations (id, guest_id, source, destination) VALUES ($1, $2, $3, $4)"""
-
-_ADDRESSES_SQL = """
-SELECT id::text, host(floating_address), host FROM guests
-WHERE state = 'running' AND unrouted_since IS NULL AND NOT deleted"""
 
 _IS_DRAINED_SQL = """
 SELECT cordons <> '{}' AND applied_route_revision >= coalesce(drain_route_revision, -1)
@@ -208,28 +198,6 @@ async def remove_host(connection: Connection, host: str, *, powered_off: bool) -
         await migrations.complete_confirmed_migrations(change)  # If it was a network node.
         change.notified_hosts.add(host)
         return guest_ids
-
-
-async def list_guest_addresses(connection: Connection, host: str) -> list[GuestAddress]:
-    """Return the running guests of `host`."""
-    rows = await connection.fetch(f"{_ADDRESSES_SQL} AND host = $1", host)
-    return [GuestAddress(*row) for row in rows]
-
-
-async def sample_guest_addresses(connection: Connection, count: int) -> list[GuestAddress]:
-    rows = await connection.fetch(f"{_ADDRESSES_SQL} ORDER BY random() LIMIT $1", count)
-    return [GuestAddress(*row) for row in rows]
-
-
-async def find_guest_addresses(
-    connection: Connection, guest_ids: Collection[str]
-) -> list[GuestAddress]:
-    """Return those of `guest_ids` that are not deleted, including any that exited."""
-    sql = (
-        "SELECT id::text, host(floating_address), host FROM guests"
-        " WHERE id = ANY ($1) AND NOT deleted AND host IS NOT NULL"
-    )
-    return [GuestAddress(*row) for row in await connection.fetch(sql, list(guest_ids))]
 
 
 async def is_drained(connection: Connection, node: str) -> bool:

@@ -9,12 +9,13 @@ import httpx
 import msgspec
 
 from hitless.cloud.checks import ATTACHMENTS_QUERY, FLOWS_QUERY, GUESTS_QUERY, CheckReply
+from hitless.cloud.store import probes
 from hitless.database.client import Database
 from hitless.drivers.ping import find_silent
 from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
 
-SAMPLE_SIZE = 100  # Guests that stand for a node that has none of its own.
+SAMPLE_SIZE = 100  # Guests to probe for a node that runs none.
 PROBE_TIMEOUT_S = 1.0
 API_TIMEOUT_S = 5.0
 _BASELINE_TIMEOUT_S = 0.25
@@ -30,15 +31,6 @@ _QUERIES_BY_ROLE = {
     },
     "network": {"network_agent": FLOWS_QUERY},
 }
-_PROBED_GUESTS_SQL = """
-SELECT id::text, host(floating_address), rules_revision FROM guests
-WHERE state = 'running' AND NOT deleted"""
-
-
-class _ProbedGuest(msgspec.Struct, array_like=True):
-    guest_id: str
-    address: str
-    rules_revision: int
 
 
 class Checks:
@@ -52,11 +44,9 @@ class Checks:
 
     async def record_baseline(self, node: str, role: str) -> bytes:
         if role == "host":
-            rows = await self._database.fetch(f"{_PROBED_GUESTS_SQL} AND host = $1", node)
+            guests = await probes.list_guests(self._database, node)
         else:
-            sql = f"{_PROBED_GUESTS_SQL} ORDER BY random() LIMIT {SAMPLE_SIZE}"
-            rows = await self._database.fetch(sql)
-        guests = [_ProbedGuest(*row) for row in rows]
+            guests = await probes.sample_guests(self._database, SAMPLE_SIZE)
         silent = await find_silent([guest.address for guest in guests], 1, _BASELINE_TIMEOUT_S)
         silent = await find_silent(silent, 1, _BASELINE_TIMEOUT_S)
         return msgspec.json.encode([guest for guest in guests if guest.address not in silent])
@@ -65,7 +55,7 @@ class Checks:
         queries = _QUERIES_BY_ROLE.get(role, {}).items()
         results = await asyncio.gather(
             self._probe_guests(
-                node, msgspec.json.decode(baseline or b"[]", type=list[_ProbedGuest])
+                node, msgspec.json.decode(baseline or b"[]", type=list[probes.ProbedGuest])
             ),
             *(self._ask_agent(node, component, name) for component, name in queries),
         )
@@ -96,14 +86,14 @@ class Checks:
         problems = msgspec.msgpack.decode(reply, type=CheckReply).problems
         return [Blocker("step_failed", subject, f"check {name}: {item}") for item in problems[:5]]
 
-    async def _probe_guests(self, node: str, guests: list[_ProbedGuest]) -> list[Blocker]:
+    async def _probe_guests(self, node: str, guests: list[probes.ProbedGuest]) -> list[Blocker]:
         # Most guests that are silent were deleted since the baseline, so ask early.
         silent = await find_silent([guest.address for guest in guests], 1, PROBE_TIMEOUT_S / 20)
-        guests = await self._select_unchanged(guests, silent)
+        guests = await self._select_pingable(guests, silent)
         for _ in range(_CONFIRMATION_ROUND_COUNT):
             addresses = [guest.address for guest in guests]
             silent = await find_silent(addresses, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S)
-            guests = await self._select_unchanged(guests, silent)
+            guests = await self._select_pingable(guests, silent)
         return [
             Blocker(
                 "guest_probe_failed",
@@ -113,20 +103,8 @@ class Checks:
             for guest in guests[:5]
         ]
 
-    async def _select_unchanged(
-        self, guests: list[_ProbedGuest], addresses: Collection[str]
-    ) -> list[_ProbedGuest]:
-        """Keep the guests at `addresses` that their tenants neither deleted nor closed to ICMP."""
-        guests = [guest for guest in guests if guest.address in addresses]
-        if not guests:
-            return []
-        rows = await self._database.fetch(
-            "SELECT id::text FROM guests"
-            " JOIN unnest($1::uuid[], $2::bigint[]) AS probed(id, revision) USING (id)"
-            " WHERE NOT deleted AND (rules_revision = revision OR rules @> $3::text::jsonb)",
-            [guest.guest_id for guest in guests],
-            [guest.rules_revision for guest in guests],
-            '[{"protocol": "icmp", "source_network": "0.0.0.0/0"}]',
-        )
-        guest_ids = {row[0] for row in rows}
-        return [guest for guest in guests if guest.guest_id in guest_ids]
+    async def _select_pingable(
+        self, guests: list[probes.ProbedGuest], addresses: Collection[str]
+    ) -> list[probes.ProbedGuest]:
+        selected = [guest for guest in guests if guest.address in addresses]
+        return await probes.filter_pingable(self._database, selected)
