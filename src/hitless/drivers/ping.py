@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import secrets
 import socket
-import struct
 from collections.abc import Collection
 
+from hitless.linux.packets import compute_checksum
 from hitless.rpc.tasks import wait_for_event
 
 _ECHO_REPLY, _ECHO_REQUEST = 0, 8
@@ -14,8 +14,8 @@ _HEADER_BYTES = 8
 
 
 def _build_request(payload: bytes) -> bytes:
-    total = (_ECHO_REQUEST << 8) + sum(struct.unpack(f"!{len(payload) // 2}H", payload))
-    return struct.pack("!BBHHH", _ECHO_REQUEST, 0, 0xFFFF - total % 0xFFFF, 0, 0) + payload
+    kind, body = bytes((_ECHO_REQUEST, 0)), bytes(4) + payload  # Identifier and sequence are 0.
+    return kind + compute_checksum(kind + body) + body
 
 
 async def find_silent(addresses: Collection[str], probe_count: int, timeout_s: float) -> set[str]:

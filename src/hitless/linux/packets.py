@@ -37,7 +37,7 @@ def build_tcp_segment(
     header = _TCP_HEADER.pack(source[1], destination[1], *numbers, 5 << 4, flags, window)
     addresses = socket.inet_aton(source[0]) + socket.inet_aton(destination[0])
     pseudo_header = addresses + struct.pack("!HH", socket.IPPROTO_TCP, 20 + len(payload))
-    checksum = _compute_checksum(pseudo_header + header + payload + bytes(len(payload) % 2))
+    checksum = compute_checksum(pseudo_header + header + payload + bytes(len(payload) % 2))
     return _build_packet(socket.IPPROTO_TCP, addresses, header + checksum + bytes(2) + payload)
 
 
@@ -77,9 +77,9 @@ def _get_tcp_segment(packet: bytes) -> bytes:
 
 def _build_packet(protocol: int, addresses: bytes, payload: bytes) -> bytes:
     header = struct.pack("!BBHIBB", 0x45, 0, 20 + len(payload), 0, 64, protocol)
-    return header + _compute_checksum(header + addresses) + addresses + payload
+    return header + compute_checksum(header + addresses) + addresses + payload
 
 
-def _compute_checksum(content: bytes) -> bytes:
+def compute_checksum(content: bytes) -> bytes:
     # 2**16 is 1 modulo 0xFFFF, so this is the negated one's-complement sum of the 16-bit words.
     return (-int.from_bytes(content) % 0xFFFF).to_bytes(2)

@@ -16,7 +16,7 @@ from hitless.protocol import supervision
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
 from hitless.rpc.channel import Channel, close_descriptors
-from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tasks import TaskSet, wait_for_descriptor
 
 _RECONNECT_INTERVAL_S = 0.05
 _CONCURRENT_ACTIONS = ("ping", "query", "retire_peer")
@@ -48,15 +48,6 @@ def _take_token(token: int) -> bool:
         return False
     finally:
         os.close(token)
-
-
-async def _wait_until_readable(channel: socket.socket) -> None:
-    loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(channel.fileno(), readable.set)
-    try:
-        await readable.wait()
-    finally:
-        loop.remove_reader(channel.fileno())
 
 
 class _Runner:
@@ -179,7 +170,7 @@ class _Runner:
             try:
                 async with asyncio.timeout(supervision.EXPORT_TIMEOUT_S):
                     await self._get_handoff_service().export_state(channel, successor_release)
-                    await _wait_until_readable(channel)  # The successor closes its end.
+                    await wait_for_descriptor(channel.fileno())  # The successor closes its end.
             finally:
                 self._settle_handoff(token)
 

@@ -44,6 +44,16 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
     return event.is_set()
 
 
+async def wait_for_descriptor(descriptor: int, *, writable: bool = False) -> None:
+    """Return once `descriptor` is readable, or with `writable` once it is writable."""
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    (loop.add_writer if writable else loop.add_reader)(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        (loop.remove_writer if writable else loop.remove_reader)(descriptor)
+
+
 class Signal:
     """Wakes everything that is waiting at the time of `notify`."""
 

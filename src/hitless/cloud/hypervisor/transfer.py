@@ -1,22 +1,13 @@
 """Awaitable transfers of bytes and descriptors over a non-blocking SOCK_SEQPACKET socket."""
 
-import asyncio
 import socket
 from collections.abc import Sequence
 
 from hitless.rpc import channel as messages
+from hitless.rpc.tasks import wait_for_descriptor
 
 _CHUNK_BYTES = 64 << 10
 _MORE, _LAST = b"\0", b"\1"
-
-
-async def _wait_until_ready(connection: socket.socket, *, writable: bool) -> None:
-    loop, ready = asyncio.get_running_loop(), asyncio.Event()
-    (loop.add_writer if writable else loop.add_reader)(connection.fileno(), ready.set)
-    try:
-        await ready.wait()
-    finally:
-        (loop.remove_writer if writable else loop.remove_reader)(connection.fileno())
 
 
 async def send_message(
@@ -27,7 +18,7 @@ async def send_message(
             socket.send_fds(connection, [payload], descriptors)
             return
         except BlockingIOError:
-            await _wait_until_ready(connection, writable=True)
+            await wait_for_descriptor(connection.fileno(), writable=True)
 
 
 async def receive_message(connection: socket.socket) -> tuple[bytes, list[int]]:
@@ -35,7 +26,7 @@ async def receive_message(connection: socket.socket) -> tuple[bytes, list[int]]:
         try:
             return messages.receive_message(connection)
         except BlockingIOError:
-            await _wait_until_ready(connection, writable=False)
+            await wait_for_descriptor(connection.fileno())
 
 
 async def send_record(
