@@ -156,12 +156,15 @@ async def test_report_names_the_actor_and_escapes_controls(lab):
 
 async def test_every_route_needs_a_token_and_commands_need_an_operator(lab):
     url = await find_leader_url(lab)
-    async with create_http_client(lab, None) as nobody, create_http_client(lab, "viewer") as viewer:
-        paths = (await nobody.get(f"{url}/openapi.json")).json()["paths"]
+    async with (
+        create_http_client(lab, None) as anonymous,
+        create_http_client(lab, "viewer") as viewer,
+    ):
+        paths = (await anonymous.get(f"{url}/openapi.json")).json()["paths"]
         forbidden = set()
         for path, operations in paths.items():
             for method in operations:
-                assert (await nobody.request(method, url + path)).status_code == 401
+                assert (await anonymous.request(method, url + path)).status_code == 401
                 if (
                     method != "get"
                     and (await viewer.request(method, url + path)).status_code == 403

@@ -57,10 +57,10 @@ async def test_no_append_of_the_old_leader_lands_after_a_takeover(store):
 async def test_lease_is_taken_only_after_renewals_stop(store):
     epoch = await election.win_election(store, "a")
     renewing = asyncio.create_task(election.LeaseKeeper(store, epoch).run())
-    rivals = [asyncio.create_task(election.win_election(store, name)) for name in "bc"]
-    assert not (await asyncio.wait(rivals, timeout=election.LEASE_S + 1))[0]
+    candidates = [asyncio.create_task(election.win_election(store, name)) for name in "bc"]
+    assert not (await asyncio.wait(candidates, timeout=election.LEASE_S + 1))[0]
     renewing.cancel()
-    [winner], [loser] = await asyncio.wait(rivals, return_when=asyncio.FIRST_COMPLETED)
+    [winner], [loser] = await asyncio.wait(candidates, return_when=asyncio.FIRST_COMPLETED)
     loser.cancel()
     assert winner.result() == epoch + 1
     with pytest.raises(StaleEpochError):

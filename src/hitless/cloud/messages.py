@@ -3,7 +3,7 @@
 A `Watch` request is answered as soon as the revision exceeds `after_revision`, or after
 `WATCH_TIMEOUT_S` with the same revision and no entries. It needs no registration, so an idle
 successor can load its state ahead. Removal is always explicit: an entry stays, marked, until the
-agent has reported it gone. Absence from a reply never deletes anything.
+agent has reported its removal. Absence from a reply never deletes anything.
 """
 
 from typing import Literal

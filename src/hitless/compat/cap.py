@@ -11,7 +11,7 @@ from hitless.database.client import Connection
 
 
 class VersionChangeRefusedError(Exception):
-    """`members` holds the node and the component of each member that is in the way."""
+    """`members` holds the node and the component of each member that blocks the change."""
 
     def __init__(self, message: str, members: list[tuple[str, str]] | None = None) -> None:
         super().__init__(message)

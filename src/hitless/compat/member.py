@@ -108,9 +108,9 @@ class Member:
                 lambda: self._registry.send_heartbeat(self._build_heartbeat())
             )
             self._apply_state(reply.state)
-            if reply.standing == "fenced":
+            if reply.status == "fenced":
                 self._fence("an operator removed this member")
-            elif reply.standing == "unregistered" and was_registered:
+            elif reply.status == "unregistered" and was_registered:
                 await self._register_again()
             if self._get_acknowledged_epoch() < self._state.epoch:
                 await self._unpinned.wait(HEARTBEAT_INTERVAL_S)

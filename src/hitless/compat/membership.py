@@ -49,7 +49,7 @@ class Heartbeat(Strict, frozen=True):
 
 class HeartbeatReply(Strict, frozen=True):
     state: VersionState
-    standing: Literal["registered", "unregistered", "fenced"]
+    status: Literal["registered", "unregistered", "fenced"]
 
 
 class Retirement(Strict, frozen=True):

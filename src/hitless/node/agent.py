@@ -68,7 +68,7 @@ class NodeAgent:
         asyncio.get_running_loop().set_default_executor(executor)
         context = create_context(self._config.tls, server_side=True)
         listener = socket.create_server(split_address(self._config.listen))
-        self._settle_steps()
+        self._resolve_running_steps()
         await self._services.start(self._choose_selection())
         try:
             self._state.append(Selection(self._services.get_selection()))
@@ -77,7 +77,7 @@ class NodeAgent:
         await serve(listener, self._handle_frame, context)
         await notify_ready()
 
-    def _settle_steps(self) -> None:
+    def _resolve_running_steps(self) -> None:
         """Give an outcome to each step that the previous node agent left running."""
         for record in list(self._state.steps.values()):
             if record.outcome.state != "running":

@@ -11,8 +11,8 @@ from hitless.protocol.supervision import HANDOFF_TIMEOUT_S, Reply
 
 
 class HandoffResult(NamedTuple):
-    survivor: ServiceProcess
-    serving: bool  # Otherwise the survivor must recover from the descriptor store.
+    owner: ServiceProcess  # Of the state; the other process was killed.
+    serving: bool  # Otherwise the owner must recover from the descriptor store.
     duration_ms: float
     detail: str
 

@@ -61,7 +61,7 @@ class Services:
         )
         for name, supervisor in self.supervisors.items():
             if isinstance(supervisor, ProcessSupervisor):
-                self._settle(supervisor, selection.get(name))
+                self._select_serving_process(supervisor, selection.get(name))
         for name, release in selection.items():
             if name not in self.supervisors and release in self._releases.staged:
                 self._add_supervisor(name, self._releases.staged[release])
@@ -159,7 +159,9 @@ class Services:
                 supervisor.track(process)
         return processes
 
-    def _settle(self, supervisor: ProcessSupervisor, selected_release: str | None) -> None:
+    def _select_serving_process(
+        self, supervisor: ProcessSupervisor, selected_release: str | None
+    ) -> None:
         """Decide which adopted process serves. A silent one counts until its Hello denies it."""
         silent = [item for item in supervisor.processes if not item.connected.is_set()]
         if supervisor.get_serving() is None and silent:
@@ -180,22 +182,22 @@ class Services:
 
         def accept() -> None:
             channel = Channel(
-                listener.accept()[0], lambda payload, _: self._greet(channel, payload)
+                listener.accept()[0], lambda payload, _: self._handle_hello(channel, payload)
             )
 
         asyncio.get_running_loop().add_reader(listener.fileno(), accept)
 
-    def _greet(self, channel: Channel, payload: bytes) -> None:
+    def _handle_hello(self, channel: Channel, payload: bytes) -> None:
         hello = _decoder.decode(payload)
         for supervisor in self.supervisors.values():
             if isinstance(hello, supervision.Hello) and isinstance(supervisor, ProcessSupervisor):
                 for process in supervisor.processes:
                     if process.record.incarnation == hello.incarnation:
-                        self._attach(supervisor, process, channel, hello)
+                        self._attach_channel(supervisor, process, channel, hello)
                         return
         channel.close()  # An unknown process was never activated, and exits on this.
 
-    def _attach(
+    def _attach_channel(
         self,
         supervisor: ProcessSupervisor,
         process: ServiceProcess,

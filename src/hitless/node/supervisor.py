@@ -211,12 +211,10 @@ class ProcessSupervisor:
                 raise
         result = await hand_off(predecessor, successor)
         if not result.serving:
-            _log.warning(
-                "handoff failed (%s); %s recovers", result.detail, result.survivor.describe()
-            )
-            await self._start(result.survivor, self.release)
-        result.survivor.phase = "serving"
-        if result.survivor is predecessor:
+            _log.warning("handoff failed (%s); %s recovers", result.detail, result.owner.describe())
+            await self._start(result.owner, self.release)
+        result.owner.phase = "serving"
+        if result.owner is predecessor:
             raise ServiceError(
                 f"handoff aborted after {result.duration_ms:.0f} ms; {result.detail}"
             )
@@ -282,7 +280,7 @@ class ProcessSupervisor:
                 self._retirements.discard(incarnation)
 
     async def _keep_serving(self) -> None:
-        await self._stop_leftovers()
+        await self._stop_surplus_processes()
         self._tasks.spawn(self._run_watchdog())
         restart_delay_s = 0.0
         while True:
@@ -303,7 +301,7 @@ class ProcessSupervisor:
             if not await wait_for_event(self._changed, _MAX_RESTART_DELAY_S):
                 restart_delay_s = 0.0
 
-    async def _stop_leftovers(self) -> None:
+    async def _stop_surplus_processes(self) -> None:
         """End what an interrupted switch left beside the serving process."""
         async with self._lock:
             serving = self.get_serving()
@@ -312,12 +310,12 @@ class ProcessSupervisor:
                     await (process.stop() if process.phase == "serving" else process.kill())
 
     async def _run_watchdog(self) -> None:
-        missed_count, suspect = 0, None
+        missed_count, watched = 0, None
         while True:
             interval_s = self.release.components[self._name].watchdog_s / _WATCHDOG_PING_COUNT
             serving = self.get_serving()
-            if serving is not suspect:
-                missed_count, suspect = 0, serving
+            if serving is not watched:
+                missed_count, watched = 0, serving
             if serving is None or not serving.is_supervised or serving.has_unstored_descriptors:
                 await asyncio.sleep(interval_s)
                 continue

@@ -2,7 +2,7 @@
 
 A node agent chooses a new session at each start and accepts only requests that name it. A leader
 confirms its epoch with a quorum after it has learned the session, so the first epoch that a node
-hears is at least as new as any that it knew before, whatever happened to its disk.
+receives is at least as new as any that it knew before, whatever happened to its disk.
 """
 
 from hitless.protocol.configuration import Strict

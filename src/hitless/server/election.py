@@ -1,7 +1,7 @@
 """Chooses the leader. The lease only limits takeovers; safety comes from the epoch.
 
 A server takes the lease once it has seen it unchanged for `LEASE_S` on its own monotonic clock, so
-clock skew has no effect. A database outage restarts that time, and the leader keeps its place.
+clock skew has no effect. A database outage restarts that time, and the leader keeps its lease.
 """
 
 import asyncio

@@ -10,7 +10,7 @@ from hitless.server.routing import Call, Endpoint
 
 
 async def list_hosts(call: Call) -> list[HostStatus]:
-    """Every host, with its place in the operation."""
+    """Every host, with its state in the operation."""
     return await call.term.manual.list_hosts()
 
 

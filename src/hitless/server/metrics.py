@@ -54,7 +54,7 @@ def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
     )
     states = (host.state for host in fleet.hosts)
     yield _count(
-        "hosts", "Hosts by their place in the operation.", "state", states, get_args(HostState)
+        "hosts", "Hosts by their state in the operation.", "state", states, get_args(HostState)
     )
     releases = (member.release for member in fleet.members)
     yield _count("members", "Registered members.", "release", releases)

@@ -65,16 +65,16 @@ written AS (
 SELECT revision, pg_notify($3, '') FROM clock"""
 
 _DELETE_GUESTS_SQL = """
-WITH gone AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
+WITH removed_guests AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
 detached AS (
     UPDATE volumes SET server_id = NULL, deleted = delete_with_server
-    FROM gone WHERE volumes.id = volume_id AND server_id = gone.id
+    FROM removed_guests WHERE volumes.id = volume_id AND server_id = removed_guests.id
 ), cancelled AS (
     UPDATE migrations SET phase = 'aborted', reason = 'cancelled', detail = 'the guest was deleted',
                           source_finished = true, destination_finished = true, finished = true
-    FROM gone WHERE guest_id = gone.id AND NOT finished
+    FROM removed_guests WHERE guest_id = removed_guests.id AND NOT finished
 )
-SELECT host, spare_host FROM gone"""
+SELECT host, spare_host FROM removed_guests"""
 
 _host_decoder = msgspec.json.Decoder(Host)
 
