@@ -83,7 +83,8 @@ class Member:
         while not self.fenced.is_set():
             epoch = self._state.epoch
             try:
-                return await self.register(sole=True)
+                await self.register(sole=True)
+                return
             except RegistrationRefusedError as error:
                 _log.error("registration refused: %s", error)
             while self._state.epoch == epoch and not self.fenced.is_set():

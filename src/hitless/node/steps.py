@@ -53,7 +53,7 @@ class Steps:
         try:
             self._state.append(*records)
         except OSError as error:
-            # The effect is applied. After a restart the step is "interrupted", and is observed again.
+            # The effect remains. After a restart the step is "interrupted", and is observed again.
             _log.error("cannot record the outcome of step %s: %s", intent.step_id, error)
             self._state.apply(*records)
 

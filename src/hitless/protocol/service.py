@@ -8,8 +8,8 @@
                     successor:   import_state, then resume, or release_state after an abort
 
 A handoff is decided by a single token that both processes try to take: the successor once it has
-imported, the predecessor once its deadline has passed or the successor has exited. So exactly one of
-them resumes, even if the node agent dies. If the one with the token then fails, the node agent
+imported, the predecessor once its deadline has passed or the successor has exited. So exactly one
+of them resumes, even if the node agent dies. If the one with the token then fails, the node agent
 kills it and calls `start` on the other, which recovers from the descriptor store.
 """
 

@@ -65,16 +65,16 @@ written AS (
 SELECT revision, pg_notify($3, '') FROM clock"""
 
 _DELETE_GUESTS_SQL = """
-WITH removed_guests AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
+WITH removed AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
 detached AS (
     UPDATE volumes SET server_id = NULL, deleted = delete_with_server
-    FROM removed_guests WHERE volumes.id = volume_id AND server_id = removed_guests.id
+    FROM removed WHERE volumes.id = volume_id AND server_id = removed.id
 ), cancelled AS (
     UPDATE migrations SET phase = 'aborted', reason = 'cancelled', detail = 'the guest was deleted',
                           source_finished = true, destination_finished = true, finished = true
-    FROM removed_guests WHERE guest_id = removed_guests.id AND NOT finished
+    FROM removed WHERE guest_id = removed.id AND NOT finished
 )
-SELECT host, spare_host FROM removed_guests"""
+SELECT host, spare_host FROM removed"""
 
 _host_decoder = msgspec.json.Decoder(Host)
 
