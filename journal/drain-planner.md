@@ -74,7 +74,7 @@ rack uplinks and reserves nothing ahead. The planner's gain over it is safety mo
 - Mixed plans first switched every other host, so that those became preferred destinations. In
   `scenarios/example.toml` churn then used up the spare memory before the two drains began, on six
   seeds of six. With drains first in the last wave, three seeds finish and one also refuses no
-  create. That fleet has 83 MiB of slack and creates 8 MiB a second, so no order is safe in it.
+  create. That fleet has 83 MiB of slack and creates 8 MiB a second, so no order is safe in it: a real run paused for capacity.
 - Still open: on pools of 6 to 30 small hosts, 2% of memory is a few guests, and 9 of those 400
   random runs found no host for a few creates. The reserve does not follow the create rate.
 
