@@ -89,6 +89,6 @@ working set. An idle guest costs one scan every 3 s.
 
 ## The lab's guest
 
-It uses Linux AIO for its volume. Blocking calls would stop its network probes during a storage
-stall, and io_uring would add a thread to each of 9,000 guests. A background write would hide a stale
+Each volume request runs in a short-lived thread. Blocking calls would stop its network probes during
+a storage stall, and io_uring or AIO would add a thread to each of 9,000 guests (see `speed.md`). A background write would hide a stale
 page from the next full check, so each write first compares both ends of the page.
