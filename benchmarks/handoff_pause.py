@@ -14,6 +14,7 @@ import gc
 import json
 import os
 import random
+import signal
 import statistics
 import subprocess
 import time
@@ -104,6 +105,7 @@ def main():
     parser.add_argument("--runs", type=int, default=30)
     parser.add_argument("--busy", action="store_true", help="run two busy loops for each core")
     parser.add_argument("--crash", action="store_true", help="kill the hypervisor instead")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the busy loops too.
     print(json.dumps(uvloop.run(measure(parser.parse_args()))))
 
 

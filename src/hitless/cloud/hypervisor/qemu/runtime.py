@@ -145,8 +145,6 @@ class QemuRuntime(LocalRuntime):
     async def _move_guest(self, machine: VirtualMachine, emulator: Emulator) -> Emulator:
         """Continue the guest in `emulator`, and return the process that it has left."""
         sender = Sender(self._machines, machine, PAUSE_TIMEOUT_S)
-        boost_process(machine.pid, machine.pidfd)
-        boost_process(read_pid(emulator.pidfd), emulator.pidfd)
         output, source = socket.socketpair()
         try:
             with output, source:
@@ -154,6 +152,7 @@ class QemuRuntime(LocalRuntime):
                     receive_state(emulator.monitor, source, local=True) as loading,
                     sender.send_state(output, local=True),
                 ):
+                    boost_process(read_pid(emulator.pidfd), emulator.pidfd)
                     packets = await sender.collect_unreceived_packets()
                     await loading.wait_until_completed()
             if machine.state != "running":

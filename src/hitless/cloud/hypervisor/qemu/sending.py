@@ -21,6 +21,7 @@ from hitless.cloud.hypervisor.qemu.machines import (
     VirtualMachine,
 )
 from hitless.cloud.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
+from hitless.cloud.hypervisor.qemu.priority import boost_process
 
 _DRAIN_TIMEOUT_S = 0.01
 _RECEIVING_TIMEOUT_S = 8.0
@@ -97,6 +98,7 @@ class Sender:
         }
         await monitor.execute("migrate-set-parameters", limits)
         await self._start_logging()
+        boost_process(self._machine.pid, self._machine.pidfd)  # Its set-up blocks the guest's I/O.
         try:
             async with self._timeout:
                 with monitor.subscribe(self._handle_event):
