@@ -84,7 +84,9 @@ The demo on two cores of a busy machine (load average 30 to 80), one run each:
 | Pools and `prepare_concurrency` sized by CPU count, and a weight for all that serves on shared nodes | No refused request, but the guests starved: pauses up to 966 ms |
 | That weight for every session that has finished starting, guests included | Pass; longest pause 15.5 ms |
 
-The changes in the third row were not measured separately.
+The changes in the third row were not measured separately. The node agent later began to set each
+service's weight from its own nice value, which init had left at 0. The APIs then had a fifth of the
+guests' weight, and `handoff.toml` reset 22 requests on an overloaded machine. Init now sets both.
 
 ## Probe shards
 
