@@ -28,6 +28,6 @@ class Host(msgspec.Struct, frozen=True):
     preferred: bool = False  # Upgraded, so new guests go here first.
     migration_mib_per_s: float = 0
     rack_uplink_mib_per_s: float = 0  # 0 for no separate limit.
-    revision: int = 0  # Changes with any other field.
+    revision: int = 0  # Increases when any other field changes.
     guests: tuple[Guest, ...] = ()
     incoming: tuple[Guest, ...] = ()  # Guests that hold a reservation here.

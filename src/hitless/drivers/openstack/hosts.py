@@ -1,8 +1,8 @@
 """Compute hosts: their inventory, and cordons as disabled services."""
 
 import asyncio
+import itertools
 import time
-import zlib
 
 import msgspec
 
@@ -25,6 +25,8 @@ class Hosts:
         self._nova = nova
         self._store = store
         self._providers: dict[str, tuple[str, int]] = {}  # UUID and memory, by host.
+        self._latest: dict[str, Host] = {}
+        self._revisions = itertools.count(1)
 
     def is_host(self, node: str) -> bool:
         return node in self._racks and node not in self._store.state.removed
@@ -35,6 +37,7 @@ class Hosts:
 
     async def load_hosts(self, only: str = "") -> dict[str, Host]:
         await self._load_providers()
+        revision = next(self._revisions)
         services, servers, groups = await asyncio.gather(
             self._nova.list_services(only),
             self._nova.list_servers(),
@@ -44,16 +47,17 @@ class Hosts:
         pinned_ids = {m for g in groups if g.policy == "affinity" for m in g.members}
         guests: dict[str | None, dict[str, Guest]] = {}
         for server in servers:
+            is_transient = server.status in ("BUILD", "DELETED") or server.task_state == "deleting"
+            is_live = server.status in ("ACTIVE", "PAUSED", "MIGRATING")
             guests.setdefault(server.host, {})[server.id] = Guest(
                 server.id,
                 server.flavor.ram,
                 group_id=group_ids.get(server.id, ""),
-                migratable=server.id not in pinned_ids
-                and server.status in ("ACTIVE", "PAUSED", "MIGRATING", "BUILD"),
-                running=server.status != "BUILD" and server.task_state != "deleting",
+                migratable=is_transient or (is_live and server.id not in pinned_ids),
+                running=not is_transient,
             )
         return {
-            service.host: self._build_host(service, guests)
+            service.host: self._merge_host(self._build_host(service, guests, revision))
             for service in services
             if service.binary == COMPUTE_BINARY
             and self.is_host(service.host)
@@ -99,7 +103,17 @@ class Hosts:
                 raise BlockedError(Blocker("step_failed", host, detail))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    def _build_host(self, service: Service, guests: dict[str | None, dict[str, Guest]]) -> Host:
+    def _merge_host(self, host: Host) -> Host:
+        """Nova has no revisions. A host takes that of the load that first saw it change."""
+        latest = self._latest.setdefault(host.name, host)
+        is_changed = msgspec.structs.replace(host, revision=latest.revision) != latest
+        if is_changed and host.revision > latest.revision:
+            self._latest[host.name] = host
+        return self._latest[host.name]
+
+    def _build_host(
+        self, service: Service, guests: dict[str | None, dict[str, Guest]], revision: int
+    ) -> Host:
         name, state = service.host, self._store.state
         resident = tuple(guests.get(name, {}).values())
         incoming = tuple(
@@ -114,7 +128,7 @@ class Hosts:
             service.status != "enabled" and service.disabled_reason != DISABLED_REASON
         ):
             cordons.append("nova")
-        host = Host(
+        return Host(
             name,
             self._racks[name],
             "general",
@@ -123,10 +137,10 @@ class Hosts:
             tuple(cordons),
             name in state.preferred,
             self._link_mib_per_s,
+            revision=revision,
             guests=resident,
             incoming=incoming,
         )
-        return msgspec.structs.replace(host, revision=zlib.crc32(msgspec.msgpack.encode(host)))
 
     async def _list_compute_services(self, host: str) -> list[Service]:
         return [s for s in await self._nova.list_services(host) if s.binary == COMPUTE_BINARY]
