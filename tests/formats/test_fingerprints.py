@@ -22,6 +22,7 @@ from hitless.cloud.storage.messages import STORAGE_REQUESTS
 from hitless.compat import membership
 from hitless.drivers.openstack import state as openstack_state
 from hitless.node import state as node_state
+from hitless.node.commands import CommandRecord
 from hitless.node.process import ProcessRecord
 from hitless.orchestrator import records
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
@@ -52,6 +53,7 @@ UNVERSIONED_TYPES = (
 # Formats with a version of their own.
 PRODUCT_TYPES = {
     f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
+    "command record 1": CommandRecord,
     "manifest 1": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
         node_messages.NodeRequest, node_api.NodeStatus, node_api.StepOutcome

@@ -90,6 +90,23 @@ async def test_switch_that_the_agent_did_not_finish_is_interrupted(node):
     assert await node.increment_counters() == [1, 1, 1]
 
 
+async def test_command_waits_for_the_one_that_a_killed_agent_left_running(node):
+    script = 'echo start >> "$0"; sleep 3; echo end >> "$0"'
+    reboot = REBOOT | {"install": ["sh", "-c", script, "{marker}"]}
+    await node.client.stage(node.name, node.build_bundle("2", reboot=reboot))
+    install = asyncio.create_task(node.client.run_reboot_action(node.name, "up", "2", "install"))
+    marker = node.directory / "marker"
+    await wait_until(marker.exists)
+    await node.client.get_status(node.name)  # The agent has finished starting the command.
+    node.kill_agent()
+    await asyncio.gather(install, return_exceptions=True)
+    await node.start()
+    assert (await node.client.observe(node.name, "up")).state == "interrupted"
+    outcome = await node.client.run_reboot_action(node.name, "down", "2", "undo")
+    assert outcome.state == "succeeded"
+    assert marker.read_text().split() == ["start", "end", "undo"]
+
+
 async def test_reboot_is_conditional_on_the_boot_id(node):
     await node.client.stage(node.name, node.build_bundle("2", reboot=REBOOT))
     assert (await node.client.reboot(node.name, "reboot", "2", "boot-1", "2")).state == "running"

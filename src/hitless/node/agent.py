@@ -13,7 +13,7 @@ from typing import NoReturn, get_args
 import msgspec
 
 from hitless.linux.notify import notify_ready
-from hitless.node.commands import run_command
+from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.process import ServiceError
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.services import Services
@@ -200,7 +200,11 @@ class NodeAgent:
     async def _run_command(self, release: StagedRelease, command: NamedCommand) -> StepOutcome:
         if not command.command:  # An optional reboot action.
             return StepOutcome("succeeded")
-        outcome = await run_command(release.build_command(command.command), command.timeout_s)
+        outcome = await run_exclusive_command(
+            release.build_command(command.command),
+            command.timeout_s,
+            Path(self._config.runtime_directory, "command.json"),
+        )
         if command.restart and outcome.state == "succeeded":
             return await self._services.switch(release, release.components)
         return outcome

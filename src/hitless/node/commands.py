@@ -5,15 +5,60 @@ import contextlib
 import os
 import signal
 import tempfile
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Literal
 
+import msgspec
+
+from hitless.linux.files import write_file
+from hitless.linux.processes import open_process, read_start_time
 from hitless.protocol.node_api import StepOutcome
+from hitless.rpc.tasks import wait_for_descriptor
 
 _OUTPUT_TAIL_BYTES = 4000
 
 
+class CommandRecord(msgspec.Struct, frozen=True):
+    """A file in the runtime directory, by which a restarted node agent finds a running command."""
+
+    format_version: Literal[1]
+    pid: int
+    start_time: int
+    deadline: float  # On the monotonic clock, which restarts with the runtime directory.
+
+
+async def run_exclusive_command(
+    command: Sequence[str], timeout_s: float, record_path: Path
+) -> StepOutcome:
+    """Run `command` after the one in `record_path`, which may have outlived its node agent."""
+
+    def save_record(pid: int) -> None:
+        with contextlib.suppress(OSError):  # It has exited already, or the disk is full.
+            record = CommandRecord(1, pid, read_start_time(pid), time.monotonic() + timeout_s)
+            write_file(record_path, msgspec.json.encode(record), sync=False)
+
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        await _wait_for_command(msgspec.json.decode(record_path.read_bytes(), type=CommandRecord))
+    return await run_command(command, timeout_s, on_start=save_record)
+
+
+async def _wait_for_command(record: CommandRecord) -> None:
+    pidfd = open_process(record.pid, record.start_time)
+    try:
+        await asyncio.wait_for(wait_for_descriptor(pidfd), record.deadline - time.monotonic())
+    except TimeoutError:
+        os.killpg(record.pid, signal.SIGKILL)
+    finally:
+        os.close(pidfd)
+
+
 async def run_command(
-    command: Sequence[str], timeout_s: float, environment: Mapping[str, str] | None = None
+    command: Sequence[str],
+    timeout_s: float,
+    environment: Mapping[str, str] | None = None,
+    on_start: Callable[[int], None] = lambda pid: None,
 ) -> StepOutcome:
     """Return the exit code, and the end of the output as `detail`."""
     # A file, because a pipe would stay open in any daemon that the command starts.
@@ -30,6 +75,7 @@ async def run_command(
         except OSError as error:
             return StepOutcome("failed", detail=f"cannot run {command[0]}: {error.strerror}")
         try:
+            on_start(process.pid)
             exit_code = await asyncio.wait_for(process.wait(), timeout_s)
         except TimeoutError:
             return StepOutcome("failed", detail=f"{command[0]} ran for over {timeout_s:g} s")

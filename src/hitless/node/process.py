@@ -14,6 +14,7 @@ from typing import Literal
 import msgspec
 
 from hitless.linux.files import write_file
+from hitless.linux.processes import open_process, read_start_time
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component
@@ -41,10 +42,6 @@ class ProcessRecord(msgspec.Struct, frozen=True):
     start_time: int  # In clock ticks since the boot; distinguishes a reused PID.
 
 
-def _read_start_time(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19])
-
-
 def get_record_directory(config: NodeConfig) -> Path:
     return Path(config.runtime_directory, "processes")
 
@@ -60,7 +57,7 @@ class ServiceProcess:
     def __init__(
         self, record: ProcessRecord, path: Path, child: subprocess.Popen[bytes] | None = None
     ) -> None:
-        """Raises OSError if the process no longer exists."""
+        """Raises ProcessLookupError if the process no longer exists."""
         self.record = record
         self.phase: Phase = "starting"
         self.connected = asyncio.Event()
@@ -71,10 +68,7 @@ class ServiceProcess:
         self._child = child
         self._command_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Reply]] = {}
-        self._pidfd = os.pidfd_open(record.pid)
-        if _read_start_time(record.pid) != record.start_time:
-            os.close(self._pidfd)
-            raise ProcessLookupError(f"PID {record.pid} belongs to another process")
+        self._pidfd = open_process(record.pid, record.start_time)
         asyncio.get_running_loop().add_reader(self._pidfd, self._handle_exit)
 
     @classmethod
@@ -102,7 +96,7 @@ class ServiceProcess:
             start_new_session=True,
         )
         record = ProcessRecord(
-            1, component, release.name, incarnation, child.pid, _read_start_time(child.pid)
+            1, component, release.name, incarnation, child.pid, read_start_time(child.pid)
         )
         path = get_record_directory(config) / f"{child.pid}.json"
         try:

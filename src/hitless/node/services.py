@@ -146,7 +146,7 @@ class Services:
             record = msgspec.json.decode(path.read_bytes(), type=ProcessRecord)
             try:
                 processes.append(ServiceProcess(record, path))
-            except (ProcessLookupError, FileNotFoundError):
+            except ProcessLookupError:
                 if not record.component.readiness_command:
                     PendingRetirements(self._config, record.component.name).add(record.incarnation)
                 path.unlink()
