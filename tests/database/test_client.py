@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from hitless.database.client import BARRIER_CALL, Database
-from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
 from tests.support.postgres import PostgresServer, find_free_port
 from tests.support.waiting import wait_until
 
@@ -83,6 +83,13 @@ async def test_write_behind_a_lock_is_refused_with_a_known_outcome(database):
         with pytest.raises(DatabaseUnavailableError, match="lock timeout"):
             await database.execute("INSERT INTO items VALUES (1)")
     assert await database.fetch("TABLE items") == []
+
+
+def test_remote_server_without_tls_is_refused():
+    addresses = ("localhost:5432", "192.0.2.1:5432")
+    assert DatabaseConfig(addresses, "name", "user", "password", "authority.crt")
+    with pytest.raises(ValueError, match=r"192\.0\.2\.1:5432.*set authority"):
+        DatabaseConfig(addresses, "name", "user", "password")
 
 
 async def test_silent_server_is_reported_with_a_cause(database_config):
