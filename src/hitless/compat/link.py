@@ -24,7 +24,7 @@ from hitless.rpc.peer import Peer, RemoteError, connect_tls
 
 ReplyT = TypeVar("ReplyT")
 CALL_TIMEOUT_S = 30.0
-_CONNECT_TIMEOUT_S = 1.0
+_CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 3.0
 _MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
@@ -38,21 +38,37 @@ class _RemoteRegistry:
         self._context = context
         self._incarnation = member
         self._peer: Peer | None = None
+        self._has_failed = False
+        self._connect_timeout_s = _CONNECT_TIMEOUT_S
         self._connect_lock = asyncio.Lock()
 
     async def get_peer(self) -> Peer:
+        """Return to the same conductor unless it failed, which keeps members spread evenly."""
         async with self._connect_lock:
             if self._peer is None or self._peer.closed.is_set():
-                self._index = (self._index + 1) % len(self._addresses)
-                node, address = self._addresses[self._index]
-                peer = await connect_tls(address, node, self._context, _CONNECT_TIMEOUT_S)
-                try:
-                    await self._call_on(peer, "identify", self._incarnation)
-                except BaseException:
-                    peer.close()
-                    raise
-                self._peer = peer
+                if self._has_failed and len(self._addresses) > 1:
+                    self._index += random.randrange(1, len(self._addresses))
+                    self._index %= len(self._addresses)
+                self._has_failed = True
+                self._peer = await self._connect(*self._addresses[self._index])
+                self._has_failed = False
             return self._peer
+
+    async def _connect(self, node: str, address: str) -> Peer:
+        # When all members reconnect at once, a fixed timeout abandons each handshake in the queue.
+        timeout_s = self._connect_timeout_s
+        try:
+            peer = await connect_tls(address, node, self._context, timeout_s)
+        except TimeoutError:
+            self._connect_timeout_s = min(timeout_s * 1.5, _MAX_CONNECT_TIMEOUT_S)
+            raise
+        self._connect_timeout_s = _CONNECT_TIMEOUT_S
+        try:
+            await self._call_on(peer, "identify", self._incarnation)
+        except BaseException:
+            peer.close()
+            raise
+        return peer
 
     async def register(self, registration: Registration) -> VersionState:
         reply = await self._call_on(await self.get_peer(), "register", registration)
@@ -74,14 +90,18 @@ class _RemoteRegistry:
         try:
             return await peer.call(method, body, timeout_s=_MEMBERSHIP_TIMEOUT_S)
         except TimeoutError:
-            peer.close()
+            self._abandon(peer)
             raise
         except RemoteError as error:
             if error.code == "refused":
                 raise RegistrationRefusedError(str(error)) from None
             if error.code == "isolated":
-                peer.close()
+                self._abandon(peer)
             raise ConnectionError(str(error)) from None
+
+    def _abandon(self, peer: Peer) -> None:
+        self._has_failed |= peer is self._peer
+        peer.close()
 
 
 class ConductorLink(Member):
