@@ -42,11 +42,11 @@ SELECT {BARRIER_CALL}
 """
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
 _FLUSH_SQL = """
-WITH heard AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS heard(incarnation, epoch)),
+WITH received AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS received(incarnation, epoch)),
 acknowledged AS (
-    UPDATE members SET acknowledged_epoch = heard.epoch FROM heard
-    WHERE members.incarnation = heard.incarnation AND members.incarnation IN (
-        SELECT incarnation FROM members JOIN heard USING (incarnation)
+    UPDATE members SET acknowledged_epoch = received.epoch FROM received
+    WHERE members.incarnation = received.incarnation AND members.incarnation IN (
+        SELECT incarnation FROM members JOIN received USING (incarnation)
         WHERE acknowledged_epoch < epoch FOR NO KEY UPDATE OF members SKIP LOCKED)
 ), refreshed AS (
     UPDATE heartbeats SET received_at = now() WHERE incarnation IN (
@@ -58,8 +58,8 @@ acknowledged AS (
     ORDER BY incarnation ON CONFLICT DO NOTHING
 )
 SELECT epoch, cap, floor, contracted,
-    ARRAY(SELECT incarnation FROM heard WHERE NOT EXISTS (
-        SELECT FROM members WHERE members.incarnation = heard.incarnation)),
+    ARRAY(SELECT incarnation FROM received WHERE NOT EXISTS (
+        SELECT FROM members WHERE members.incarnation = received.incarnation)),
     ARRAY(SELECT incarnation FROM fenced_incarnations WHERE incarnation = ANY($1))
 FROM version_state
 """
@@ -98,7 +98,7 @@ class Registry:
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()
         self._state_changed = Signal()
-        self._heard: dict[str, int] = {}
+        self._received: dict[str, int] = {}
         self._unregistered: set[str] = set()
         self._fenced: set[str] = set()
         self._flush_requested = asyncio.Event()
@@ -129,7 +129,7 @@ class Registry:
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
-        self._heard[incarnation] = epoch
+        self._received[incarnation] = epoch
         if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
             self._acknowledged_epochs[incarnation] = epoch
             self._flush_requested.set()
@@ -148,18 +148,18 @@ class Registry:
     async def _flush_heartbeats(self) -> None:
         while True:
             self._flush_requested.clear()
-            heard, self._heard = self._heard, {}
+            received, self._received = self._received, {}
             with contextlib.suppress(ConnectionError):
-                await self._flush(heard)
+                await self._flush(received)
             await asyncio.sleep(_MIN_FLUSH_INTERVAL_S)
             await wait_for_event(self._flush_requested, _FLUSH_INTERVAL_S)
 
-    async def _flush(self, heard: dict[str, int]) -> None:
+    async def _flush(self, received: dict[str, int]) -> None:
         [(*fields, unregistered, fenced)] = await self._database.execute(
-            _FLUSH_SQL, list(heard), list(heard.values())
+            _FLUSH_SQL, list(received), list(received.values())
         )
         self._refreshed_at = time.monotonic()
-        self._unregistered.difference_update(heard)
+        self._unregistered.difference_update(received)
         self._unregistered.update(unregistered)
         self._fenced.update(fenced)
         if (state := VersionState(*fields)) != self._state:

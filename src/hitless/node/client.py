@@ -52,47 +52,49 @@ class NodeClient:
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         if (await self.get_status(node)).staged.get(bundle.manifest.release) != bundle.digest:
-            await self._command(node, "stage", content=bundle.content)
+            await self._call_with_epoch(node, "stage", content=bundle.content)
 
     async def prepare(self, node: str, release: str) -> None:
-        await self._command(node, "prepare", release=release)
+        await self._call_with_epoch(node, "prepare", release=release)
 
     async def discard_successors(self, node: str) -> None:
-        await self._command(node, "discard_successors")
+        await self._call_with_epoch(node, "discard_successors")
 
     async def switch(self, node: str, step_id: str, release: str) -> StepOutcome:
-        return await self._step(node, "switch", step_id=step_id, release=release)
+        return await self._call_step(node, "switch", step_id=step_id, release=release)
 
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction
     ) -> StepOutcome:
         method = "run_reboot_action"
-        return await self._step(node, method, step_id=step_id, release=release, name=action)
+        return await self._call_step(node, method, step_id=step_id, release=release, name=action)
 
     async def reboot(
         self, node: str, step_id: str, release: str, boot_id: str, boot_release: str
     ) -> StepOutcome:
         fields = {"release": release, "boot_id": boot_id, "boot_release": boot_release}
-        return await self._step(node, "reboot", step_id=step_id, **fields)
+        return await self._call_step(node, "reboot", step_id=step_id, **fields)
 
     async def run_command(self, node: str, step_id: str, release: str, name: str) -> StepOutcome:
         method = "run_command"
-        return await self._step(node, method, step_id=step_id, release=release, name=name)
+        return await self._call_step(node, method, step_id=step_id, release=release, name=name)
 
     async def observe(self, node: str, step_id: str) -> StepOutcome:
-        return await self._step(node, "observe", step_id=step_id)
+        return await self._call_step(node, "observe", step_id=step_id)
 
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
-        return await self._step(node, "cancel", step_id=step_id)
+        return await self._call_step(node, "cancel", step_id=step_id)
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         request = NodeRequest(component=component, name=name, content=argument)
         return await self._call(node, "query", request)
 
-    async def _step(self, node: str, method: str, **fields: Any) -> StepOutcome:
-        return msgspec.msgpack.decode(await self._command(node, method, **fields), type=StepOutcome)
+    async def _call_step(self, node: str, method: str, **fields: Any) -> StepOutcome:
+        return msgspec.msgpack.decode(
+            await self._call_with_epoch(node, method, **fields), type=StepOutcome
+        )
 
-    async def _command(self, node: str, method: str, **fields: Any) -> bytes:
+    async def _call_with_epoch(self, node: str, method: str, **fields: Any) -> bytes:
         for _ in range(3):
             if node not in self._authorities:
                 session = (await self.get_status(node)).session

@@ -211,7 +211,7 @@ class NodeMaintenance:
                 await self.actions.call(lambda: context.driver.cordon(self._node, CORDON_OWNER))
             await self.actions.call(lambda: context.nodes.stage(self._node, old))
             if self._start.strategy == "reboot":
-                await self._vacate_again()
+                await self._drain_again()
                 booted_new = ("reboot", context.transition.new.manifest.release)
                 await self._install(old, needs_reboot=booted_new in self._maintenance.succeeded)
             else:
@@ -222,7 +222,7 @@ class NodeMaintenance:
         await self._end("restored")
         return "restored"
 
-    async def _vacate_again(self) -> None:
+    async def _drain_again(self) -> None:
         """A crash between the uncordon and its record may have let guests onto the host."""
         context, node, scope = self._context, self._node, self._scope
         if scope and not await self.actions.call(lambda: context.drain_planner.drain(node, scope)):

@@ -67,7 +67,7 @@ class Leaders:
         self._intercept = intercept
         self._tasks = TaskSet()
         self._leaders: list[Leader] = []
-        self._elect()
+        self._elect_leader()
 
     @property
     def current(self) -> Leader:
@@ -106,20 +106,20 @@ class Leaders:
             await leader.stop()
         await self._tasks.cancel()
 
-    def _elect(self) -> None:
+    def _elect_leader(self) -> None:
         session = Session(self._world, self._intercept)
         self._leaders.append(Leader(session, self._create_drain_planner))
 
     def _replace(self, leader: Leader, delay_s: float) -> None:
-        async def elect_later() -> None:
+        async def schedule_election() -> None:
             await asyncio.sleep(delay_s)
             while self._world.database_outage_count:
                 await asyncio.sleep(0.5)
-            self._elect()
+            self._elect_leader()
 
         if not leader.is_replaced:
             leader.is_replaced = True
-            self._tasks.spawn(elect_later())
+            self._tasks.spawn(schedule_election())
 
 
 async def _run_when_ready(

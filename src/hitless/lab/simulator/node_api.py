@@ -28,7 +28,9 @@ class SimulatedNodeApi:
 
     async def get_status(self, node: str) -> NodeStatus:
         await self._wait_for_connection(node)
-        return await self._session.read(lambda: self._reach(node).get_status(), timings.NODE_CALL_S)
+        return await self._session.read(
+            lambda: self._connect_node(node).get_status(), timings.NODE_CALL_S
+        )
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         release = bundle.manifest.release
@@ -83,7 +85,7 @@ class SimulatedNodeApi:
             self._confirmed_boot_ids[name] = boot_id
 
         async def deliver() -> T:
-            node = self._reach(name)
+            node = self._connect_node(name)
             if node.boot_id != boot_id:
                 raise NodeUnreachableError(f"the node agent of {name} has restarted")
             if session.epoch < node.epoch:
@@ -103,9 +105,9 @@ class SimulatedNodeApi:
             await asyncio.sleep(0.5)
         if not node.is_reachable:
             await self._session.read(lambda: None, timings.NODE_CALL_S)
-        return self._reach(name)
+        return self._connect_node(name)
 
-    def _reach(self, name: str) -> SimulatedNode:
+    def _connect_node(self, name: str) -> SimulatedNode:
         if not (node := self._session.world.nodes[name]).is_reachable:
             raise NodeUnreachableError(f"the node agent of {name} does not answer")
         return node

@@ -47,7 +47,7 @@ class Session:
         await self._wait_until_running()
         verdict = self._get_verdict(label, "before")
         if verdict == "lose":
-            await self._time_out(error_type(f"the request of {label} was lost"))
+            await self._expire_request(error_type(f"the request of {label} was lost"))
         if verdict == "deliver":
             await self._wait_until_running()
         delay_s = verdict if isinstance(verdict, float) else 0
@@ -56,10 +56,10 @@ class Session:
         self._requests.add(request)
         request.add_done_callback(self._forget_request)
         if delay_s:
-            await self._time_out(error_type(f"the request of {label} is delayed"))
+            await self._expire_request(error_type(f"the request of {label} is delayed"))
         await asyncio.wait([request])
         if self._get_verdict(label, "after") == "lose":
-            await self._time_out(error_type(f"the reply to {label} was lost"))
+            await self._expire_request(error_type(f"the reply to {label} was lost"))
         await asyncio.sleep(latency_s / 2)
         await self._wait_until_running()
         return request.result()
@@ -76,7 +76,7 @@ class Session:
         if not request.cancelled():
             request.exception()  # Nobody may be left to receive it.
 
-    async def _time_out(self, error: ConnectionError) -> None:
+    async def _expire_request(self, error: ConnectionError) -> None:
         await asyncio.sleep(timings.REPLY_TIMEOUT_S)
         await self._wait_until_running()
         raise error

@@ -41,7 +41,7 @@ class MigrationEngine:
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
         is_source = migration.source == self._table.context.config.node.name
-        await self._settle_earlier_migration(spec.guest_id, migration, is_source)
+        await self._finish_earlier_migration(spec.guest_id, migration, is_source)
         if is_source:
             await self._advance_source(spec.guest_id, migration)
         else:
@@ -161,7 +161,7 @@ class MigrationEngine:
             guest.migration_report = MigrationReport(migration.migration_id, "listening")
             self._table.save(guest)
 
-    async def _settle_earlier_migration(
+    async def _finish_earlier_migration(
         self, guest_id: str, migration: MigrationSpec, is_source: bool
     ) -> None:
         guest = self._table.guests.get(guest_id)
