@@ -410,7 +410,9 @@ class Scenario(Strict, frozen=True):
             _check_references(self, fault)
 
     def uses_action(self, action: Action) -> bool:
-        return any(fault.action == action for fault in self.faults)
+        drawn = self.random_faults
+        may_be_drawn = bool(drawn.count) and action in (drawn.actions or (action,))
+        return may_be_drawn or any(fault.action == action for fault in self.faults)
 
     def get_created_sizes_mib(self) -> tuple[int, ...]:
         smallest_mib = min((size.memory_mib for size in self.guests.sizes), default=8)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR
 from hitless.lab.scenario import Action, Fault, Scenario, ScenarioError, Target, Trigger
 
-_AGENTS = ("compute_agent", "storage_agent", "network_agent", "node_agent")
+_AGENTS = ("compute_agent", "storage_agent", "network_agent")
 _SERVICES = ("api", "scheduler", "conductor", ORCHESTRATOR, "haproxy")
 _Choice = tuple[Action, Target, dict[str, Any]]
 
@@ -27,64 +27,104 @@ def _advance_trigger(fault: Fault) -> Fault:
 def _draw_faults(scenario: Scenario) -> list[Fault]:
     """At most one fault takes a control node out of the database's quorum, so a majority stays."""
     settings, generator = scenario.random_faults, random.Random(f"faults-{scenario.seed}")
+    # Each run draws from these groups once, if the fleet has a survivor, and otherwise from all.
+    groups = [_list_node_choices] * settings.count
+    if scenario.fleet.control_node_count >= 3 and settings.count:
+        groups[0] = _list_quorum_choices
+    if scenario.fleet.network_node_count > 1 and settings.count > 1:
+        groups[1] = _list_network_node_choices
+    generator.shuffle(groups)
     faults = []
-    may_reduce_quorum = scenario.fleet.control_node_count >= 3
-    for index in range(settings.count):
-        choices = _list_node_choices(scenario, generator)
-        quorum_choices = _list_quorum_choices(scenario, generator) if may_reduce_quorum else []
-        choices = [
-            choice
-            for choice in (*choices, *quorum_choices)
-            if choice[0] in settings.actions or not settings.actions
-        ]
-        if not choices:
+    for index, list_choices in enumerate(groups):
+        trigger = _draw_trigger(scenario, generator, (index + generator.random()) / settings.count)
+        for candidates in (list_choices, _list_node_choices):
+            choices = [
+                choice
+                for choice in candidates(scenario, generator, trigger)
+                if choice[0] in settings.actions or not settings.actions
+            ]
+            if choices:
+                break
+        else:
             raise ScenarioError(f"random_faults.actions={list(settings.actions)} allow no fault")
-        action, target, options = choice = generator.choice(choices)
-        may_reduce_quorum = may_reduce_quorum and choice not in quorum_choices
+        action, target, options = generator.choice(choices)
         if action not in ("sigkill", "reset_connections"):
-            options = {
-                "duration_s": round(generator.uniform(*settings.duration_range_s), 1)
-            } | options
-        trigger = _draw_trigger(generator, (index + generator.random()) / settings.count)
+            options["duration_s"] = round(generator.uniform(*settings.duration_range_s), 1)
         name = f"random-{index}-{action}-{target.component or 'node'}"
         faults.append(Fault(name, trigger, action, target, **options))
     return faults
 
 
-def _draw_trigger(generator: random.Random, progress: float) -> Trigger:
-    delay_s = round(generator.uniform(0, 0.3), 3)
-    if progress < 0.05:
+def _draw_trigger(scenario: Scenario, generator: random.Random, progress: float) -> Trigger:
+    """Half of the faults in the host phase start inside a handoff or a migration."""
+    fleet, delay_s = scenario.fleet, round(generator.uniform(0, 0.3), 3)
+    if progress < 0.04:
         return Trigger("expand_started", delay_s=delay_s)
+    if progress < 0.12:
+        ratio = round(generator.random(), 3)
+        return Trigger("component_done_ratio", ratio, component="api", delay_s=delay_s)
+    reboot_count = sum(last - first + 1 for first, last in fleet.reboot_required_ranges)
+    handoff_ordinal = int(0.8 * progress * (fleet.host_count - reboot_count))
+    drain_ordinal = int(0.8 * progress * reboot_count)
+    kind = generator.random()
+    if kind < 0.25 and handoff_ordinal:
+        return Trigger("handoff_started", ordinal=handoff_ordinal, delay_s=round(delay_s / 10, 3))
+    if kind < 0.5 and drain_ordinal:
+        return Trigger("drain_started", ordinal=drain_ordinal, delay_s=delay_s)
     return Trigger("hosts_done_ratio", round(0.9 * progress, 3), delay_s=delay_s)
 
 
-def _list_node_choices(scenario: Scenario, generator: random.Random) -> list[_Choice]:
-    fleet = scenario.fleet
+def _draw_direction(generator: random.Random) -> dict[str, Any]:
+    return {"direction": generator.choice(("both", "inbound", "outbound"))}
+
+
+def _draw_offset(generator: random.Random) -> dict[str, Any]:
+    return {"offset_s": generator.choice((-300, -30, 30, 300))}
+
+
+def _list_node_choices(
+    scenario: Scenario, generator: random.Random, trigger: Trigger
+) -> list[_Choice]:
+    fleet, storage = scenario.fleet, Target(storage_node=0)
     host = Target(host=generator.randrange(fleet.host_count))
-    directions = ("both", "inbound", "outbound")
+    if trigger.event in ("handoff_started", "drain_started"):
+        host = Target(component="hypervisor")  # Selects the host of the event.
+    control_node = Target(component=generator.choice((DATABASE, ORCHESTRATOR)))
     choices: list[_Choice] = [
-        ("partition_control_network", host, {"direction": generator.choice(directions)}),
-        ("partition_network", host, {"network": generator.choice(("migration", "storage"))}),
+        ("partition_control_network", host, _draw_direction(generator)),
+        ("partition_network", host, {"network": "migration", **_draw_direction(generator)}),
+        ("partition_network", host, {"network": "storage", **_draw_direction(generator)}),
         ("reset_connections", Target(component=generator.choice(("conductor", DATABASE))), {}),
-        ("sigkill", Target(component="nbdkit"), {}),
+        generator.choice((("sigkill", Target(component="nbdkit"), {}), ("power_loss", storage, {}))),
+        ("fill_disk", generator.choice((host, host, storage)), {}),
+        ("skew_clock", generator.choice((host, control_node)), _draw_offset(generator)),
         ("hold_read_transaction", Target(), {}),
     ]
-    for components in (_AGENTS, _SERVICES, (ORCHESTRATOR,), ("hypervisor",)):
+    for components in (_AGENTS, ("node_agent",), _SERVICES, (ORCHESTRATOR,), ("hypervisor",)):
         choices.append(("sigkill", Target(component=generator.choice(components)), {}))
         choices.append(("sigstop", Target(component=generator.choice(components)), {}))
     return choices
 
 
-def _list_quorum_choices(scenario: Scenario, generator: random.Random) -> list[_Choice]:
-    """These include the loss of a network node, which likewise needs a survivor."""
-    fleet = scenario.fleet
+def _list_quorum_choices(
+    scenario: Scenario, generator: random.Random, trigger: Trigger
+) -> list[_Choice]:
     node = Target(component=generator.choice((DATABASE, ORCHESTRATOR)))
-    choices: list[_Choice] = [
+    return [
         ("sigkill", Target(component=DATABASE), {}),
         ("partition_control_network", node, {}),
-        ("power_loss", node, {"disk": generator.choice(("intact", "old", "empty"))}),
+        ("partition_control_network", node, _draw_direction(generator)),
+        ("fill_disk", node, {}),
+        *(("power_loss", node, {"disk": disk}) for disk in ("intact", "old", "empty")),
     ]
-    if fleet.network_node_count > 1:
-        gateway = Target(network_node=generator.randrange(fleet.network_node_count))
-        choices.append(("power_loss", gateway, {}))
-    return choices
+
+
+def _list_network_node_choices(
+    scenario: Scenario, generator: random.Random, trigger: Trigger
+) -> list[_Choice]:
+    node = Target(network_node=generator.randrange(scenario.fleet.network_node_count))
+    return [
+        ("power_loss", node, {"disk": generator.choice(("intact", "old"))}),
+        ("partition_control_network", node, _draw_direction(generator)),
+        ("sigkill", replace(node, component="network_agent"), {}),
+    ]
