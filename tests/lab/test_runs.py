@@ -37,3 +37,8 @@ def test_orchestrator_is_killed_ten_times(tmp_path):
 def test_straggler_pauses_the_upgrade_until_it_returns(tmp_path):
     report = run_scenario_file(write_scenario(tmp_path, "straggler", **SMALL_LOAD), tmp_path)
     assert "host-5/compute_agent" in [pause["subject"] for pause in report["pauses"]]
+
+
+def test_primary_that_boots_with_an_old_disk_loses_no_commit(tmp_path):
+    report = run_scenario_file(write_scenario(tmp_path, "old-disk", **SMALL_LOAD), tmp_path)
+    assert [fault["fired"] for fault in report["faults"]] == [True]

@@ -16,6 +16,7 @@ from hitless.lab.launcher.topology import NETWORKS
 from hitless.lab.launcher.units import Unit
 from hitless.node.certificates import issue_certificate, write_credential
 from hitless.releases.build import get_initial_schema
+from hitless.rpc.tls import TlsConfig
 
 POSTGRES_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 POSTGRES_USER = "postgres"
@@ -150,11 +151,32 @@ def configure_patroni(
     for path in (directory, *directory.rglob("*")):
         shutil.chown(path, POSTGRES_USER)
     python = os.path.join(PYTHON_MOUNT, os.path.relpath(sys.executable, sys.prefix))
+    script = str(Path(__file__).with_name("start_patroni.sh"))
     command = (
+        *("sh", script, node.name, f"/service/{settings['scope']}"),
+        f"{NODE_MOUNT}/disk/{_DATA_DIRECTORY}",
         *("setpriv", f"--reuid={POSTGRES_USER}", f"--regid={POSTGRES_USER}", "--init-groups"),
         *(python, "-P", "-m", "patroni", f"{_CONFIG_DIRECTORY}/patroni.yml"),
     )
-    return Unit("patroni", command, {"HOME": "/run/postgresql"})
+    environment = _get_etcdctl_environment(description, node, TlsConfig(*files["etcd"]))
+    return Unit("patroni", command, {"HOME": "/run/postgresql", **environment})
+
+
+def _get_etcdctl_environment(
+    description: LabDescription, node: LabNode, tls: TlsConfig
+) -> dict[str, str]:
+    """Names only the other members, because the own one may have lost data."""
+    endpoints = [
+        f"https://{peer.addresses['management']}:{_ETCD_CLIENT_PORT}"
+        for peer in description.get_nodes("control")
+        if peer.name != node.name
+    ]
+    return {
+        "ETCDCTL_ENDPOINTS": ",".join(endpoints),
+        "ETCDCTL_CACERT": tls.authority,
+        "ETCDCTL_CERT": tls.certificate,
+        "ETCDCTL_KEY": tls.key,
+    }
 
 
 def _get_postgres_settings(
@@ -226,18 +248,7 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
         options[f"{prefix}key-file"] = tls.key
         options[f"{prefix}client-cert-auth"] = "true"
     environment = {f"ETCD_{key.upper().replace('-', '_')}": value for key, value in options.items()}
-    endpoints = [
-        f"https://{peer.addresses['management']}:{_ETCD_CLIENT_PORT}"
-        for peer in description.get_nodes("control")
-        if peer.name != node.name
-    ]
-    environment |= {
-        "ETCDCTL_ENDPOINTS": ",".join(endpoints),
-        "ETCDCTL_CACERT": tls.authority,
-        "ETCDCTL_CERT": tls.certificate,
-        "ETCDCTL_KEY": tls.key,
-        "GOMAXPROCS": "2",
-    }
+    environment |= {**_get_etcdctl_environment(description, node, tls), "GOMAXPROCS": "2"}
     Path(options["data-dir"]).mkdir(
         mode=0o700
     )  # Without it, the member counts as having lost data.
