@@ -64,9 +64,17 @@ class Generation:
         self._owner.close()
 
     def update(self, desired: Ruleset) -> None:
-        if commands := build_commands(self._loaded, desired):
-            self._nftables.commit(commands)
-            self._loaded = desired
+        """New chains are filled in a transaction of their own, before anything refers to them.
+
+        A packet in flight at a commit keeps the old rules but reads the new map elements. It would
+        find a new chain empty, and be dropped (journal/fault-runs.md).
+        """
+        loaded = self._loaded
+        extended = Ruleset(desired.chains | loaded.chains, desired.sets | loaded.sets)
+        for ruleset in (extended, desired):
+            if commands := build_commands(self._loaded, ruleset):
+                self._nftables.commit(commands)
+                self._loaded = ruleset
 
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
