@@ -29,6 +29,9 @@ class GatewayProber:
         `current` are those in use, and stay in use while no gateway answers.
         """
         answered = self._receive_replies()
+        if not self._missed_counts:
+            # While this process was idle, its raw socket received the predecessor's replies.
+            answered.clear()
         missed_counts = {}
         for gateway in gateways:
             address = gateway.health_address
