@@ -7,7 +7,8 @@ import time
 from hitless.database.client import Database
 
 POLL_INTERVAL_S = 0.5
-QUIET_PERIOD_S = 1.0
+# Also covers the time in which clients leave this node's proxy, after it stops using this API.
+QUIET_PERIOD_S = 2.5
 
 _DRAIN_SQL = """
 SELECT drain_route_revision, applied_route_revision FROM node_state

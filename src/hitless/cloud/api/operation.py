@@ -3,6 +3,8 @@
 PostgreSQL renders each response, so a request is one statement and the shared quorum barrier.
 """
 
+import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal
@@ -11,7 +13,9 @@ from uuid import UUID
 import asyncpg
 
 from hitless.cloud.api.resources import NoParameters, PageQuery
+from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
+from hitless.database.config import OutcomeUnknownError
 
 ERROR_STATUSES = {
     "invalid_request": 400,
@@ -30,6 +34,8 @@ ERROR_STATUSES = {
     "feature_not_available": 503,
     "outcome_unknown": 503,
 }
+
+_RESOLUTION_TIMEOUT_S = 3.5  # Of a write with an unknown outcome; the proxy waits 4 s.
 
 # The response is stored by the statement that has the effect. A repeated key violates the primary
 # key, which rolls the second effect back.
@@ -93,6 +99,17 @@ class Call:
         sql = _IDEMPOTENT_WRITE_SQL.format(
             expressions=expressions, key_index=len(arguments) + 2, hash_index=len(arguments) + 3
         )
+        deadline = asyncio.get_running_loop().time() + _RESOLUTION_TIMEOUT_S
+        try:
+            return await self._write_once(sql, arguments)
+        except OutcomeUnknownError:
+            # The key makes a repeat safe, and a planned switchover ends within the deadline.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    return await retry_until_answered(lambda: self._write_once(sql, arguments))
+            raise
+
+    async def _write_once(self, sql: str, arguments: tuple[object, ...]) -> str:
         refusal = self.build_not_found_error()
         try:
             rows = await self.database.execute(

@@ -45,12 +45,15 @@ defaults
 def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConfig) -> Unit:
     pem = Path(tls.certificate).read_bytes() + Path(tls.key).read_bytes()
     write_file(node.config_directory / "haproxy.pem", pem, sync=False)
+    # Clients leave a node whose API is drained, so that its reboot resets no connection.
+    is_drained = f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}"
     lines = [
         "listen api",
         "mode http",
         f"bind {node.addresses['public']}:{PROXY_PORT} ssl crt {_CONFIG_DIRECTORY}/haproxy.pem",
         "option idle-close-on-response",
         "option httpchk GET /health",
+        f"http-after-response set-header Connection close if {is_drained}",
         "timeout queue 1s",
         "retry-on conn-failure",
         "http-reuse always",
@@ -71,8 +74,9 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         f"pool-purge-delay {_PURGE_DELAY} maxconn {min(_MAX_API_CONNECTIONS, 2 * count_cpus())}"
         for peer in description.get_nodes("control")
     ]
-    # It says only that this process runs. Without TLS, the check costs almost nothing.
-    lines += ["frontend health", "mode http", "monitor-uri /"]
+    # Without TLS, the balancer's check costs almost nothing.
+    lines += ["frontend health", "mode http", f"http-request return status 404 if {is_drained}"]
+    lines.append("http-request return status 200")
     lines.append(f"bind {node.addresses['public']}:{_HEALTH_PORT}")
     return _write_configuration(node, lines)
 
@@ -84,6 +88,7 @@ def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
         "mode tcp",
         f"bind {BALANCER_ADDRESS}:{PROXY_PORT}",
         "option httpchk GET /",
+        "http-check disable-on-404",  # No new connections; the open ones stay.
         "timeout server 120s",
     ]
     lines += [
