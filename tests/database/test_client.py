@@ -5,7 +5,7 @@ import asyncpg
 import msgspec
 import pytest
 
-from hitless.database.client import BARRIER_CALL, Database
+from hitless.database.client import BARRIER_CALL, DISCOVERY_TIMEOUT_S, Database
 from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
 from tests.support.postgres import PostgresServer, find_free_port
 from tests.support.waiting import wait_until
@@ -40,6 +40,15 @@ async def test_read_without_a_quorum_is_refused(server, database):
     await remove_quorum(server)
     with pytest.raises(DatabaseUnavailableError):
         await database.fetch("TABLE items")
+
+
+async def test_callers_do_not_wait_for_each_discovery_of_an_outage(server, database):
+    await remove_quorum(server)
+    for _ in range(2):  # The first call loses the primary, and the second finds no other.
+        with pytest.raises(DatabaseUnavailableError):
+            await database.fetch("TABLE items")
+    with pytest.raises(DatabaseUnavailableError):
+        await asyncio.wait_for(database.fetch("TABLE items"), DISCOVERY_TIMEOUT_S - 0.1)
 
 
 async def test_write_that_changes_no_row_still_needs_a_quorum(server, database):

@@ -31,6 +31,7 @@ else:
 OPERATION_TIMEOUT_S = 2.0
 BARRIER_TIMEOUT_S = 2.0
 DISCOVERY_TIMEOUT_S = 1.5
+_OUTAGE_WAIT_S = 0.1  # From the start of a discovery that follows a failed one.
 _KEEPALIVE_INTERVAL_S = 0.5
 BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction wait for a quorum.
 _BARRIER_SQL = f"SELECT {BARRIER_CALL}"
@@ -108,6 +109,8 @@ class Database:
         self._tls = config.authority and ssl.create_default_context(cafile=config.authority)
         self._primary: _Primary | None = None
         self._discovery: asyncio.Task[_Primary | str] | None = None
+        self._discovery_failure = ""
+        self._discovery_started_at = self._outage_expires_at = 0.0
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
 
@@ -273,9 +276,17 @@ class Database:
                 return self._primary
             self._primary.close()
             self._primary = None
+        now = asyncio.get_running_loop().time()
         if self._discovery is None or self._discovery.done():
+            self._discovery_started_at = now
             self._discovery = self._tasks.spawn(self._discover_primary())
-        result = await asyncio.shield(self._discovery)
+        discovery = self._discovery
+        result: _Primary | str = self._discovery_failure
+        # During an outage, callers that each waited for a silent server would fill the proxy.
+        wait_s = max(self._discovery_started_at + _OUTAGE_WAIT_S - now, 0)
+        await asyncio.wait([discovery], timeout=wait_s if now < self._outage_expires_at else None)
+        if discovery.done():
+            result = discovery.result()
         if isinstance(result, str):
             raise DatabaseUnavailableError(f"no database primary with a quorum: {result}")
         return result
@@ -288,7 +299,7 @@ class Database:
             for attempt in asyncio.as_completed(attempts, timeout=DISCOVERY_TIMEOUT_S):
                 result = await attempt
                 if isinstance(result, _Primary):
-                    self._primary = result
+                    self._primary, self._outage_expires_at = result, 0.0
                     return result
                 errors.append(result)
         except TimeoutError:
@@ -297,7 +308,9 @@ class Database:
             for task in attempts:
                 task.cancel()
         await asyncio.sleep(0.05)  # Limits the rate of handshakes during an outage.
-        return "; ".join(errors)
+        self._discovery_failure = "; ".join(errors)
+        self._outage_expires_at = asyncio.get_running_loop().time() + 2 * DISCOVERY_TIMEOUT_S
+        return self._discovery_failure
 
     async def _try_server(self, address: str) -> _Primary | str:
         try:
