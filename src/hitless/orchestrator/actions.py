@@ -1,6 +1,7 @@
 """Applies each action on a node once: intent, effect under a step ID, outcome."""
 
 import asyncio
+import functools
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -50,7 +51,7 @@ class NodeActions:
                 intent = self.submit_intent(action, release, boot_id)
             await self._context.recorder.commit()
             self.is_first_action_unsent = False
-            outcome = self._submit_outcome(intent, await self._send(intent))
+            outcome = self._submit_outcome(intent, await self._send_staged(intent))
             if outcome.state not in ("interrupted", "cancelled"):
                 break
         return outcome
@@ -92,6 +93,22 @@ class NodeActions:
             )
         )
         return outcome
+
+    async def _send_staged(self, intent: records.ActionStarted) -> StepOutcome:
+        """A node that returns with an old or empty disk refuses until it has the bundle again."""
+        try:
+            return await self._send(intent)
+        except BlockedError as error:
+            if any(blocker.reason != "step_failed" for blocker in error.blockers):
+                raise
+            nodes, transition = self._context.nodes, self._context.transition
+            staged = (await self.call(lambda: nodes.get_status(self._node))).staged
+            bundles = [transition.old, transition.new]
+            if not (missing := [item for item in bundles if item.manifest.release not in staged]):
+                raise
+        for bundle in missing:
+            await self.call(functools.partial(nodes.stage, self._node, bundle))
+        return await self._send(intent)
 
     async def _send(self, intent: records.ActionStarted) -> StepOutcome:
         nodes, node, action = self._context.nodes, self._node, intent.action
