@@ -216,26 +216,27 @@ class OperatorClient:
             sending.cancel()
 
     async def _find_leader(self) -> str:
+        """A silent server does not delay the result: the others are asked again meanwhile."""
+        failures: dict[str, str] = {}
+
         async def query_server(url: str) -> str:
-            try:
-                _check_response(await self._http.get(f"{url}/v1/leader"))
-            except (httpx.TransportError, ConnectionError) as error:
-                raise ConnectionError(f"{url}: {str(error) or type(error).__name__}") from None
-            return url
+            while True:
+                try:
+                    _check_response(await self._http.get(f"{url}/v1/leader"))
+                    return url
+                except (httpx.TransportError, ConnectionError) as error:
+                    failures[url] = f"{url}: {str(error) or type(error).__name__}"
+                if failures.keys() == set(self._urls):
+                    raise ConnectionError(f"no leader ({'; '.join(sorted(failures.values()))})")
+                await asyncio.sleep(_RETRY_INTERVAL_S)
 
         tasks = [asyncio.create_task(query_server(url)) for url in self._urls]
-        failures = []
         try:
-            for completed in asyncio.as_completed(tasks):
-                try:
-                    return await completed
-                except ConnectionError as error:
-                    failures.append(str(error))
+            return await next(iter(asyncio.as_completed(tasks)))
         finally:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-        raise ConnectionError(f"no leader ({'; '.join(sorted(failures))})")
 
 
 def _format_path(*segments: str) -> str:
