@@ -111,6 +111,15 @@ def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
             )
 
     asyncio.run(launch_lab())
+    _serve_evidence(options.directory)
+
+
+def _serve_evidence(directory: Path) -> None:
+    """On each machine but the first, for the `lab run` there."""
+    if (description := load_description(directory)).machine:
+        from hitless.lab.probes.remote import start_evidence_server
+
+        start_evidence_server(description)
 
 
 @lab.command("resume")
@@ -118,6 +127,7 @@ def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
 def resume_lab(directory: Path) -> None:
     """Boot this machine's nodes again from their disks, after the machine lost power."""
     asyncio.run(lifecycle.resume_lab(LaunchOptions(directory, detach=True)))
+    _serve_evidence(directory)
 
 
 @lab.command("declare-fault")

@@ -7,6 +7,8 @@ answers the read-only requests below over mutual TLS on the lab's management net
 import asyncio
 import contextlib
 import socket
+import subprocess
+import sys
 import time
 import uuid
 from pathlib import Path
@@ -14,16 +16,16 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import History, load_history
-from hitless.lab.description import LabDescription, LabError, LabNode
+from hitless.lab.checker.history import History, PowerEvent, Process, load_history
+from hitless.lab.description import LabDescription, LabError, LabNode, load_description
 from hitless.lab.guest.program import read_guest_blocks
+from hitless.lab.launcher.control import get_supervisor_pid
 from hitless.lab.launcher.credentials import load_credentials
 from hitless.lab.launcher.lifecycle import CREDENTIALS_FILE
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import Worker
 from hitless.node.certificates import issue_certificate, write_credential
 from hitless.rpc.peer import Frame, Peer, RemoteError, connect_tls, serve
-from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig, create_context
 
 EVIDENCE_PORT = 7010
@@ -31,7 +33,13 @@ OBSERVER_ROLE = "observer"
 VOLUME_PREFIX_SIZE = 32 << 10  # The part of each volume that the probes write.
 UNREACHABLE_TIMEOUT_S = 120
 _CALL_TIMEOUT_S = 15  # Above the long poll for guest changes.
-_IDLE_MARGIN_S = 3600  # Beyond the scenario's deadline, for the start and the final checks.
+_SNAPSHOT_INTERVAL_S = 0.5
+
+
+class _Snapshot(msgspec.Struct):
+    session: str  # Changes when the machine restarts.
+    time: float
+    processes: list[Process]
 
 
 def issue_observer_certificate(description: LabDescription) -> TlsConfig:
@@ -47,9 +55,21 @@ def read_volume_prefix(storage: LabNode, volume_id: str) -> bytes:
     return read_guest_blocks(path, VOLUME_PREFIX_SIZE)
 
 
-async def serve_evidence(description: LabDescription) -> None:
-    """Serve until the first machine releases this one. Call it in the client's namespace."""
-    released = asyncio.Event()
+def start_evidence_server(description: LabDescription) -> None:
+    """It runs outside the lab's PID namespace, as the watcher needs, and ends with the lab."""
+    command = (sys.executable, "-P", "-m", __name__, description.directory)
+    with open(description.client.log_directory / "evidence.log", "ab") as log:
+        subprocess.Popen(
+            [*description.client.command_prefix, *command],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+
+
+async def _serve_evidence(description: LabDescription) -> None:
+    session = uuid.uuid4().hex
     watcher: Worker[ProcessWatcher] = await Worker.start([], ProcessWatcher, description.directory)
 
     async def answer_request(method: str, argument: str) -> object:
@@ -63,11 +83,11 @@ async def serve_evidence(description: LabDescription) -> None:
             case "finish":
                 await watcher.call(ProcessWatcher.finish)
                 return load_history(description.directory)
-            case "release":
-                asyncio.get_running_loop().call_later(1, released.set)  # After the reply.
-            case _:
-                raise ValueError(f"method {method!r} is unknown")
-        return None
+            case "list_processes":
+                return _Snapshot(
+                    session, time.time(), await watcher.call(ProcessWatcher.list_processes)
+                )
+        raise ValueError(f"method {method!r} is unknown")
 
     async def handle_frame(peer: Peer, frame: Frame) -> bytes:
         if peer.identity is None or peer.identity.role != OBSERVER_ROLE:
@@ -80,7 +100,8 @@ async def serve_evidence(description: LabDescription) -> None:
     context = create_context(issue_observer_certificate(description), server_side=True)
     with socket.create_server((description.client.addresses["management"], EVIDENCE_PORT)) as port:
         with contextlib.closing(await serve(port, handle_frame, context)):
-            await wait_for_event(released, description.scenario.deadline_s + _IDLE_MARGIN_S)
+            while get_supervisor_pid(Path(description.directory)):
+                await asyncio.sleep(_SNAPSHOT_INTERVAL_S)
         await watcher.close()
 
 
@@ -93,12 +114,22 @@ class RemoteMachine:
         self._context = create_context(tls, server_side=False)
         self._peer: Peer | None = None
         self._connect_lock = asyncio.Lock()
+        self._snapshots: dict[str, _Snapshot] = {}  # The last one of each session, in order.
 
     async def connect(self) -> None:
         try:
             await self._call("get_time")
         except OSError as error:
-            raise LabError(f"{self.name} serves no evidence; is `lab run` on it? {error}") from None
+            raise LabError(
+                f"{self.name} serves no evidence; is `lab up` done on it? {error}"
+            ) from None
+
+    async def follow_processes(self) -> None:
+        """Keep the process history here, because the machine's own ends with its power."""
+        while True:
+            with contextlib.suppress(OSError):  # `finish` reports a machine that does not return.
+                await self._take_snapshot()
+            await asyncio.sleep(_SNAPSHOT_INTERVAL_S)
 
     async def wait_for_guest_changes(self) -> dict[str, list[str]]:
         reply = await self._call("wait_for_guest_changes")
@@ -117,6 +148,11 @@ class RemoteMachine:
             samples.append((round_trip_s, sent + round_trip_s / 2 - remote_time))
         round_trip_s, offset_s = min(samples)
         part = msgspec.msgpack.decode(await self._call("finish"), type=History)
+        await self._take_snapshot()
+        for lost in list(self._snapshots.values())[:-1]:
+            part.processes += [replace(p, exited=p.exited or lost.time) for p in lost.processes]
+            nodes = {process.node for process in lost.processes}
+            part.power_events += [PowerEvent(node, "power_loss", lost.time) for node in nodes]
         for process in part.processes:
             process.started += offset_s
             process.exited = process.exited and process.exited + offset_s
@@ -125,12 +161,13 @@ class RemoteMachine:
         part.watcher_delays_s = [delay_s + round_trip_s for delay_s in part.watcher_delays_s]
         return part
 
-    async def release(self) -> None:
-        """Let the machine stop its part of the lab."""
+    def close(self) -> None:
         if self._peer is not None:
-            with contextlib.suppress(OSError):
-                await self._peer.call("release", b"", timeout_s=5)
             self._peer.close()
+
+    async def _take_snapshot(self) -> None:
+        snapshot = msgspec.msgpack.decode(await self._call("list_processes"), type=_Snapshot)
+        self._snapshots[snapshot.session] = snapshot
 
     async def _call(self, method: str, argument: str = "") -> bytes:
         deadline = time.monotonic() + UNREACHABLE_TIMEOUT_S
@@ -150,3 +187,7 @@ class RemoteMachine:
                 if time.monotonic() > deadline:
                     raise
                 await asyncio.sleep(0.5)
+
+
+if __name__ == "__main__":
+    asyncio.run(_serve_evidence(load_description(sys.argv[1])))

@@ -62,6 +62,9 @@ class ProcessWatcher:
         changed, self._changed_guest_ids = self._changed_guest_ids, set()
         return {guest_id: self._guest_hosts[guest_id] for guest_id in changed}
 
+    async def list_processes(self) -> list[Process]:
+        return self._history.processes
+
     async def finish(self) -> None:
         """Save the history of this machine's nodes, with their rules and their messages."""
         nodes = [n for n in self._description.get_local_nodes() if n.role in ("host", "network")]
