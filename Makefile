@@ -1,6 +1,6 @@
 BIN := .venv/bin
 
-.PHONY: benchmark setup lock demo lint test test-openstack
+.PHONY: chaos benchmark setup lock demo lint test test-openstack
 
 setup:
 	@scripts/setup.sh
@@ -21,6 +21,15 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.handoff_pause --busy
 	$(BIN)/python -m benchmarks.migration_throughput
 	$(BIN)/python -m benchmarks.drain_scale
+
+# The random-fault check. On 32 cores, add CHAOS=scenarios/chaos.toml.
+SEEDS ?= $(shell seq 30)
+CHAOS ?= scenarios/chaos-small.toml
+chaos: setup
+	@failed=; for seed in $(SEEDS); do \
+		echo "== $(CHAOS), seed $$seed"; \
+		$(BIN)/hitless lab run $(CHAOS) --seed $$seed || failed="$$failed $$seed"; \
+	done; echo "Failed seeds:$${failed:- none}"; [ -z "$$failed" ]
 
 lint: setup
 	$(BIN)/ruff check .

@@ -376,3 +376,25 @@ def test_skewed_clock_of_the_leader_is_corrected(offset_s):
         history.journal[index] = replace(entry, sequence=index, time=time)
 
     assert build_report(history).result == "pass"
+
+
+@pytest.mark.parametrize(("disk", "expected"), [("old", set()), ("intact", {"O1", "O2"})])
+def test_only_a_lost_disk_excuses_a_second_switch(disk, expected):
+    history = create_history()
+    history.faults.append(Fault("off", "power_loss", ["network-0"], "", 16, 17, disk=disk))
+    history.power_events.append(PowerEvent("network-0", "power_loss", 16))
+    get_process(history, "network-0", "network_agent", 2).exited = 16.05
+    history.processes.append(Process("network-0", "network_agent", 3, 17.5, 1, exited=29.4))
+    history.processes.append(Process("network-0", "network_agent", 4, 28, 2))
+    add_maintenance(history, "network-0", 28.5, 29.5)
+
+    assert get_promises(history) == expected
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(4, set()), (6, {"O1"})])
+def test_late_takeover_is_reported(delay_s, expected):
+    history = create_history()
+    history.faults.append(Fault("stop", "sigstop", ["control-0"], "orchestrator", 20, 30))
+    history.leader_epochs = [(1, 0), (2, 20 + delay_s)]
+
+    assert get_promises(history) == expected

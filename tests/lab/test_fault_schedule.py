@@ -80,6 +80,13 @@ def test_random_faults_follow_the_seed_and_keep_a_quorum():
     assert draws[0] == list_faults(replace(scenario, seed=0)) != draws[1]
     for faults in draws:
         assert len(faults) == scenario.random_faults.count
-        assert sum(fault.action == "power_loss" for fault in faults) <= 1
+        components = [
+            fault.target.component
+            for fault in faults
+            if fault.action in ("power_loss", "partition_control_network", "fill_disk")
+            or (fault.action, fault.target.component) == ("sigkill", "database")
+        ]
+        assert components.count("database") + components.count("orchestrator") == 1
+        assert sum(fault.target.network_node is not None for fault in faults) == 1
     with pytest.raises(ScenarioError, match="allow no fault"):
         list_faults(replace(scenario, random_faults=RandomFaults(1, ("add_host",))))

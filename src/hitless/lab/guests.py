@@ -63,7 +63,9 @@ def build_create_body(plan: PlannedGuest, workload: Workload) -> dict[str, Any]:
     }
 
 
-async def create_initial_guests(description: LabDescription, layout: Layout) -> tuple[LabGuest, ...]:
+async def create_initial_guests(
+    description: LabDescription, layout: Layout
+) -> tuple[LabGuest, ...]:
     """Return once every create is accepted."""
     group_ids: dict[str, str] = {}
     guests: dict[str, LabGuest] = {}
@@ -108,7 +110,9 @@ async def create_initial_guests(description: LabDescription, layout: Layout) -> 
 async def _send_write(
     api: httpx.AsyncClient, method: str, path: str, body: dict[str, Any], tenant_id: str = ""
 ) -> Any:
-    headers = {"Idempotency-Key": str(uuid.uuid4())} | ({"X-Tenant": tenant_id} if tenant_id else {})
+    headers = {"Idempotency-Key": str(uuid.uuid4())} | (
+        {"X-Tenant": tenant_id} if tenant_id else {}
+    )
     deadline = time.monotonic() + _RETRY_TIMEOUT_S
     while True:
         try:

@@ -104,6 +104,7 @@ class Observation:
         await asyncio.gather(*(machine.connect() for machine in self._machines))
         for machine in self._machines:
             self._tasks.spawn(self._follow_remote_guests(machine))
+            self._tasks.spawn(machine.follow_processes())
         self._population = Population(self._description, self._history, self._traffic, self._shards)
         await self._population.add_initial_guests()
         await asyncio.gather(
@@ -135,14 +136,19 @@ class Observation:
         nodes: Sequence[str],
         component: str = "",
         network: str = "",
+        disk: str = "intact",
     ) -> None:
         """Call just before the injection.
 
         `component` is empty for whole nodes, and "successor" for a hypervisor that does not serve
         yet. `network` is the one that a partition cuts.
         """
-        fault = Fault(fault_id, action, list(nodes), component, time.time(), network=network)
+        fault = Fault(fault_id, action, list(nodes), component, time.time(), None, network, disk)
         self._history.faults.append(fault)
+        if component in ("", "orchestrator", "database") and any(
+            node.name in nodes for node in self._description.get_nodes("control")
+        ):
+            self._aim.feed_faults[fault_id] = fault
         if action in ("restart_with_release", "drain_host", "reboot"):  # Outside any plan.
             self._aim.manual_nodes[fault_id] = list(nodes)
             self._aim_changed.set()
@@ -222,7 +228,8 @@ class Observation:
         await self._tasks.cancel()
         workers, self._workers = self._workers, []
         await asyncio.gather(*(worker.close() for worker in workers))
-        await asyncio.gather(*(machine.release() for machine in self._machines))
+        for machine in self._machines:
+            machine.close()
 
     async def _save_remote_history(self, machine: RemoteMachine) -> None:
         try:

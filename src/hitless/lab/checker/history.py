@@ -264,6 +264,7 @@ class Fault(msgspec.Struct):
     started: float
     ended: float | None = None
     network: str = ""  # Of a partition.
+    disk: str = "intact"  # That the nodes return with.
 
 
 class OperationRequest(msgspec.Struct, frozen=True):
@@ -290,6 +291,7 @@ class History(msgspec.Struct):
     faults: list[Fault] = []
     journal: list[Entry] = []  # The orchestrator's claims, which the other evidence must confirm.
     journal_receipts: list[tuple[int, float]] = []  # When each sequence arrived on the live feed.
+    leader_epochs: list[tuple[int, float]] = []  # When a client first reached each leader.
     guests: list[Guest] = []
     evidence: list[GuestEvidence] = []
     server_states: list[ServerState] = []

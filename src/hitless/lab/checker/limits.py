@@ -14,6 +14,7 @@ MAX_FAILOVER_OUTAGE_S = 25.0
 MAX_RETRY_DURATION_S = 30.0
 MAX_CREATE_DURATION_S = 60.0
 MAX_PAUSE_REACTION_S = 30.0
+MAX_TAKEOVER_S = 5.0
 
 SAMPLING_INTERVAL_S = 0.01  # Of the guest's clock, and of probes from another guest.
 # The process watcher reads start times in ticks of 10 ms, and may notice an exit late. The longest

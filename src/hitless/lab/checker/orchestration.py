@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from hitless.lab.checker.faults import FaultModel, overlaps_any
 from hitless.lab.checker.findings import Finding
-from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S
+from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S
 from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_fault_end
 
 _COMPONENTS = {
@@ -25,12 +25,38 @@ def _has_failed(timeline: Timeline, node: str, time: float) -> bool:
     return any(item.failed and item.start <= time for item in timeline.maintenances.get(node, []))
 
 
+def _list_disk_reverts(timeline: Timeline) -> list[Succession]:
+    """Return the changes of release that an old or empty disk caused, at the node's next start."""
+    faults = [fault for fault in timeline.history.faults if fault.disk != "intact"]
+    return [
+        item
+        for item in timeline.list_service_successions()
+        if item.successor.release < item.predecessor.release
+        and any(
+            item.successor.node in fault.nodes
+            and item.predecessor.started < fault.started < item.successor.started
+            for fault in faults
+        )
+    ]
+
+
+def _count_earlier_reverts(reverts: list[Succession], switch: Succession) -> int:
+    """Each one calls for one more switch of that service."""
+    service = (switch.successor.node, switch.successor.component)
+    return sum(
+        (item.successor.node, item.successor.component) == service and item.time < switch.time
+        for item in reverts
+    )
+
+
 def _list_switches(timeline: Timeline) -> list[Succession]:
     """Return the changes of release that the lab did not inject itself."""
+    reverts = _list_disk_reverts(timeline)
     return [
         item
         for item in timeline.list_service_successions()
         if item.predecessor.release != item.successor.release
+        and item not in reverts
         and not any(
             fault.action == "restart_with_release"
             and item.successor.node in fault.nodes
@@ -42,7 +68,7 @@ def _list_switches(timeline: Timeline) -> list[Succession]:
 
 def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """O1: no effect occurs twice."""
-    counts = Counter[tuple[int, str, str]]()
+    counts, reverts = Counter[tuple[int, str, str]](), _list_disk_reverts(timeline)
     for item in _list_switches(timeline):
         node, component, release = (
             item.successor.node,
@@ -51,7 +77,8 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         )
         key = (_get_operation_index(timeline, item.time), node, f"{component} to release {release}")
         counts[key] += 1
-        if counts[key] == 2 and not _has_failed(timeline, node, item.time):
+        is_excess = counts[key] == 2 + _count_earlier_reverts(reverts, item)
+        if is_excess and not _has_failed(timeline, node, item.time):
             yield Finding("O1", item.time, f"{node} switched {key[2]} twice")
     for item in timeline.list_service_successions():
         old, exited = item.predecessor, item.overlap.end
@@ -93,6 +120,37 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 yield Finding("O1", timeline.run.finished, f"{node} stays in maintenance")
 
 
+def list_takeovers(timeline: Timeline, faults: FaultModel) -> list[Interval]:
+    """Return, for each loss of the leader while the database was up, the time without one."""
+    takeovers, history = [], timeline.history
+    losses = [
+        fault
+        for fault in history.faults
+        if fault.component == "orchestrator" and fault.action in ("sigkill", "sigstop")
+    ]
+    for fault in losses:
+        end = min(
+            (time for _, time in history.leader_epochs if time > fault.started),
+            default=timeline.run.load_stopped,
+        )
+        if fault.action == "sigstop" and get_fault_end(fault) < end:
+            end = get_fault_end(fault)  # The leader itself returned first.
+        is_overlapped = any(
+            other is not fault and other.started < end and get_fault_end(other) + 1 > fault.started
+            for other in losses
+        )
+        if not is_overlapped and not overlaps_any(faults.api_windows, fault.started, end):
+            takeovers.append(Interval(fault.started, end))
+    return takeovers
+
+
+def check_takeovers(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """O1: another leader answers in time."""
+    for start, end in list_takeovers(timeline, faults):
+        if end - start > MAX_TAKEOVER_S:
+            yield Finding("O1", start, f"no leader answered for {end - start:.1f} s")
+
+
 def _find_excess(intervals: Iterable[Interval], limit: int) -> float | None:
     """Return the first time at which over `limit` intervals overlap."""
     count = 0
@@ -116,7 +174,7 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if (time := _find_excess(intervals, limit)) is not None:
             yield Finding("O2", time, f"over {limit} {name} were in maintenance")
     control_times: dict[tuple[int, bool], list[float]] = defaultdict(list)
-    other_switches = []
+    other_switches, reverts = [], _list_disk_reverts(timeline)
     for switch in _list_switches(timeline):
         old, new = switch.predecessor, switch.successor
         intervals = [
@@ -127,8 +185,10 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             detail = f"{new.node}/{new.component} switched to release {new.release}"
             yield Finding("O2", switch.time, f"{detail} outside maintenance")
         key = (_get_operation_index(timeline, switch.time), new.release > old.release)
-        if _has_failed(timeline, new.node, switch.time) or timeline.find_process_fault(
-            old, switch.time
+        if (
+            _has_failed(timeline, new.node, switch.time)
+            or timeline.find_process_fault(old, switch.time)
+            or _count_earlier_reverts(reverts, switch)
         ):
             continue
         if run.roles[new.node] == "control":

@@ -35,6 +35,7 @@ CHECKS = (
     versions.check_rows,
     versions.check_features,
     orchestration.check_effects,
+    orchestration.check_takeovers,
     orchestration.check_order,
     orchestration.check_pauses,
     orchestration.check_outcome,
@@ -64,7 +65,7 @@ def build_report(history: History) -> Report:
     if early:
         result = "invalid"
         invalid_reasons.append(f"{', '.join(sorted(early))} broke before the upgrade began")
-    operations = timeline.operations
+    operations, takeovers = timeline.operations, orchestration.list_takeovers(timeline, faults)
     maintenances = timeline.list_maintenances("host")
     return Report(
         result=result,
@@ -94,7 +95,12 @@ def build_report(history: History) -> Report:
         api=api.summarize_requests(timeline),
         migrated_to_drained_memory_ratio=capacity.get_migrated_ratio(timeline),
         probe_counts=_count_probes(timeline),
-        extra={"watcher_delay_ms": round(delay_s * 1000, 1)},
+        extra={
+            "watcher_delay_ms": round(delay_s * 1000, 1),
+            "longest_takeover_s": round(
+                max((end - start for start, end in takeovers), default=0), 2
+            ),
+        },
         scenario=run.scenario.name,
         seed=run.scenario.seed,
     )

@@ -60,7 +60,9 @@ class FaultInjector:
         self, fault: Fault, nodes: Sequence[LabNode] = (), component: str = "", network: str = ""
     ) -> None:
         names = [node.name for node in nodes]
-        self._observation.record_fault_start(fault.id, fault.action, names, component, network)
+        self._observation.record_fault_start(
+            fault.id, fault.action, names, component, network, fault.disk
+        )
         words = filter(None, (fault.action, component, network, *names))
         self._report_progress(f"Fault {fault.id}: {' '.join(words)}")
 

@@ -95,7 +95,9 @@ def _list_node_choices(
         ("partition_network", host, {"network": "migration", **_draw_direction(generator)}),
         ("partition_network", host, {"network": "storage", **_draw_direction(generator)}),
         ("reset_connections", Target(component=generator.choice(("conductor", DATABASE))), {}),
-        generator.choice((("sigkill", Target(component="nbdkit"), {}), ("power_loss", storage, {}))),
+        generator.choice(
+            (("sigkill", Target(component="nbdkit"), {}), ("power_loss", storage, {}))
+        ),
         ("fill_disk", generator.choice((host, host, storage)), {}),
         ("skew_clock", generator.choice((host, control_node)), _draw_offset(generator)),
         ("hold_read_transaction", Target(), {}),

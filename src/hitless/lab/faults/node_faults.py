@@ -12,6 +12,7 @@ from pathlib import Path
 
 import asyncpg
 
+from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
 from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabNode
@@ -112,7 +113,8 @@ async def hold_table_lock(config: DatabaseConfig) -> AsyncIterator[None]:
     """Keep a read transaction open on the table that every release changes, as a backup would."""
     database = Database(config)
     try:
-        (row,) = await database.fetch("SELECT host(inet_server_addr()), inet_server_port()")
+        sql = "SELECT host(inet_server_addr()), inet_server_port()"
+        (row,) = await retry_until_answered(lambda: database.fetch(sql))
     finally:
         await database.close()
     connection = await asyncpg.connect(

@@ -7,6 +7,7 @@ import signal
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
@@ -169,7 +170,8 @@ class TargetResolver:
         return (await self._operator.get_leader()).name
 
     async def _find_primary(self) -> str:
-        (row,) = await self._database.fetch("SELECT host(inet_server_addr())")
+        sql = "SELECT host(inet_server_addr())"
+        (row,) = await retry_until_answered(lambda: self._database.fetch(sql))
         nodes = self.description.get_nodes("control")
         return next(node.name for node in nodes if node.addresses["management"] == row[0])
 

@@ -7,10 +7,13 @@ invalid if a handoff that it finds in the process table was not covered.
 
 import itertools
 import random
+import time
 from collections import defaultdict
 from collections.abc import Mapping
 
+from hitless.lab.checker.history import Fault
 from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
+from hitless.lab.checker.timeline import get_fault_end
 from hitless.lab.probes.shard import Aim
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Plan
@@ -20,6 +23,9 @@ NETWORK_SAMPLE_SIZE = 100
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/checker.md).
 FINE_SAMPLE_SIZE = 4
+# A new leader acts before the feed has reconnected, so the network sample is probed from a fault of
+# a control node until the first event that arrives this long after its end.
+FEED_RECOVERY_S = 5.0
 LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list and its maintenance.
 
 
@@ -27,6 +33,7 @@ class ProbeAim:
     def __init__(self, fast_interval_s: float, seed: int) -> None:
         self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
+        self.feed_faults: dict[str, Fault] = {}  # That may delay the announcements, by ID.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
         self._imminent_aim = Aim(fast_interval_s, from_peer=True, disk_reads=True)
@@ -57,6 +64,11 @@ class ProbeAim:
                 del self.hosts_by_guest[guest_id]
 
     def apply_event(self, event: records.Event) -> None:
+        self.feed_faults = {
+            fault_id: fault
+            for fault_id, fault in self.feed_faults.items()
+            if time.time() < get_fault_end(fault) + FEED_RECOVERY_S
+        }
         match event.record if isinstance(event, records.Entry) else event:
             case records.OperationStarted(plan=plan):
                 self._plan, self._holding = plan, False
@@ -97,6 +109,8 @@ class ProbeAim:
             for host in self._upcoming_hosts
             if host not in self._roles_in_maintenance and host not in self._rebooting_nodes
         )
+        if self.feed_faults and self._plan is not None and not self._holding:
+            aims |= dict.fromkeys(self._get_network_sample(), Aim(self._slow_interval_s))
         next_hosts: list[str] = []
         if self._plan is not None and self._is_role_near("host"):
             limit = self._plan.policy.max_hosts_in_maintenance
@@ -141,8 +155,9 @@ class ProbeAim:
         )
 
     def _get_network_sample(self) -> list[str]:
+        if len(self.hosts_by_guest) <= NETWORK_SAMPLE_SIZE:
+            return list(self.hosts_by_guest)
         if not self._network_sample:
             guest_ids = sorted(self.hosts_by_guest)
-            count = min(len(guest_ids), NETWORK_SAMPLE_SIZE)
-            self._network_sample = self._random.sample(guest_ids, count)
+            self._network_sample = self._random.sample(guest_ids, NETWORK_SAMPLE_SIZE)
         return self._network_sample

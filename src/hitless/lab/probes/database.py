@@ -47,11 +47,13 @@ class DatabaseObserver:
         self._database = Database(config)
         self._history = History()
         self._tasks = ObserverTasks(self._history)
-        self._archived_before: object = None
+        self._last_archived_key = 0
         self._next_key = 0
 
     async def start(self) -> None:
-        ((self._archived_before,),) = await self._database.fetch("SELECT now()")
+        # By key, because a later delete can get an earlier time from a skewed clock.
+        sql = "SELECT coalesce(max(key), 0) FROM servers WHERE deleted_at IS NOT NULL"
+        ((self._last_archived_key,),) = await self._database.fetch(sql)
         await self._record_archive()
         self._tasks.spawn(self._keep_polling())
 
@@ -117,8 +119,8 @@ class DatabaseObserver:
             value = _ROW_VALUES[release]
             ((row_count, checksum),) = await self._database.fetch(
                 f"SELECT count({value}), coalesce(sum(hashtext(key || ' ' || {value})), 0)"
-                " FROM servers WHERE deleted_at < $1",
-                self._archived_before,
+                " FROM servers WHERE key <= $1 AND deleted_at IS NOT NULL",
+                self._last_archived_key,
                 timeout_s=120,
             )
             entry = ArchiveChecksum(time.time(), release, row_count, checksum)

@@ -1,6 +1,7 @@
 """Follows the orchestrator's event feed, from the client's network namespace."""
 
 import asyncio
+import contextlib
 import time
 
 from msgspec.structs import replace
@@ -11,6 +12,8 @@ from hitless.lab.description import LabDescription
 from hitless.lab.probes.worker import ObserverTasks
 from hitless.orchestrator.records import Entry, Event, UpcomingNodes
 from hitless.rpc.tasks import Signal
+
+_LEADER_POLL_INTERVAL_S = 0.2
 
 
 class JournalFollower:
@@ -27,6 +30,7 @@ class JournalFollower:
     async def start(self) -> None:
         self._first_sequence = (await self._client.get_status()).sequence
         self._tasks.spawn(self._follow_events())
+        self._tasks.spawn(self._follow_leaders())
 
     async def wait_for_events(self) -> list[Event]:
         """Return the entries and the announcements of nodes since the previous call."""
@@ -59,6 +63,15 @@ class JournalFollower:
 
     def _get_last_sequence(self) -> int:
         return self._history.journal[-1].sequence if self._history.journal else self._first_sequence
+
+    async def _follow_leaders(self) -> None:
+        epochs = self._history.leader_epochs
+        while True:
+            with contextlib.suppress(ConnectionError):
+                epoch = (await self._client.get_leader()).epoch
+                if not epochs or epochs[-1][0] != epoch:
+                    epochs.append((epoch, time.time()))
+            await asyncio.sleep(_LEADER_POLL_INTERVAL_S)
 
     async def _follow_events(self) -> None:
         while True:
