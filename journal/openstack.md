@@ -31,6 +31,10 @@ The option is not mutable, so lifting it needs a restart.
   therefore waits for the host's tasks, and for builds that were not yet placed when it began.
 - Nova's and Keystone's WSGI modules parse `sys.argv`, which under gunicorn is gunicorn's.
 
-`orchestrator/` did not change. The first run hung in a drain: the driver used a checksum as a host's
+`orchestrator/` got no special case. The first run hung in a drain: the driver used a checksum as a host's
 revision, and the planner ignores a revision that is lower than the one it knows. The contract now
 says that revisions increase.
+
+A run that killed the orchestrator in the first control node's switch found a bug in `orchestrator/`
+itself: the new leader counted the adopted node as the one kept for rollback, and switched all the
+others before the hold. It now always keeps one of the nodes that have not started.

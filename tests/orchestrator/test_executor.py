@@ -280,6 +280,22 @@ async def test_hold_comes_before_the_manifests_rollback_boundary():
 
 
 @on_virtual_loop
+async def test_leader_that_adopts_a_maintenance_still_keeps_the_last_node():
+    async with Cloud() as cloud:
+        bundle = cloud.world.bundles["2"]
+        manifest = msgspec.structs.replace(bundle.manifest, rollback_ends_at="role:control")
+        cloud.world.bundles["2"] = dataclasses.replace(bundle, manifest=manifest)
+        await cloud.apply()
+        while not cloud.orchestrator.state.maintenances:
+            await asyncio.sleep(0.0005)
+        await asyncio.sleep(0.01)  # The intent is committed, and the switch is not done.
+        cloud.leaders.kill(takeover_s=0)
+        await cloud.wait_for_state("ready_to_finalize")
+        nodes = cloud.world.nodes.values()
+        assert [node.release for node in nodes if node.role == "control"].count("1") == 1
+
+
+@on_virtual_loop
 async def test_hooks_surround_each_host_and_a_failed_check_restores_it():
     calls = []
 

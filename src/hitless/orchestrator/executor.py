@@ -164,9 +164,8 @@ class Executor:
         await call_with_retry(lambda: context.driver.set_preferred(preferred))
 
     def _select_ready(self, role: str, survey: Survey, remaining: list[NodePlan]) -> list[NodePlan]:
-        nodes = [node for node in remaining if node.role == role]
-        ready = [node for node in nodes if node.name in survey.statuses]
-        return ready[:-1] if len(ready) == len(nodes) and self._keeps_last_node(role) else ready
+        ready = [node for node in remaining if node.role == role and node.name in survey.statuses]
+        return ready[:-1] if self._keeps_last_node(role) else ready
 
     def _keeps_last_node(self, role: str) -> bool:
         name = f"last_node:{role}"
