@@ -6,9 +6,14 @@ import signal
 import pytest
 
 from hitless.node import certificates
-from hitless.node.state import NodeState, NodeStateError, Selection
+from hitless.node.state import NodeState, NodeStateError, Selection, StepRecord
 from hitless.protocol.bundle import Bundle, pack_bundle
-from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError, StaleEpochError
+from hitless.protocol.node_api import (
+    NodeRefusedError,
+    NodeUnreachableError,
+    StaleEpochError,
+    StepOutcome,
+)
 from tests.support.waiting import wait_until
 
 
@@ -118,6 +123,22 @@ async def test_reboot_is_conditional_on_the_boot_id(node):
     assert (await node.client.observe(node.name, "reboot")).state == "succeeded"
     assert (await node.client.reboot(node.name, "again", "2", "boot-1", "2")).state == "succeeded"
     assert marker.read_text() == "reboot\n"
+
+
+async def test_reboot_is_repeated_only_if_its_command_never_started(node):
+    await node.client.stage(node.name, node.build_bundle("2", reboot=REBOOT))
+    node.kill_agent()
+    intent = StepRecord("reboot", StepOutcome("running"), "boot-1", "2")
+    NodeState(node.directory / "state/node-state.jsonl").append(intent)
+    await node.start()
+    assert (await node.client.observe(node.name, "reboot")).state == "unknown"
+    assert (await node.client.reboot(node.name, "reboot", "2", "boot-1", "2")).state == "running"
+    await wait_until((node.directory / "marker").exists)
+    await node.client.get_status(node.name)  # The agent has finished starting the command.
+    node.kill_agent()
+    await node.start()
+    assert (await node.client.reboot(node.name, "reboot", "2", "boot-1", "2")).state == "running"
+    assert (node.directory / "marker").read_text() == "reboot\n"
 
 
 async def test_node_certificate_cannot_act_as_the_orchestrator(node):

@@ -2,7 +2,9 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import fcntl
+import hashlib
 import logging
 import os
 import secrets
@@ -89,6 +91,13 @@ class NodeAgent:
             if rebooted or not record.boot_id:
                 outcome = StepOutcome("succeeded" if rebooted else "interrupted")
                 self._state.apply(msgspec.structs.replace(record, outcome=outcome))
+            elif not self._get_reboot_marker(record.step_id).exists():
+                del self._state.steps[record.step_id]  # It had no effect; the leader repeats it.
+
+    def _get_reboot_marker(self, step_id: str) -> Path:
+        """Return the file that exists once the step's reboot command has started in this boot."""
+        digest = hashlib.sha256(step_id.encode()).hexdigest()
+        return Path(self._config.runtime_directory, f"reboot-{digest}")
 
     def _choose_selection(self) -> dict[str, str]:
         selection = self._state.selected
@@ -217,8 +226,13 @@ class NodeAgent:
             return StepOutcome("succeeded", detail=f"the boot ID is already {self._boot_id}")
         intent = StepRecord(request.step_id, RUNNING, request.boot_id, request.boot_release)
 
+        def create_marker(_pid: int) -> None:
+            with contextlib.suppress(OSError):  # Without it, a new agent only repeats the command.
+                self._get_reboot_marker(intent.step_id).touch()
+
         async def run_reboot_command() -> None:
-            outcome = await run_command(release.build_command(reboot.reboot), reboot.timeout_s)
+            command = release.build_command(reboot.reboot)
+            outcome = await run_command(command, reboot.timeout_s, on_start=create_marker)
             # A negative code is a signal, which the shutdown itself sends.
             if outcome.state == "failed" and (outcome.exit_code or 0) >= 0:
                 self._steps.record_outcome(intent, outcome)
