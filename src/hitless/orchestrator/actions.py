@@ -147,7 +147,8 @@ class NodeActions:
         context, node = self._context, self._node
         reboot = context.transition.new.manifest.reboot
         timeout_s = reboot.timeout_s if reboot else 0
-        started_at = context.clock.get_time()  # A new pass grants the full timeout again.
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()  # A new pass grants the full timeout again.
         while True:
             try:
                 if (await context.nodes.get_status(node)).boot_id != intent.boot_id:
@@ -158,7 +159,7 @@ class NodeActions:
             except ConnectionError as error:
                 detail = f"did not return within {timeout_s:g} s of its reboot: {error}"
                 blocker = Blocker("member_unreachable", node, detail)
-            elapsed_s = context.clock.get_time() - started_at
+            elapsed_s = loop.time() - started_at
             if elapsed_s > timeout_s:
                 # The action stays pending and the node cordoned, since it may still reboot.
                 raise BlockedError(blocker)

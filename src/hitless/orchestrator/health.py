@@ -139,7 +139,7 @@ class HealthMonitor:
     async def _end_transient_pause(self, pause: records.Paused) -> None:
         context = self._context
         operation = context.operation
-        if context.clock.get_time() - operation.paused_at < _MIN_PAUSE_S:
+        if abs(context.clock.get_time() - operation.paused_at) < _MIN_PAUSE_S:  # It can jump back.
             return
         current = [
             *self.blockers,

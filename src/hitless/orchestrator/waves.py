@@ -39,8 +39,12 @@ class Waves:
                     self._extra_host_count += 1
                     return
                 context.recorder.submit(records.SoakStarted(operation.wave_index))
+            # Only the part before this pass is measured by the wall clock, which can jump.
+            loop = asyncio.get_running_loop()
+            earlier_s = max(context.clock.get_time() - (operation.soak_started_at or 0), 0)
+            started_at = loop.time() - earlier_s
             await self._record_baselines()
-            while (remaining_s := self._get_remaining_soak_s()) > 0:
+            while (remaining_s := started_at + operation.policy.soak_s - loop.time()) > 0:
                 await context.recorder.wait_for_change(
                     context.recorder.revision, remaining_s + 1e-3
                 )
@@ -48,11 +52,6 @@ class Waves:
             await self._check_completed_hosts()
             self._extra_host_count = 0
             context.recorder.submit(records.SoakFinished(operation.wave_index))
-
-    def _get_remaining_soak_s(self) -> float:
-        operation = self._context.operation
-        soak_end = (operation.soak_started_at or 0) + operation.policy.soak_s
-        return soak_end - self._context.clock.get_time()
 
     async def _needs_guests(self) -> bool:
         """A drained canary is empty and proves nothing. Tenants' creates go to it first; without
