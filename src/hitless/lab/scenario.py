@@ -350,6 +350,7 @@ class Fault(Strict, frozen=True):
     restart_after_s: NonNegative | None = None
     repeat_count: Annotated[int, Meta(ge=1, le=1000)] = 1  # The total number of injections.
     optional: bool = False
+    target_timeout_s: NonNegative = 0  # How long to wait for a target that does not exist yet.
     mib_per_s: NonNegative | None = None
     requests_per_s: NonNegative | None = None
     direction: Literal["both", "control_to_host", "host_to_control", "inbound", "outbound"] = "both"

@@ -83,11 +83,19 @@ class FaultModel:
             self._control_windows.append(_get_window(fault, AGENT_RECOVERY_S))
             if (stops and not fault.component) or network in ("tenant", "public"):
                 self._gateway_windows.append(_get_window(fault, NETWORK_NODE_RECOVERY_S, 0))
+            elif network == "management" or (stops and fault.component == "network_agent"):
+                self._add_unrouted_guests(_get_window(fault, NETWORK_NODE_RECOVERY_S))
         elif role == "storage":
             self._storage_windows.append(_get_window(fault, STORAGE_RECOVERY_S))
             self._control_windows.append(_get_window(fault, STORAGE_RECOVERY_S))
         elif role == "control" and fault.component not in ("orchestrator", "server"):
             self._add_control_fault(fault, node)
+
+    def _add_unrouted_guests(self, window: Interval) -> None:
+        """A guest stays "starting" until every network node that forwards has its route."""
+        for guest_id, processes in self._timeline.guest_processes.items():
+            if window.contains(processes[0].started):
+                self._guest_windows[guest_id].append(window)
 
     def _add_control_fault(self, fault: Fault, node: str) -> None:
         if fault.component in _DATABASE_COMPONENTS:

@@ -51,6 +51,8 @@ def _draw_faults(scenario: Scenario) -> list[Fault]:
         if action not in ("sigkill", "reset_connections"):
             options["duration_s"] = round(generator.uniform(*settings.duration_range_s), 1)
         name = f"random-{index}-{action}-{target.component or 'node'}"
+        # Another fault may have its target powered off.
+        options["target_timeout_s"] = 2 * settings.duration_range_s[1]
         faults.append(Fault(name, trigger, action, target, **options))
     return faults
 

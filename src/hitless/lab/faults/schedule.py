@@ -19,6 +19,7 @@ _RECURRING_EVENTS = frozenset[EventName](
         *("drain_started", "migration_copied_ratio", "reboot_started"),
     )
 )
+_TARGET_POLL_INTERVAL_S = 0.2
 
 
 class Injection(NamedTuple):
@@ -130,9 +131,12 @@ class FaultSchedule:
         state.is_injecting = True
         if fault.when.delay_s:
             await asyncio.sleep(fault.when.delay_s)
-        injection = await self._inject_fault(fault, event)
-        if injection is None:
-            return False
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + fault.target_timeout_s
+        while (injection := await self._inject_fault(fault, event)) is None:
+            if loop.time() >= deadline:
+                return False
+            await asyncio.sleep(_TARGET_POLL_INTERVAL_S)
         state.injection_count += 1
         state.is_injecting = False
         self._announce("fault_started", fault, injection)
