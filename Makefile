@@ -46,5 +46,5 @@ test: lint
 # In its own namespaces, with no uplink, so that its servers use fixed ports and all end with it.
 test-openstack:
 	@scripts/setup-openstack.sh
-	unshare --net --pid --kill-child --mount-proc sh -c \
-		'ip link set lo up && $(BIN)/pytest -s tests/openstack/test_upgrade.py; exit $$?'
+	unshare --net --pid --kill-child --mount-proc sh -c 'ip link set lo up && \
+		mount -t tmpfs tmpfs /dev/shm && $(BIN)/pytest -s tests/openstack/test_upgrade.py; exit $$?'

@@ -18,8 +18,16 @@ run_prefix = [
     *("sh", "{bundle}/run.sh", f"{{nova_root}}/nova-{arguments.release}"),
     *(f"{{state_directory}}/unpinned-{arguments.release}", arguments.pin),
 ]
+# Without the queue manager, an RPC server that stops deletes its fanout queue, and acknowledges and
+# drops each request that arrives before the broker confirms (journal/openstack.md).
+rpc_server_environment = (
+    '{ OS_OSLO_MESSAGING_RABBIT__USE_QUEUE_MANAGER = "true", '
+    'OS_OSLO_MESSAGING_RABBIT__HOSTNAME = "{node}" }'
+)
 template = string.Template((source_directory / "manifest.template.toml").read_text())
-manifest = template.substitute(vars(arguments), run=json.dumps(run_prefix)[1:-1])
+manifest = template.substitute(
+    vars(arguments), run=json.dumps(run_prefix)[1:-1], rpc_server_environment=rpc_server_environment
+)
 arguments.output_directory.mkdir(parents=True)
 (arguments.output_directory / "manifest.toml").write_text(manifest)
 for name in ("run.sh", "nova_api.py", "ping.py", "proxy.py"):

@@ -332,6 +332,7 @@ class Cloud:
                 "transport_url": "rabbit://guest:guest@127.0.0.1/",
                 "compute_driver": "fake.FakeDriverWithoutFakeNodes",
                 "rpc_ping_enabled": True,
+                "max_concurrent_live_migrations": 8,
                 "report_interval": 3,
                 "service_down_time": 30,
                 "manager_shutdown_timeout": 2,

@@ -135,6 +135,7 @@ def check_killed_orchestrator(cloud):
     cloud.start_server()
     cloud.run_hitless("wait", "--state", "ready_to_finalize", "--timeout", "10m")
     assert conductors.keys() <= cloud.find_processes(CONTROL_NODES[0], "nova-conductor").keys()
+    assert get_releases(cloud, CONTROL_NODES, "nova-conductor") == [{NEW_RELEASE}, {OLD_RELEASE}]
 
 
 def check_straggler(cloud, tenant, compute):
