@@ -12,7 +12,7 @@ from hitless.cli.options import json_option, report_errors
 from hitless.linux.files import write_file
 from hitless.node import certificates
 from hitless.node.certificates import CertificateSummary, Credential
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import Name
 
 _NODE_STEM = "node"
 _directory_option = click.option(

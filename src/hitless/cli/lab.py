@@ -17,6 +17,7 @@ from hitless.cli.options import report_errors
 from hitless.lab.clients import get_client_environment
 from hitless.lab.description import LabError, load_description
 from hitless.lab.faults.external import DeclaredFault, declare_fault
+from hitless.lab.guest.build import build_guest
 from hitless.lab.inventory import get_inventory
 from hitless.lab.launcher import lifecycle
 from hitless.lab.launcher.control import get_supervisor_pid
@@ -275,6 +276,13 @@ def simulate_lab(scenario_path: Path, report_path: Path | None, seed: int | None
 
     _check_report_path(report_path)
     _finish_run(simulate_scenario(_read_scenario(scenario_path, seed)), report_path)
+
+
+@lab.command("build-guest")
+@click.argument("output_directory", metavar="DIRECTORY", type=_DIRECTORY)
+def build_guest_program(output_directory: Path) -> None:
+    """Compile the lab's guest program, for the hosts of a cloud outside the lab."""
+    click.echo(build_guest(output_directory))
 
 
 @lab.command("credentials")

@@ -11,8 +11,7 @@ from msgspec import Meta
 
 from hitless.orchestrator.driver import PauseReason
 from hitless.orchestrator.policy import Policy
-from hitless.protocol.configuration import ConfigurationError, Strict, load_toml
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import ConfigurationError, Name, Strict, load_toml
 
 MAX_HOST_COUNT = 10_000
 MAX_GUEST_COUNT = 250_000

@@ -86,6 +86,10 @@ class ReleaseStore:
 
     def _install(self, bundle: Bundle) -> StagedRelease:
         manifest = bundle.manifest
+        if self._config.role not in (roles := [role.name for role in manifest.roles]):
+            raise BundleError(
+                f"role={self._config.role!r} is not among the roles {roles} of {manifest.release}"
+            )
         problems = find_unmet_requirements(manifest.get_components(self._config.role))
         # A reboot's install command may supply them, and its verify command checks that.
         if problems and not (self.staged and manifest.requires_reboot(self._config.name)):

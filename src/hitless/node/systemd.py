@@ -99,6 +99,9 @@ class SystemdSupervisor:
             write_file(self._environment_path, lines.encode())
         except OSError as error:
             raise ServiceError(f"cannot write {self._environment_path}: {error}") from None
+        # After a release that crashes at its start, the unit's start limit would refuse this.
+        with contextlib.suppress(ServiceError):  # An inactive unit may not be loaded.
+            await self._run_systemctl(release, "reset-failed")
         await self._run_systemctl(release, verb)
         await wait_until_ready(release, component, asyncio.Event())
         self._ready = True

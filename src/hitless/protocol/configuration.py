@@ -1,13 +1,14 @@
 """Reads TOML files into strict types, and defines the node agent's configuration."""
 
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
 from hitless.rpc.tls import TlsConfig
 
 T = TypeVar("T")
+Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 MAX_TOML_BYTES = 16 << 20
 
 
@@ -40,8 +41,8 @@ def load_toml(path: str | Path, result_type: type[T]) -> T:
 class NodeConfig(Strict, frozen=True):
     """The file of `hitless node serve`."""
 
-    name: str
-    role: str  # Selects the manifest's components.
+    name: Name
+    role: Name  # Selects the manifest's components.
     listen: str  # HOST:PORT on the management network.
     tls: TlsConfig
     release_key: str  # Path of the PEM public key that bundles must be signed with.

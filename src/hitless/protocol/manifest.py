@@ -10,9 +10,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from hitless.protocol.configuration import Strict
+from hitless.protocol.configuration import Name, Strict
 
-Name = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
 SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]

@@ -6,7 +6,7 @@ import msgspec
 
 from hitless.database.config import DatabaseConfig
 from hitless.orchestrator.hooks import HookKind
-from hitless.protocol.configuration import Strict
+from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig
 
@@ -36,7 +36,7 @@ class Webhook(Strict, frozen=True):
 
 
 class ServerConfig(Strict, frozen=True):
-    name: str
+    name: Name
     listen: str  # HOST:PORT, HTTPS.
     url: HttpsUrl  # How clients reach this server.
     tls: TlsConfig  # A certificate with the orchestrator role.

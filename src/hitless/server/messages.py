@@ -6,8 +6,7 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.policy import Duration, HostCount, Policy, ThrottleRatio
-from hitless.protocol.configuration import Strict
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import Name, Strict
 
 ErrorCode = Literal[
     "invalid_request",

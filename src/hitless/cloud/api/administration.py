@@ -14,7 +14,7 @@ from hitless.cloud.api.resources import (
     TenantUpdate,
 )
 from hitless.cloud.store.routes import STATUS_SQL
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import Name
 
 _HEALTHY = '{"status":"ok"}'
 _PUT_TENANT_SQL = f"""

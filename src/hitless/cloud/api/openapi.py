@@ -8,7 +8,7 @@ import msgspec
 
 from hitless.cloud.api.operation import ERROR_STATUSES, Operation
 from hitless.cloud.api.resources import Error, IdempotencyKey
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import Name
 from hitless.protocol.openapi import Document, DocumentBuilder
 
 

@@ -6,8 +6,7 @@ from uuid import UUID
 
 from msgspec import UNSET, Meta, UnsetType
 
-from hitless.protocol.configuration import Strict
-from hitless.protocol.manifest import Name
+from hitless.protocol.configuration import Name, Strict
 
 T = TypeVar("T")
 NO_NUL = r"\A[^\x00]*\Z"  # PostgreSQL text cannot hold NUL.

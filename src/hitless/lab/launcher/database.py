@@ -5,13 +5,14 @@ import os
 import pwd
 import shutil
 import sys
+import sysconfig
 from pathlib import Path
 from typing import Any
 
 from hitless.lab.description import PATRONI_PORT, POSTGRES_PORT, LabDescription, LabNode
 from hitless.lab.launcher.commands import open_descriptor, run_program
 from hitless.lab.launcher.credentials import LabCredentials
-from hitless.lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT
+from hitless.lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
 from hitless.lab.launcher.topology import NETWORKS
 from hitless.lab.launcher.units import Unit
 from hitless.node.certificates import issue_certificate, write_credential
@@ -150,16 +151,23 @@ def configure_patroni(
     directory.chmod(0o700)
     for path in (directory, *directory.rglob("*")):
         shutil.chown(path, POSTGRES_USER)
-    python = os.path.join(PYTHON_MOUNT, os.path.relpath(sys.executable, sys.prefix))
     script = str(Path(__file__).with_name("start_patroni.sh"))
+    # Either may be under /root, as with pyenv, where the postgres user cannot follow a link.
+    python = f"{PYTHON_MOUNT}/bin/python{sysconfig.get_python_version()}"
+    packages = os.path.relpath(sysconfig.get_path("purelib"), sys.prefix)
+    environment = {
+        "HOME": "/run/postgresql",
+        "PYTHONPATH": f"{VENV_MOUNT}/{packages}",
+        "LD_LIBRARY_PATH": f"{PYTHON_MOUNT}/lib",
+    }
     command = (
         *("sh", script, node.name, f"/service/{settings['scope']}"),
         f"{NODE_MOUNT}/disk/{_DATA_DIRECTORY}",
         *("setpriv", f"--reuid={POSTGRES_USER}", f"--regid={POSTGRES_USER}", "--init-groups"),
-        *(python, "-P", "-m", "patroni", f"{_CONFIG_DIRECTORY}/patroni.yml"),
+        *(python, "-SP", "-m", "patroni", f"{_CONFIG_DIRECTORY}/patroni.yml"),
     )
-    environment = _get_etcdctl_environment(description, node, TlsConfig(*files["etcd"]))
-    return Unit("patroni", command, {"HOME": "/run/postgresql", **environment})
+    environment |= _get_etcdctl_environment(description, node, TlsConfig(*files["etcd"]))
+    return Unit("patroni", command, environment)
 
 
 def _get_etcdctl_environment(

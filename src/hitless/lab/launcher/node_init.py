@@ -17,7 +17,8 @@ from typing import Any
 from hitless.linux import libc
 
 NODE_MOUNT = "/run/node"  # The node's directory, for programs that cannot traverse its parents.
-PYTHON_MOUNT = "/run/python"  # sys.prefix, likewise.
+VENV_MOUNT = "/run/venv"  # sys.prefix, likewise.
+PYTHON_MOUNT = "/run/python"  # sys.base_prefix, likewise.
 BOOT_FILE = "config/boot.json"
 BOOT_ID_FILE = "/run/boot_id"
 HOLD_FILE_PREFIX = "/run/hold-"
@@ -87,14 +88,19 @@ def _mount_filesystems(directory: str, lab_directory: str) -> None:
     libc.unshare(libc.CLONE_NEWNS | libc.CLONE_NEWUTS | libc.CLONE_NEWIPC)
     libc.mount("none", "/", flags=libc.MS_REC | libc.MS_PRIVATE)
     libc.mount("proc", "/proc", "proc")
-    node, python = (os.open(path, os.O_PATH) for path in (directory, sys.prefix))
+    sources = {
+        NODE_MOUNT: directory,
+        directory: directory,
+        VENV_MOUNT: sys.prefix,
+        PYTHON_MOUNT: sys.base_prefix,
+    }
+    descriptors = {target: os.open(path, os.O_PATH) for target, path in sources.items()}
     for target in ("/dev/shm", lab_directory, "/run"):
         libc.mount("tmpfs", target, "tmpfs")
-    for descriptor, target in ((node, NODE_MOUNT), (node, directory), (python, PYTHON_MOUNT)):
+    for target, descriptor in descriptors.items():
         os.makedirs(target)
         libc.mount(f"/proc/self/fd/{descriptor}", target, flags=libc.MS_BIND | libc.MS_REC)
-    os.close(node)
-    os.close(python)
+        os.close(descriptor)
 
 
 def _boot_node(boot: dict[str, Any], boot_id: str) -> None:
