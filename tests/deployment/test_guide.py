@@ -30,7 +30,7 @@ ROLES_BY_HEADING = {
 CLIENT = "export HITLESS_CONFIG=~/.hitless/client.toml; hitless"
 CURL = (
     "curl -fsS --cacert ~/.hitless/authority/authority.crt"
-    ' -H "Authorization: Bearer $(cat ~/.hitless/admin.token)" -H "X-Tenant: first"'
+    ' -H "Authorization: Bearer $(cat ~/.hitless/admin.token)"'
 )
 
 
@@ -122,7 +122,8 @@ def wait_for_members(operator):
 
 def create_guest(operator, host):
     body = json.dumps({"memory_mib": 4, "host": host, "rules": [{"protocol": "icmp"}]})
-    reply = operator.run_script(f"{CURL} --json '{body}' https://10.5.0.10/v1/servers")
+    options = f"-H 'X-Tenant: first' --json '{body}'"
+    reply = operator.run_script(f"{CURL} {options} https://10.5.0.10/v1/servers")
     address = json.loads(reply)["floating_address"]
     operator.wait_until_succeeds(f"ping -c 1 -W 1 {address}")
     return address
@@ -130,7 +131,7 @@ def create_guest(operator, host):
 
 def disturb_daemons(machines):
     host = machines["host-0"]
-    list_services = "pgrep -f '[h]itless.releases|[h]itless-guest'"
+    list_services = "pgrep -f 'hitless[.]releases|[h]itless-guest'"
     service_pids = host.run_script(list_services)
     for machine in machines.values():
         machine.install_hitless("0.2.0")

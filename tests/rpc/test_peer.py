@@ -6,7 +6,13 @@ import ssl
 import pytest
 
 from hitless.node import certificates
-from hitless.rpc.peer import MAX_FRAME_BYTES, RemoteError, connect_tls, serve
+from hitless.rpc.peer import (
+    MAX_CONCURRENT_REQUESTS,
+    MAX_FRAME_BYTES,
+    RemoteError,
+    connect_tls,
+    serve,
+)
 from hitless.rpc.tls import create_context
 
 AUTHORITY = certificates.create_authority()
@@ -87,3 +93,22 @@ async def test_malformed_or_oversized_frame_closes_only_its_connection(address, 
     peer = await connect_tls(address, "server", context)
     assert await peer.call("echo", b"", timeout_s=30) == b"client"
     peer.close()
+
+
+async def test_requests_past_the_limit_of_a_connection_are_refused(address, tmp_path):
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    stalled = asyncio.gather(
+        *(peer.call("stall", b"", timeout_s=60) for _ in range(MAX_CONCURRENT_REQUESTS)),
+        return_exceptions=True,
+    )
+    await asyncio.sleep(0)
+    with pytest.raises(RemoteError, match="no more requests"):
+        await peer.call("echo", b"", timeout_s=30)
+    peer.close()
+    assert {type(result) for result in await stalled} == {ConnectionError}
+
+
+async def test_client_that_never_starts_the_handshake_is_disconnected(address):
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    assert await asyncio.wait_for(reader.read(), 30) == b""
+    writer.close()

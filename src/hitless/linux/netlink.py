@@ -118,7 +118,10 @@ class Netlink:
         content = self.socket.recv(_RECEIVE_BYTES)
         offset = 0
         while offset < len(content):
-            length, kind, flags, _, _ = _MESSAGE_HEADER.unpack_from(content, offset)
+            (length,) = U32.unpack(content[offset : offset + 4].ljust(4, b"\0"))
+            if not _MESSAGE_HEADER.size + _ERROR_CODE.size <= length <= len(content) - offset:
+                raise OSError(f"netlink message of length={length} at {offset} of {len(content)}")
+            _, kind, flags, _, _ = _MESSAGE_HEADER.unpack_from(content, offset)
             yield Message(kind, flags, content[offset + _MESSAGE_HEADER.size : offset + length])
             offset += (length + 3) & ~3
 

@@ -182,13 +182,14 @@ class Services:
 
         def accept() -> None:
             channel = Channel(
-                listener.accept()[0], lambda payload, _: self._handle_hello(channel, payload)
+                listener.accept()[0], lambda *message: self._handle_hello(channel, *message)
             )
 
         asyncio.get_running_loop().add_reader(listener.fileno(), accept)
 
-    def _handle_hello(self, channel: Channel, payload: bytes) -> None:
-        hello = _decoder.decode(payload)
+    def _handle_hello(self, channel: Channel, payload: bytes, descriptors: list[int]) -> None:
+        close_descriptors(descriptors)
+        hello = _decode_message(payload)
         for supervisor in self.supervisors.values():
             if isinstance(hello, supervision.Hello) and isinstance(supervisor, ProcessSupervisor):
                 for process in supervisor.processes:
@@ -215,10 +216,19 @@ class Services:
         channel.on_message = functools.partial(_receive, supervisor, process)
 
 
+def _decode_message(payload: bytes) -> supervision.ServiceMessage | None:
+    try:
+        message: supervision.ServiceMessage = _decoder.decode(payload)
+    except (ValueError, RecursionError) as error:
+        _log.error("unreadable supervision message: %s", error)
+        return None
+    return message
+
+
 def _receive(
     supervisor: ProcessSupervisor, process: ServiceProcess, payload: bytes, descriptors: list[int]
 ) -> None:
-    match _decoder.decode(payload):
+    match _decode_message(payload):
         case supervision.Reply() as reply:
             process.receive_reply(reply)
         case supervision.Store(key, metadata):

@@ -71,7 +71,7 @@ class NodeState:
         for line_number, line in enumerate(content.split(b"\n")[:-1], start=1):
             try:
                 self.apply(msgspec.json.decode(line, type=Header if line_number == 1 else _Record))
-            except ValueError as error:
+            except (ValueError, RecursionError) as error:
                 raise NodeStateError(f"{self._path}, line {line_number}: {error}") from None
 
 

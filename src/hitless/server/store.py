@@ -46,10 +46,16 @@ class Lease(NamedTuple):
     renewal_count: int
 
 
+def decode_entry(sequence: int, text: str) -> Entry:
+    try:
+        return msgspec.json.decode(text, type=Entry)
+    except (ValueError, RecursionError) as error:
+        raise JournalError(f"entry {sequence} is unreadable: {error}") from None
+
+
 class JournalStore:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._decoder = msgspec.json.Decoder(Entry)
 
     async def create_tables(self) -> None:
         async with self._database.transaction() as connection:
@@ -91,7 +97,7 @@ class JournalStore:
                     f"entry {row['sequence']} has format version {row['format_version']},"
                     f" and this server reads version {JOURNAL_FORMAT_VERSION}"
                 )
-        return [self._decoder.decode(row["entry"]) for row in rows]
+        return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
     async def append(self, epoch: int, entries: Sequence[Entry]) -> None:
         if not await self._database.execute_with_barrier(

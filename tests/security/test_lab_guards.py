@@ -1,0 +1,84 @@
+"""The guards of docs/security.md that depend on how a whole cloud is configured."""
+
+import hashlib
+import os
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from hitless.lab.description import load_description
+from tests.support.lab import LAB_COMMAND, run_lab_command, write_scenario
+
+pytestmark = [pytest.mark.lab, pytest.mark.xdist_group("guards")]
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("guards")
+    scenario = write_scenario(directory, "smoke", fleet={"control_node_count": 1})
+    run_lab_command("up", scenario, "--directory", directory / "lab")
+    yield load_description(directory / "lab")
+    run_lab_command("down", "--directory", directory / "lab")
+
+
+def run_on_node(lab, node, *command, **variables):
+    prefix = (*LAB_COMMAND, "exec", "--directory", lab.directory, "--node", node, "--")
+    environment = os.environ | variables
+    return subprocess.run([*prefix, *command], capture_output=True, text=True, env=environment)
+
+
+def run_query(lab, query, user="cloud", database="cloud", password=None, sslmode="require"):
+    password_path = lab.get_node("control-0").config_directory / f"{user}.token"
+    connection = f"postgresql://{user}@{lab.database.addresses[0]}/{database}?sslmode={sslmode}"
+    password = password or password_path.read_text()
+    return run_on_node(lab, "control-0", "psql", connection, "-Atc", query, PGPASSWORD=password)
+
+
+def test_database_needs_tls_a_password_and_the_owner(lab):
+    query = "SELECT count(*) FROM leader_lease"
+    assert run_query(lab, query, "journal", "journal").stdout == "1\n"
+    assert "no encryption" in run_query(lab, "SELECT 1", sslmode="disable").stderr
+    assert "authentication failed" in run_query(lab, "SELECT 1", password="wrong").stderr
+    assert "permission denied" in run_query(lab, query, "cloud", "journal").stderr
+    assert "permission denied" in run_query(lab, "TABLE servers", "journal").stderr
+
+
+def test_hosts_have_no_password_and_only_digests_of_tokens_are_stored(lab):
+    control_directory = lab.get_node("control-0").config_directory
+    secrets = [path.read_bytes() for path in control_directory.glob("*.token")]
+    host_files = [path.read_bytes() for path in lab.get_node("host-0").config_directory.iterdir()]
+    assert len(secrets) == 3
+    assert not [secret for secret in secrets if any(secret in content for content in host_files)]
+    for token, stored in (
+        (lab.tenants[0].token, run_query(lab, "TABLE tenants").stdout),
+        (lab.operator_token, (control_directory / "server.toml").read_text()),
+    ):
+        assert token not in stored
+        assert hashlib.sha256(token.encode()).hexdigest() in stored
+
+
+def test_certificate_of_a_host_commands_neither_patroni_nor_etcd(lab):
+    address = lab.get_node("control-0").addresses["management"]
+
+    def get_status_code(node, stem, port, path):
+        files = lab.get_node(node).config_directory / stem
+        options = ("-sk", "-o/dev/null", "-w%{http_code}", "--cert", f"{files}.crt", "-d{}")
+        url = f"https://{address}:{port}{path}"
+        return run_on_node(lab, node, "curl", *options, "--key", f"{files}.key", url).stdout
+
+    assert get_status_code("control-0", "server", 8008, "/reload") == "202"
+    assert get_status_code("host-0", "node", 8008, "/reload") == "403"
+    assert get_status_code("control-0", "etcd/etcd", 2379, "/v3/maintenance/status") == "200"
+    assert get_status_code("host-0", "node", 2379, "/v3/maintenance/status") == "000"
+
+
+def test_sockets_of_a_host_are_for_root_alone(lab):
+    inventory = run_lab_command("inventory", "--directory", lab.directory).stdout.splitlines()
+    pid = next(line.split()[1] for line in inventory if "hypervisor" in line)
+    directory = Path(f"/proc/{pid}/root/run/hitless")
+    sockets = [path for path in directory.rglob("*") if path.is_socket()]
+    assert len(sockets) >= 4
+    modes = {(path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) for path in sockets}
+    assert modes == {(0, 0o600)}
