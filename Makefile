@@ -39,7 +39,7 @@ lint: setup
 
 # Labs check time limits, so they run apart from the other tests and with 8 cores each.
 test: lint
-	@scripts/setup.sh chromium fonts-dejavu-core prometheus
+	@scripts/setup.sh chromium fonts-dejavu-core prometheus systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 

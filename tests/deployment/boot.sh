@@ -12,11 +12,13 @@ mkdir upper work root
 mount -t overlay overlay -o lowerdir=/,upperdir=upper,workdir=work root
 cd root
 for directory in dev run tmp root opt etc/systemd etc/hitless etc/postgresql var/lib/hitless \
-    var/lib/postgresql var/log usr/lib/systemd/system usr/lib/systemd/system-generators; do
+    var/lib/etcd var/lib/postgresql var/log usr/lib/systemd/system \
+    usr/lib/systemd/system-generators; do
     mkdir -p $directory
     mount -t tmpfs -o mode=755 tmpfs $directory
 done
 chmod 1777 tmp
+chown etcd var/lib/etcd
 chown postgres var/lib/postgresql
 mkdir -p dev/net dev/shm opt/clone opt/site-packages
 for device in null zero full random urandom fuse net/tun; do cp -a /dev/$device dev/$device; done

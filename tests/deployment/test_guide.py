@@ -68,6 +68,8 @@ def adapt_example(example, role, index):
     """Give the example the node's own name and addresses. Lines that list peers stay."""
 
     def adapt_line(line):
+        if line.startswith("ETCDCTL_ENDPOINTS"):
+            return line.replace(f"10.1.0.1{index}", "10.1.0.10")
         if re.search(r"10\.1\.0\.11|node = |^control-\d = |server control-|storage_addr", line):
             return line
         line = re.sub(rf"\b({role}|server)-0", rf"\1-{index}", line)

@@ -5,7 +5,7 @@
 # etcd has found its log shorter than what it acknowledged (it then panics, with exit code 2), the
 # member is replaced by a new one. That needs a quorum of the others, so it cannot lose data.
 data=$ETCD_DATA_DIR
-panicked=/run/etcd-panicked
+panicked=${RUNTIME_DIRECTORY:-/run}/etcd-panicked
 
 replace_member() {
     members=$(etcdctl member list) && etcdctl get health >/dev/null || return 1

@@ -11,7 +11,7 @@
 # timeline, which Patroni does not detect. So once another node leads, they are cloned anew.
 name=$1 leader_key=$2/leader sync_key=$2/sync data=$3
 shift 3
-checked=/run/patroni-boot-checked
+checked=${RUNTIME_DIRECTORY:-/run}/patroni-boot-checked
 election_timeout_s=15
 
 get_value() {
@@ -19,8 +19,8 @@ get_value() {
 }
 
 if [ -n "$ETCDCTL_ENDPOINTS" ] && [ ! -e $checked ]; then
-    printf 'value("%s") = "%s"\n\ndel %s\n\n\n' "$leader_key" "$name" "$leader_key" >/run/patroni-txn
-    until etcdctl txn --command-timeout=1s </run/patroni-txn >/dev/null 2>&1; do sleep 0.1; done
+    printf 'value("%s") = "%s"\n\ndel %s\n\n\n' "$leader_key" "$name" "$leader_key" >$checked.txn
+    until etcdctl txn --command-timeout=1s <$checked.txn >/dev/null 2>&1; do sleep 0.1; done
     if get_value "$sync_key" | grep -Eq "\"leader\": ?\"$name\""; then
         echo "INFO: $name was the primary before its boot; waiting for another"
         for _ in $(seq $((election_timeout_s * 5))); do
