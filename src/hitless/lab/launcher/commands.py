@@ -66,12 +66,3 @@ def create_namespaces() -> Iterator[None]:
             yield
         finally:
             libc.setns(pid_namespace, libc.CLONE_NEWPID)
-
-
-async def wait_for_exit(pidfd: int) -> None:
-    exited = asyncio.Event()
-    asyncio.get_running_loop().add_reader(pidfd, exited.set)
-    try:
-        await exited.wait()
-    finally:
-        asyncio.get_running_loop().remove_reader(pidfd)

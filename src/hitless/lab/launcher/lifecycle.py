@@ -25,7 +25,6 @@ from hitless.lab.launcher.commands import (
     create_namespaces,
     open_descriptor,
     run_program,
-    wait_for_exit,
 )
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.credentials import (
@@ -42,6 +41,7 @@ from hitless.lab.launcher.topology import create_node
 from hitless.lab.layout import Layout, expand_scenario, plan_added_host
 from hitless.lab.scenario import AddedHost, Scenario
 from hitless.linux import libc
+from hitless.rpc.tasks import wait_for_descriptor
 
 CREDENTIALS_FILE = "credentials.json"
 MAX_MACHINE_COUNT = 1000
@@ -251,7 +251,7 @@ async def stop_lab(directory: Path) -> None:
     pidfd = os.pidfd_open(pid)
     try:
         signal.pidfd_send_signal(pidfd, signal.SIGTERM)
-        await wait_for_exit(pidfd)
+        await wait_for_descriptor(pidfd)
     finally:
         os.close(pidfd)
 

@@ -25,12 +25,11 @@ from hitless.lab.launcher import clock, disks, node_init
 from hitless.lab.launcher.commands import (
     create_namespaces,
     open_descriptor,
-    wait_for_exit,
 )
 from hitless.lab.launcher.control import ControlRequest
 from hitless.lab.launcher.network import Fabric
 from hitless.linux import libc
-from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tasks import TaskSet, wait_for_descriptor
 
 # Ending thousands of guests at once stalls network configuration on the whole machine.
 _CONCURRENT_NODE_COUNT = 24
@@ -158,7 +157,7 @@ class Supervisor:
         # The descriptor keeps the links until they are deleted here, before their names are reused.
         with open_descriptor(f"/proc/{process.pid}/ns/net"):
             pidfd = os.pidfd_open(process.pid)
-            await wait_for_exit(pidfd)
+            await wait_for_descriptor(pidfd)
             os.close(pidfd)
             node.init_directory.unlink()
             exit_code = process.wait()

@@ -45,7 +45,6 @@ class PingCounters(NamedTuple):
     sent_count: int
     lost_count: int
     max_fast_round_trip_s: float
-    booting_count: int
 
 
 class ProbeShard:
@@ -117,9 +116,7 @@ class ProbeShard:
     async def get_counters(self) -> PingCounters:
         """Live estimates; the checker counts again from the history."""
         lost_count = max(self._settled_count - self._received_count, 0)
-        return PingCounters(
-            self._sent_count, lost_count, self._max_fast_round_trip_s, len(self._booting)
-        )
+        return PingCounters(self._sent_count, lost_count, self._max_fast_round_trip_s)
 
     async def finish(self) -> None:
         await self.set_aims({})
