@@ -11,8 +11,9 @@ from pathlib import Path
 
 from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.messages import Port, Route, SecurityRule
-from tests.agents.overlay import Overlay, wait_until
+from tests.agents.overlay import Overlay
 from tests.agents.support import start_agent
+from tests.support.waiting import block_until
 
 RELEASES = (2, 3, 2, 1) * 2
 IDLE_S = 1.5  # A successor is prepared ahead of maintenance.
@@ -51,7 +52,7 @@ def measure_switch(node, release):
     if problems := node.query_problems():
         raise RuntimeError(f"release {release}: {problems}")
     queried = time.perf_counter()
-    wait_until(lambda: len(node.list_generations()) == 1)
+    block_until(lambda: len(node.list_generations()) == 1)
     return [1000 * span for span in (prepared - started, switched - stopping, queried - switched)]
 
 

@@ -9,7 +9,6 @@ import itertools
 import socket
 import subprocess
 import threading
-import time
 
 import msgspec
 
@@ -27,17 +26,11 @@ from tests.agents.support import (
     query_problems,
     start_agent,
 )
+from tests.support.waiting import block_until
 
 CLIENT_ADDRESS = "192.0.2.1"
 ECHO_PORT, DENIED_PORT = 7, 8
 ALLOW_ECHO = tuple(SecurityRule(p, ECHO_PORT, ECHO_PORT, "0.0.0.0/0") for p in ("tcp", "udp"))
-
-
-def wait_until(condition, timeout_s=20):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.02)
 
 
 class Namespace:
@@ -203,7 +196,7 @@ class Overlay:
             gateway.conductor.update_state(routes=tuple(merged.values()))
 
     def wait_until_applied(self):
-        wait_until(
+        block_until(
             lambda: all(n.agent.applied_revision == n.conductor.state.revision for n in self.nodes)
         )
 
@@ -257,7 +250,7 @@ def assert_no_loss(*paths, max_count=30_000):
         thread.start()
     try:
         yield
-        wait_until(lambda: len(outcomes) >= 10)
+        block_until(lambda: len(outcomes) >= 10)
     finally:
         stopped.set()
         for thread in threads:

@@ -15,9 +15,9 @@ from tests.agents.overlay import (
     ECHO_PORT,
     Overlay,
     assert_no_loss,
-    wait_until,
 )
 from tests.agents.support import Conductor
+from tests.support.waiting import block_until
 
 EVERY_RELEASE = pytest.mark.parametrize("overlay", [1, 2, 3], indirect=True)
 ALLOW_DENIED_PORT = (SecurityRule("udp", DENIED_PORT, DENIED_PORT, "0.0.0.0/0"),)
@@ -64,7 +64,7 @@ def test_overlapping_and_invalid_rules(overlay):
         SecurityRule("udp", 7, 70000, "0.0.0.0/0"),
     )
     host.conductor.update_state(ports=(guest.build_port(rules, 2),))
-    wait_until(lambda: ReportPorts({guest.guest_id: 2}) in host.conductor.reports)
+    block_until(lambda: ReportPorts({guest.guest_id: 2}) in host.conductor.reports)
     assert overlay.client.is_answered(guest.floating_address, DENIED_PORT, timeout_s=5)
     assert not overlay.guests[0].is_answered(guest.address)
     assert host.query_problems() == ()
@@ -105,7 +105,7 @@ def test_upgrade_and_rollback_lose_nothing(overlay):
                 node.switch_agent(node.prepare_agent(release))
                 assert node.query_problems() == ()
             for node in overlay.nodes:
-                wait_until(lambda node=node: len(node.list_generations()) == 1)
+                block_until(lambda node=node: len(node.list_generations()) == 1)
                 assert node.list_generations()[0].startswith(f"r{release}_")
             assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT, timeout_s=0.05)
 
@@ -114,14 +114,14 @@ def test_rule_changes_around_a_switch_are_kept(overlay):
     guest, host = overlay.guests[2], overlay.hosts[1]
     successor = host.prepare_agent(2)
     host.conductor.update_state(ports=(guest.build_port(ALLOW_ECHO + ALLOW_DENIED_PORT, 2),))
-    wait_until(lambda: overlay.client.is_answered(guest.floating_address, DENIED_PORT))
+    block_until(lambda: overlay.client.is_answered(guest.floating_address, DENIED_PORT))
     time.sleep(0.2)  # The predecessor's audit must spare the idle successor's generation.
     assert len(host.list_generations()) == 2
 
     host.stop_agent()
     host.conductor.update_state(ports=(guest.build_port(ALLOW_DENIED_PORT, 3),))
     host.switch_agent(successor)
-    wait_until(lambda: ReportPorts({guest.guest_id: 3}) in host.conductor.reports)
+    block_until(lambda: ReportPorts({guest.guest_id: 3}) in host.conductor.reports)
     assert overlay.client.is_answered(guest.floating_address, DENIED_PORT, timeout_s=5)
     assert not overlay.client.is_answered(guest.floating_address)
 
@@ -135,7 +135,7 @@ def test_old_rules_forward_until_the_state_arrives(overlay):
             assert node.query_problems() == ("no conductor has sent the desired state",)
             assert node.list_generations() == generations
             delayed.state = node.conductor.state
-            wait_until(lambda node=node: node.query_problems() == ())
+            block_until(lambda node=node: node.query_problems() == ())
 
 
 @pytest.mark.parametrize("defect", ["omits", "older"])
@@ -151,7 +151,7 @@ def test_incomplete_or_stale_view_is_not_activated(overlay, defect):
             (problem,) = node.query_problems()
             assert defect in problem
             defective.update_state(**{field: getattr(state, field)})
-            wait_until(lambda node=node: node.query_problems() == ())
+            block_until(lambda node=node: node.query_problems() == ())
 
 
 def test_only_explicit_deletion_removes_a_guest(overlay):
@@ -206,18 +206,18 @@ def test_traffic_leaves_a_draining_or_dead_network_node(overlay):
     both = [first.tunnel_address, second.tunnel_address]
     with assert_no_loss(*list_paths(overlay)):
         first.conductor.update_state(draining=True)
-        wait_until(lambda: ReportRoutes(6) in first.conductor.reports)
+        block_until(lambda: ReportRoutes(6) in first.conductor.reports)
         assert all(list_uplinks(host) == both[1:] for host in overlay.hosts)
         assert "192.0.2.111" not in first.execute("ip", "address")
         first.conductor.update_state(draining=False)
-        wait_until(lambda: ReportRoutes(7) in first.conductor.reports)
+        block_until(lambda: ReportRoutes(7) in first.conductor.reports)
         assert all(list_uplinks(host) == both for host in overlay.hosts)
 
     # A restarted agent knows the network nodes even without a conductor.
     overlay.hosts[0].switch_agent(overlay.hosts[0].prepare_agent(1, Conductor()))
     second.configure("link set tunnel down")
     overlay.route_through(11)
-    wait_until(lambda: all(list_uplinks(host) == both[:1] for host in overlay.hosts))
+    block_until(lambda: all(list_uplinks(host) == both[:1] for host in overlay.hosts))
     assert all(source.is_answered(address, timeout_s=5) for source, address in list_paths(overlay))
 
 
@@ -235,12 +235,12 @@ def test_query_detects_damage_and_audit_repairs_it(overlay, damage, monkeypatch)
     monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
     host = overlay.hosts[0]
     host.switch_agent(host.prepare_agent(1))
-    wait_until(lambda: len(host.list_generations()) == 1)
+    block_until(lambda: len(host.list_generations()) == 1)
     host.execute(*(word.format(prefix=host.list_generations()[0]) for word in damage))
     assert host.query_problems() != ()
 
     host.conductor.update_state()  # Any change schedules an audit.
-    wait_until(lambda: host.query_problems() == ())
+    block_until(lambda: host.query_problems() == ())
     assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
     assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT)
 
@@ -253,7 +253,7 @@ def test_network_node_switches_9000_guests(overlay):
     overlay.route_through(11)
     with assert_no_loss(*list_paths(overlay)):
         gateway.switch_agent(gateway.prepare_agent(2))
-        wait_until(lambda: gateway.query_problems() == ())
+        block_until(lambda: gateway.query_problems() == ())
     assert gateway.execute("ip", "route", "list", "table", "100").count("encap") == 9003
 
 
@@ -261,7 +261,7 @@ def test_interface_that_is_down_does_not_block_other_ports(overlay):
     host, (first, second, _) = overlay.hosts[0], overlay.guests
     host.configure(f"link set {first.interface} down")
     host.conductor.update_state(ports=(first.build_port(), second.build_port(ALLOW_ECHO, 2)))
-    wait_until(lambda: ReportPorts({second.guest_id: 2}) in host.conductor.reports)
+    block_until(lambda: ReportPorts({second.guest_id: 2}) in host.conductor.reports)
     assert host.query_problems() == ()
 
 
@@ -275,5 +275,5 @@ def test_traffic_leaves_a_network_node_that_learns_no_routes(overlay, fault, mon
             first.stop_agent()
         else:
             first.call(first.agent.link.fenced.set)
-        wait_until(lambda: list_uplinks(overlay.hosts[0]) == [second.tunnel_address])
+        block_until(lambda: list_uplinks(overlay.hosts[0]) == [second.tunnel_address])
     assert "192.0.2.111" not in first.execute("ip", "address")

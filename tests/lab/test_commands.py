@@ -2,7 +2,6 @@ import json
 import os
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -16,16 +15,10 @@ from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.layout import expand_scenario
 from hitless.lab.scenario import load_scenario
 from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_lab_command, write_scenario
+from tests.support.waiting import block_until
 
 SMOKE_PATH = SCENARIO_DIRECTORY / "smoke.toml"
 CURL = 'curl -fsS -H "Authorization: Bearer $CLOUD_API_TOKEN" "$CLOUD_API_URL/v1/servers"'
-
-
-def wait_until(condition, timeout_s=60):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
 
 
 def list_machine_state():
@@ -59,7 +52,9 @@ def test_lab_serves_clients_restarts_units_and_leaves_nothing(tmp_path):
         agent_pids, hypervisor_pids = list_pids("node_agent"), list_pids("hypervisor")
         for pid in agent_pids:
             os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: len(list_pids("node_agent") - agent_pids) == len(agent_pids))
+        block_until(
+            lambda: len(list_pids("node_agent") - agent_pids) == len(agent_pids), timeout_s=60
+        )
         assert list_pids("hypervisor") == hypervisor_pids
         assert get_inventory()["guests"] == inventory["guests"]
     finally:
@@ -73,9 +68,9 @@ def test_lab_serves_clients_restarts_units_and_leaves_nothing(tmp_path):
 @pytest.mark.lab
 def test_killed_launcher_takes_its_lab_with_it(tmp_path):
     with subprocess.Popen([*LAB_COMMAND, "up", SMOKE_PATH, "--directory", tmp_path]) as launcher:
-        wait_until((tmp_path / "nodes/host-0/init").exists)
+        block_until((tmp_path / "nodes/host-0/init").exists, timeout_s=60)
         launcher.kill()
-    wait_until(lambda: get_supervisor_pid(tmp_path) is None)
+    block_until(lambda: get_supervisor_pid(tmp_path) is None, timeout_s=60)
 
 
 @pytest.mark.parametrize("arguments", [("up", SMOKE_PATH), ("down",)])

@@ -1,5 +1,6 @@
 import asyncio
 import inspect
+import time
 
 
 async def wait_until(condition, timeout_s=30):
@@ -12,3 +13,11 @@ async def wait_until(condition, timeout_s=30):
             if result:
                 return result
             await asyncio.sleep(0.02)
+
+
+def block_until(condition, timeout_s=20):
+    """The blocking form of `wait_until`, for tests without an event loop."""
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        time.sleep(0.02)
