@@ -1,6 +1,7 @@
 """The guards of docs/security.md that depend on how a whole cloud is configured."""
 
 import hashlib
+import json
 import os
 import stat
 import subprocess
@@ -27,6 +28,10 @@ def run_on_node(lab, node, *command, **variables):
     prefix = (*LAB_COMMAND, "exec", "--directory", lab.directory, "--node", node, "--")
     environment = os.environ | variables
     return subprocess.run([*prefix, *command], capture_output=True, text=True, env=environment)
+
+
+def get_inventory(lab):
+    return json.loads(run_lab_command("inventory", "--json", "--directory", lab.directory).stdout)
 
 
 def run_query(lab, query, user="cloud", database="cloud", password=None, sslmode="require"):
@@ -75,10 +80,23 @@ def test_certificate_of_a_host_commands_neither_patroni_nor_etcd(lab):
 
 
 def test_sockets_of_a_host_are_for_root_alone(lab):
-    inventory = run_lab_command("inventory", "--directory", lab.directory).stdout.splitlines()
-    pid = next(line.split()[1] for line in inventory if "hypervisor" in line)
+    pid = next(p["pid"] for p in get_inventory(lab)["processes"] if p["component"] == "hypervisor")
     directory = Path(f"/proc/{pid}/root/run/hitless")
     sockets = [path for path in directory.rglob("*") if path.is_socket()]
     assert len(sockets) >= 4
     modes = {(path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) for path in sockets}
     assert modes == {(0, 0o600)}
+
+
+def test_guest_reaches_no_private_address_of_any_node(lab):
+    prefix = ("nsenter", "--net", f"--target={get_inventory(lab)['guests'][0]['pid']}")
+    client_address = lab.client.addresses["public"]
+    subprocess.run([*prefix, "ping", "-c1", "-W10", client_address], check=True)
+    pings = {
+        address: subprocess.Popen([*prefix, "ping", "-c1", "-W2", address])
+        for node in lab.nodes
+        for network, address in node.addresses.items()
+        if network != "public"
+    }
+    assert len(pings) > 15
+    assert [address for address, process in pings.items() if process.wait() == 0] == []

@@ -139,6 +139,8 @@ def format_report(report: Report) -> str:
             ("API", f"{api.request_count:,} requests, {api.refused_count} refused, {latency}")
         )
     rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in report.pauses]
+    if report.result == "pass":
+        rows.append(("Promises", "no violation; docs/guarantees.md lists them"))
     rows += [(f"Violation {item.promise}", item.detail) for item in report.violations]
     rows += [("Invalid", reason) for reason in report.invalid_reasons]
     return "\n".join(f"{name:<19}{text}" for name, text in rows)
