@@ -4,9 +4,11 @@ import collections
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -15,6 +17,7 @@ from tests.openstack.cloud import (
     COMPUTE_NODES,
     CONTROL_NODES,
     NEW_RELEASE,
+    NOVA_ROOT,
     OLD_RELEASE,
     OLD_RPC_VERSION,
     REBOOTING_NODES,
@@ -78,7 +81,7 @@ class Tenant(threading.Thread):
                 self.live_ids.rotate(-1)
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def cloud(request):
     directory = Path(tempfile.mkdtemp(prefix="hitless-openstack-"))
     print(f"\nLogs are in {directory}, which is kept if the test fails.")
@@ -180,6 +183,23 @@ def check_pin(cloud, unpinned_at):
     assert {topic for _, topic, _, _ in pinned} == {"compute"}
     assert max(version or "" for *_, version in pinned) <= OLD_RPC_VERSION
     assert "compute-alt" in {topic for _, topic, _, _ in requests}
+
+
+def count_lost_requests(cloud, release, environment):
+    python = NOVA_ROOT / f"nova-{release}/bin/python"
+    script = Path(__file__).with_name("rpc_stop.py")
+    command = [python, script, cloud.directory / CONTROL_NODES[0] / "nova"]
+    return int(subprocess.check_output(command, env=environment, start_new_session=True))
+
+
+@pytest.mark.parametrize("release", [OLD_RELEASE, NEW_RELEASE])
+def test_manifest_keeps_requests_that_reach_a_stopping_service(cloud, release):
+    manifest = tomllib.loads((cloud.directory / f"release-{release}/manifest.toml").read_text())
+    environments = {item["name"]: item["environment"] for item in manifest["components"]}
+    environment = environments["nova-conductor"]
+    assert environment == environments["nova-scheduler"] == environments["nova-compute"]
+    assert count_lost_requests(cloud, release, {}) > 0
+    assert count_lost_requests(cloud, release, environment) == 0
 
 
 def test_upgrade_loses_no_accepted_request(cloud):

@@ -36,6 +36,7 @@ from hitless.protocol.node_api import NodeApi, NodeUnreachableError
 
 UNPIN_COMMAND = "unpin"
 _UNPIN_OWNER = "unpin"
+_HEARTBEAT_TIMEOUT_S = 60.0  # Nova's default `service_down_time`.
 _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
 
 
@@ -52,6 +53,7 @@ class OpenStackDriver:
         self._nova = Nova(config)
         self._hosts = Hosts(config, self._nova, self._store)
         self._migrations = Migrations(self._nova, self._store, self._hosts)
+        self._unpinning_node: str | None = None  # Its services are down on purpose.
 
     async def close(self) -> None:
         await self._database.close()
@@ -68,9 +70,12 @@ class OpenStackDriver:
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""
+        unpinning_node = self._unpinning_node
         services = await self._nova.list_services()
-        selected = (item for item in services if item.state != "up" or not unreachable_only)
-        return list(await asyncio.gather(*map(self._describe_member, selected)))
+        if unreachable_only:
+            exempt_nodes = (unpinning_node, self._unpinning_node)
+            services = [s for s in services if s.state != "up" and s.host not in exempt_nodes]
+        return list(await asyncio.gather(*map(self._describe_member, services)))
 
     async def get_version(self) -> CloudVersion:
         return self._store.state.version
@@ -222,10 +227,23 @@ class OpenStackDriver:
 
     async def _unpin_node(self, node: str, release: str) -> None:
         await self.cordon(node, _UNPIN_OWNER)
-        await self._run_command(node, release, UNPIN_COMMAND)
+        self._unpinning_node = node
+        try:
+            await self._run_command(node, release, UNPIN_COMMAND)
+            await self._wait_for_heartbeats(node)
+        finally:
+            self._unpinning_node = None
         await self.uncordon(node, _UNPIN_OWNER)
         async with self._store.edit() as state:
             state.unpinned[node] = release
+
+    async def _wait_for_heartbeats(self, node: str) -> None:
+        """A restarted service answers RPCs some seconds before its first heartbeat."""
+        deadline = time.monotonic() + _HEARTBEAT_TIMEOUT_S
+        while blockers := await self.check_node(node, baseline=b""):
+            if time.monotonic() > deadline:
+                raise BlockedError(*blockers)
+            await asyncio.sleep(_CHANGE_INTERVAL_S)
 
     async def _run_command(self, node: str, release: str, name: str) -> None:
         key = f"{release}/{name}"
