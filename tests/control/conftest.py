@@ -1,4 +1,5 @@
 import pytest
+import uvloop
 
 from tests.support.control_plane import ControlPlane
 
@@ -20,3 +21,8 @@ async def create_cloud(database_config, tmp_path):
 @pytest.fixture
 async def cloud(create_cloud):
     return await create_cloud()
+
+
+def pytest_asyncio_loop_factories(config, item):
+    """The services' own loop. asyncio's drops a connection accepted just before a server closes."""
+    return {"uvloop": uvloop.new_event_loop}

@@ -82,7 +82,7 @@ static _Noreturn void run_event_loop(void) {
         struct epoll_event events[64];
         int count = epoll_pwait2(EPOLL_FD, events, 64, due_ns == NEVER ? NULL : &timeout, NULL);
         if (count < 0 && errno != EINTR) exit_with_error("epoll_pwait2");
-        sample_clock(get_clock_ns()); /* A status reply includes a gap that has just ended. */
+        sample_clock(get_clock_ns());
         for (int index = 0; index < count; index++) dispatch_event(events[index].data.u64);
     }
 }

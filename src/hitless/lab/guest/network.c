@@ -81,6 +81,7 @@ static int perform_request(const struct request *request, struct message *output
         return 0;
     case GET_STATUS:
         state->status.clock_ns = get_clock_ns();
+        sample_clock(state->status.clock_ns); /* Includes a gap that has just ended. */
         output->reply.payload_size = sizeof state->status;
         memcpy(output->payload, &state->status, sizeof state->status);
         if (first) state->status.max_gap_ns = state->status.probe_max_round_trip_ns = 0;
