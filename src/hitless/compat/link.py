@@ -24,7 +24,7 @@ from hitless.rpc.peer import Peer, RemoteError, connect_tls
 
 ReplyT = TypeVar("ReplyT")
 CALL_TIMEOUT_S = 30.0
-_CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 3.0
+_CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 2.5
 _MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
@@ -49,6 +49,8 @@ class _RemoteRegistry:
                 if self._has_failed and len(self._addresses) > 1:
                     self._index += random.randrange(1, len(self._addresses))
                     self._index %= len(self._addresses)
+                elif self._peer is not None:  # Its other members are reconnecting too.
+                    self._connect_timeout_s = _MAX_CONNECT_TIMEOUT_S
                 self._has_failed = True
                 self._peer = await self._connect(*self._addresses[self._index])
                 self._has_failed = False

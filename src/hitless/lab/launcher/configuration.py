@@ -22,7 +22,7 @@ from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
-from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus
+from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -144,10 +144,11 @@ def configure_node(
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
-    nice = compute_serving_nice(len(description.get_local_nodes("host")))
+    host_count = len(description.get_local_nodes("host"))
     boot = BootFile(
         node.name,
-        nice,
+        compute_serving_nice(host_count),
+        select_cpus(node.role, host_count),
         clock.configure_clock(description, node),
         sysctls,
         commands,

@@ -106,6 +106,7 @@ def _mount_filesystems(directory: str, lab_directory: str) -> None:
 def _boot_node(boot: dict[str, Any], boot_id: str) -> None:
     socket.sethostname(boot["name"])
     os.setpriority(os.PRIO_PROCESS, 0, boot["nice"])  # The node agent passes it to its services.
+    os.sched_setaffinity(0, boot["cpus"])
     os.environ.update(boot["environment"])
     files = {f"/proc/sys/{name}": value for name, value in boot["sysctls"].items()}
     for path, value in {**files, BOOT_ID_FILE: boot_id}.items():

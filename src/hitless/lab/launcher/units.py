@@ -7,6 +7,7 @@ import msgspec
 
 HIGHEST_PRIORITY_NICE = -10
 _SERVICES_PER_HOST = 4
+_MIN_CONTROL_CPU_COUNT = 6
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -20,6 +21,7 @@ class Unit(msgspec.Struct, frozen=True):
 class BootFile(msgspec.Struct, frozen=True):
     name: str
     nice: int
+    cpus: list[int]
     environment: dict[str, str]
     sysctls: dict[str, int]
     boot_commands: list[tuple[str, ...]]
@@ -38,3 +40,15 @@ def compute_serving_nice(local_host_count: int) -> int:
     """
     weight = max(1, local_host_count * _SERVICES_PER_HOST / count_cpus())
     return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))
+
+
+def select_cpus(role: str, local_host_count: int) -> list[int]:
+    """With more hosts than CPUs, a quarter of the CPUs stands for the control nodes' own machines.
+
+    No weight would protect them from hundreds of real-time hypervisors.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    control_count = len(cpus) // 4
+    if local_host_count <= len(cpus) or control_count < _MIN_CONTROL_CPU_COUNT:
+        return cpus
+    return {"control": cpus[:control_count], "host": cpus[control_count:]}.get(role, cpus)
