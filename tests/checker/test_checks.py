@@ -98,7 +98,7 @@ def never_start_guest(history):
     add_call(history, "create", 12.5, 12.6, ServerState("c", 1, "", 0), server_id="c")
 
 
-def revive_server(history):
+def undelete_server(history):
     add_call(history, "delete", 20, 20.1, status=204)
     add_call(history, "get", 21, 21.1, ServerState("a", 2, "k=1", 0))
 
@@ -217,7 +217,7 @@ DEFECTS = [
         "label=''",
         lambda h: add_call(h, "update", 20, 21, ServerState("a", 3, "", 5), priority=5),
     ),
-    ("A3", "returned no record", revive_server),
+    ("A3", "returned no record", undelete_server),
     ("V1", "cannot read", lambda h: edit_message(h, error="unknown field")),
     ("V2", "without the columns", lambda h: set_fields(h.schema_samples[3], first_seen=9)),
     ("V2", "without the columns", lambda h: set_fields(h.schema_samples[0], last_seen=12)),

@@ -95,7 +95,7 @@ class ProcessSupervisor:
         self._tasks.spawn(self._keep_serving())
 
     def track(self, process: ServiceProcess) -> None:
-        def forget() -> None:
+        def handle_exit() -> None:
             if process.phase != "stopping":
                 _log.warning("%s %s", process.describe(), process.describe_exit())
             self.processes.remove(process)
@@ -104,7 +104,7 @@ class ProcessSupervisor:
             self._changed.set()
 
         self.processes.append(process)
-        process.on_exit = forget
+        process.on_exit = handle_exit
 
     def get_serving(self) -> ServiceProcess | None:
         return next((item for item in reversed(self.processes) if item.phase == "serving"), None)

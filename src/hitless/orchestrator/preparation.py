@@ -36,7 +36,7 @@ class Preparer:
         self._baselines: dict[str, asyncio.Future[Baseline | BlockedError]] = {}
         self._announced: tuple[str, ...] = ()
 
-    def look_ahead(self, queue: Collection[NodePlan], *, with_baselines: bool) -> None:
+    def prepare_upcoming(self, queue: Collection[NodePlan], *, with_baselines: bool) -> None:
         ahead_count = self._context.operation.policy.prepare_ahead_count
         for index, node in enumerate(itertools.islice(queue, ahead_count)):
             self._start_successors(node)

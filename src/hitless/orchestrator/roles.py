@@ -44,7 +44,7 @@ class RoleRunner:
         self._total_count = max(planned_count, len(nodes))
 
     def prepare_ahead(self) -> None:
-        self._preparer.look_ahead(self._queue, with_baselines=False)
+        self._preparer.prepare_upcoming(self._queue, with_baselines=False)
 
     async def run(self) -> None:
         """Return once every queued node has changed and none of this role is in maintenance."""
@@ -115,7 +115,7 @@ class RoleRunner:
                 return None
             if not canaries and (drain := await self._select_early_drain(full_racks)):
                 return drain
-            self._preparer.look_ahead(self._queue, with_baselines=True)
+            self._preparer.prepare_upcoming(self._queue, with_baselines=True)
             for node in self._queue:
                 if canaries and node.name not in canaries:
                     break
@@ -206,7 +206,7 @@ class RoleRunner:
             self._queue.remove(node)
         maintenance = self._start_maintenance(node, baseline)
         self._preparer.forget(node.name)
-        self._preparer.look_ahead(self._queue, with_baselines=True)
+        self._preparer.prepare_upcoming(self._queue, with_baselines=True)
         if is_drain:
             await maintenance.is_reserved.wait()  # The next selection must see its reservations.
         return True

@@ -172,7 +172,7 @@ class _Runner:
                     await self._get_handoff_service().export_state(channel, successor_release)
                     await wait_for_descriptor(channel.fileno())  # The successor closes its end.
             finally:
-                self._settle_handoff(token)
+                self._decide_handoff(token)
 
     async def _import(self, channel_descriptor: int, token: int) -> None:
         with socket.socket(fileno=channel_descriptor) as channel:
@@ -183,9 +183,9 @@ class _Runner:
                 os.close(token)
                 self._release()
                 raise
-            self._settle_handoff(token)
+            self._decide_handoff(token)
 
-    def _settle_handoff(self, token: int) -> None:
+    def _decide_handoff(self, token: int) -> None:
         if _take_token(token):
             self._resume()
         else:

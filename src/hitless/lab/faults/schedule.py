@@ -139,17 +139,17 @@ class FaultSchedule:
             await asyncio.sleep(_TARGET_POLL_INTERVAL_S)
         state.injection_count += 1
         state.is_injecting = False
-        self._announce("fault_started", fault, injection)
+        self._publish_event("fault_started", fault, injection)
         if injection.heal and injection.duration_s is None:
             self._remaining_heals.append(injection.heal)
             return True
         await asyncio.sleep(injection.duration_s or 0)
         if injection.heal:
             await injection.heal()
-        self._announce("fault_ended", fault, injection)
+        self._publish_event("fault_ended", fault, injection)
         return True
 
-    def _announce(self, name: EventName, fault: Fault, injection: Injection) -> None:
+    def _publish_event(self, name: EventName, fault: Fault, injection: Injection) -> None:
         self.change_count += 1
         self.publish_event(LabEvent(name, injection.node, injection.component, fault=fault.id))
         self.changed.notify()

@@ -58,7 +58,7 @@ class Faults:
             case "partition_network" if fault.network == "management":
                 return self._disable(fault, event)
             case "partition_network" | "set_rack_uplink" | "extend_reboot":
-                return self._slow_down(fault, event)
+                return self._inject_slowdown(fault, event)
             case "create_guests" | "delete_guest" | "set_dirty_rate":
                 return await self._change_guests(fault, event)
             case "add_host" if fault.host:
@@ -149,7 +149,7 @@ class Faults:
             self._leaders.suspend(duration_s or self._world.scenario.deadline_s)
         return Injection(component=ORCHESTRATOR, duration_s=duration_s)
 
-    def _slow_down(self, fault: Fault, event: LabEvent) -> Injection | None:
+    def _inject_slowdown(self, fault: Fault, event: LabEvent) -> Injection | None:
         world = self._world
         if fault.action == "partition_network" and fault.network != "migration":
             return Injection()
