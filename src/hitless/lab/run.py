@@ -15,7 +15,7 @@ from hitless.lab.faults import sensors
 from hitless.lab.faults.actions import FaultInjector
 from hitless.lab.faults.catalog import list_faults
 from hitless.lab.faults.events import EventTranslator
-from hitless.lab.faults.external import follow_declared_faults
+from hitless.lab.faults.external import ExternalFaults, check_declarable, follow_declared_faults
 from hitless.lab.faults.node_faults import save_old_disks
 from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
@@ -26,17 +26,13 @@ from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 from hitless.lab.observation import Counters, Observation
 from hitless.lab.operator import ScenarioOperator
 from hitless.lab.report import Report, Violation, decide_result
-from hitless.lab.scenario import Fault, Network, Scenario, Trigger
+from hitless.lab.scenario import Scenario
 from hitless.orchestrator import records
 from hitless.orchestrator.status import Status
 from hitless.rpc.tasks import TaskSet
 from hitless.server.client import ApiError
 
 ShowStatus = Callable[[Status | None, Counters], None]
-_CLIENT_ACTIONS = (
-    *("create_guests", "delete_guest", "set_dirty_rate", "set_api_rate"),
-    *("hold_read_transaction", "request_rollback", "start_upgrade"),
-)
 _DISPLAY_INTERVAL_S = 0.2
 _RECOVERY_TIMEOUT_S = 60
 
@@ -45,11 +41,8 @@ async def run_scenario(
     scenario: Scenario, options: LaunchOptions, show_status: ShowStatus | None = None
 ) -> Report:
     """Raises LabError if the lab or its load cannot be started."""
-    node_faults = [
-        fault.id for fault in list_faults(scenario) if fault.action not in _CLIENT_ACTIONS
-    ]
-    if options.machines and node_faults:
-        raise LabError(f"the faults {node_faults} act on nodes, which needs a lab on one machine")
+    if options.machines:
+        check_declarable(list_faults(scenario))
     if options.machine:
         raise LabError(f"machine={options.machine} takes `lab up`; `lab run` is for machine 0")
     async with open_lab(scenario, options) as description:
@@ -84,7 +77,9 @@ class _ScenarioRun:
         self._injector = FaultInjector(
             self._targets, self._operator, self._observation, report_progress
         )
-        self._schedule = FaultSchedule(self._faults, translator, self._injector.inject_fault)
+        self._external_faults = ExternalFaults(self._faults if description.machines else ())
+        injected = [fault for fault in self._faults if fault not in self._external_faults.pending]
+        self._schedule = FaultSchedule(injected, translator, self._injector.inject_fault)
         self._sensors: dict[str, asyncio.Task[Any]] = {}  # By step or migration ID.
         self._tasks = TaskSet()
 
@@ -113,6 +108,7 @@ class _ScenarioRun:
             await self._recover_from_faults()
         self._report_progress("Checking the promises")
         unfired_ids = schedule.list_unfired_required_ids()
+        unfired_ids += [fault.id for fault in self._external_faults.pending if not fault.optional]
         report = await self._observation.finish(final_state, schedule.list_outcomes(), unfired_ids)
         violations += report.violations
         invalid_reasons = schedule.errors + report.invalid_reasons
@@ -153,17 +149,11 @@ class _ScenarioRun:
 
     async def _follow_declared_faults(self) -> None:
         async for declared in follow_declared_faults(self._description):
-            name = f"declared-{len(self._injector.declared_nodes)}"
-            self._injector.declared_nodes[name] = list(
+            fault = self._external_faults.match_declaration(declared)
+            self._injector.declared_nodes[fault.id] = list(
                 map(self._description.get_node, declared.nodes)
             )
-            network: Network | None = (
-                "management" if declared.action == "partition_network" else None
-            )
-            trigger, duration_s = Trigger("fault_started"), declared.duration_s
-            self._schedule.start_fault(
-                Fault(name, trigger, declared.action, duration_s=duration_s, network=network)
-            )
+            self._schedule.start_fault(fault)
 
     async def _follow_feed(self) -> None:
         while True:

@@ -12,7 +12,7 @@ from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults import node_faults
 from hitless.lab.faults.events import LabEvent
 from hitless.lab.faults.schedule import Injection
-from hitless.lab.faults.targets import ProcessHandles, TargetResolver
+from hitless.lab.faults.targets import WHOLE_NODE, ProcessHandles, TargetResolver
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.lifecycle import add_host
@@ -50,8 +50,11 @@ class FaultInjector:
         if nodes := self.declared_nodes.get(fault.id):
             # A machine that is cut off loses every network, the guests' included.
             networks = {network for node in nodes for network in node.addresses}
+            component = (fault.target or Target()).component or ""
             for network in sorted(networks) if fault.network else ("",):
-                self._record_start(fault, nodes, network=network)
+                self._record_start(
+                    fault, nodes, "" if component == WHOLE_NODE else component, network
+                )
             return self._finish_later(fault, lambda: asyncio.sleep(0), nodes)
         injection: Injection | None = await getattr(self, f"_inject_{fault.action}")(fault, event)
         return injection

@@ -39,7 +39,8 @@ _SNAPSHOT_INTERVAL_S = 0.5
 class _Snapshot(msgspec.Struct):
     session: str  # Changes when the machine restarts.
     time: float
-    processes: list[Process]
+    processes: list[Process]  # Empty if the caller already has this `revision`.
+    revision: str
 
 
 def issue_observer_certificate(description: LabDescription) -> TlsConfig:
@@ -84,9 +85,10 @@ async def _serve_evidence(description: LabDescription) -> None:
                 await watcher.call(ProcessWatcher.finish)
                 return load_history(description.directory)
             case "list_processes":
-                return _Snapshot(
-                    session, time.time(), await watcher.call(ProcessWatcher.list_processes)
-                )
+                now, processes = time.time(), await watcher.call(ProcessWatcher.list_processes)
+                exit_count = sum(process.exited is not None for process in processes)
+                revision = f"{session}/{len(processes)}/{exit_count}"
+                return _Snapshot(session, now, [] if revision == argument else processes, revision)
         raise ValueError(f"method {method!r} is unknown")
 
     async def handle_frame(peer: Peer, frame: Frame) -> bytes:
@@ -166,7 +168,11 @@ class RemoteMachine:
             self._peer.close()
 
     async def _take_snapshot(self) -> None:
-        snapshot = msgspec.msgpack.decode(await self._call("list_processes"), type=_Snapshot)
+        last = next(reversed(self._snapshots.values()), None)
+        reply = await self._call("list_processes", last.revision if last else "")
+        snapshot = msgspec.msgpack.decode(reply, type=_Snapshot)
+        if last and last.revision == snapshot.revision:
+            snapshot.processes = last.processes
         self._snapshots[snapshot.session] = snapshot
 
     async def _call(self, method: str, argument: str = "") -> bytes:

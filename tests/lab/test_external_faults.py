@@ -1,0 +1,30 @@
+"""A scenario's faults on nodes, in a lab on several machines."""
+
+import pytest
+
+from hitless.lab.description import LabError
+from hitless.lab.faults.external import DeclaredFault, ExternalFaults, check_declarable
+from hitless.lab.scenario import Fault, Target, Trigger
+
+TRIGGER = Trigger("upgrade_started")
+STOP = Fault("stop", TRIGGER, "sigstop", Target("compute_agent"))
+POWER_LOSS = Fault("lose_primary", TRIGGER, "power_loss", Target("database"))
+ROLLBACK = Fault("roll_back", TRIGGER, "request_rollback")
+
+
+def test_declaration_stands_for_one_fault_of_the_scenario():
+    faults = ExternalFaults([POWER_LOSS, ROLLBACK, STOP])
+    declared = DeclaredFault("sigstop", ("host-3",), 7)
+    first, second = faults.match_declaration(declared), faults.match_declaration(declared)
+    assert (first.id, first.target, first.duration_s) == ("stop", STOP.target, 7)
+    assert (second.id, second.target) == ("declared-1", None)
+    assert faults.pending == [POWER_LOSS]
+    assert faults.match_declaration(DeclaredFault("power_loss", ("control-0",), 1)).target is None
+    assert faults.pending == []
+
+
+def test_fault_that_cannot_be_declared_is_refused():
+    check_declarable([STOP, POWER_LOSS, ROLLBACK])
+    empty_disk = Fault("empty_disk", TRIGGER, "power_loss", disk="empty")
+    with pytest.raises(LabError, match=r"\['fill', 'empty_disk'\]"):
+        check_declarable([STOP, Fault("fill", TRIGGER, "fill_disk"), empty_disk])
