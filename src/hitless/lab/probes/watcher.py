@@ -51,7 +51,8 @@ class ProcessWatcher:
         self._services_by_node: dict[str, list[Process]] = {}
         self._capture = MessageCapture(self._description, self._services_by_node)
         self._scan()
-        self._unidentified.clear()
+        if self._description.machine == 0:  # The others begin to watch while guests still start.
+            self._unidentified.clear()
         self._tasks.spawn(self._keep_scanning())
         self._tasks.spawn(self._capture.keep_capturing())
 
