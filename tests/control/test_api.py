@@ -201,6 +201,20 @@ async def test_only_database_failures_are_retryable(cloud, monkeypatch, error, e
         assert get_error(await cloud.client.post("/v1/groups", json={})) == expected
 
 
+async def test_write_with_an_unconfirmed_commit_is_resolved_by_its_key(cloud, monkeypatch):
+    execute = cloud.api.database.execute
+
+    async def lose_confirmation(sql, *arguments):
+        rows = await execute(sql, *arguments)
+        if "idempotency_keys" in sql:  # A repeat raises before this, on the key.
+            raise OutcomeUnknownError("the primary was demoted")
+        return rows
+
+    monkeypatch.setattr(cloud.api.database, "execute", lose_confirmation)
+    assert (await cloud.client.post("/v1/groups", json={})).status_code == 201
+    assert (await cloud.database.fetch("SELECT count(*) FROM groups"))[0][0] == 1
+
+
 async def test_socket_pass_fails_no_request(cloud):
     """Clients keep their connections alive and never retry."""
     statuses = []

@@ -54,6 +54,22 @@ async def test_waves_soak_and_start_with_the_chosen_canaries():
         assert (await cloud.wait_for_state("ready_to_finalize")).soak_s == pytest.approx(900, abs=5)
 
 
+@pytest.mark.parametrize("offset_s", [-3000, 3000])
+@on_virtual_loop
+async def test_jump_of_the_wall_clock_does_not_change_a_soak(monkeypatch, offset_s):
+    async with Cloud(host_count=20) as cloud:
+        await cloud.apply(soak_s=300)
+        await asyncio.sleep(100)
+        canaries, clock = cloud.list_changed_hosts(), cloud.orchestrator.environment.clock
+        get_time = clock.get_time
+        monkeypatch.setattr(clock, "get_time", lambda: get_time() + offset_s)
+        cloud.orchestrator.environment.recorder.notify_change()
+        await asyncio.sleep(190)
+        assert cloud.list_changed_hosts() == canaries
+        await asyncio.sleep(30)
+        assert len(cloud.list_changed_hosts()) > len(canaries)
+
+
 @on_virtual_loop
 async def test_soak_of_a_drained_canary_waits_for_guests():
     async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
