@@ -1,6 +1,6 @@
 """Measures from outside how long a handoff, or a hypervisor crash, pauses the guests of one host.
 
-    python -m benchmarks.handoff_pause [--guests 25] [--busy] [--crash]
+    python -m benchmarks.handoff_pause [--guests 25] [--probed N] [--busy] [--crash]
 
 Four guests are probed every millisecond and the rest every 10 ms, and each makes one synced write
 a second. A pause is the longest round trip of a probe sent during the switch. The baseline is the
@@ -25,6 +25,7 @@ from tests.hypervisor.host import build_spec, run_host
 from tests.hypervisor.load import MAX_DURATION_S, Pinger
 
 FAST_PROBE_GUEST_COUNT = 4
+CRASH_INTERVAL_S = 5.5  # The node agent delays restarts that follow each other more closely.
 
 
 async def write_periodically(connection):
@@ -57,7 +58,7 @@ async def interrupt_host(host, crash):
     """Return the start and end of one handoff or crash recovery."""
     if not crash:
         await host.prepare_successor(3 - host.release)
-    await asyncio.sleep(0.4)
+    await asyncio.sleep(CRASH_INTERVAL_S if crash else 0.4)
     started_at = time.monotonic()
     if crash:
         await host.kill_hypervisor()
@@ -79,7 +80,7 @@ async def measure(arguments):
             writers = asyncio.gather(*map(write_periodically, connections))
             pingers = [
                 Pinger(addresses[:FAST_PROBE_GUEST_COUNT], 0.001),
-                Pinger(addresses[FAST_PROBE_GUEST_COUNT:], 0.01),
+                Pinger(addresses[FAST_PROBE_GUEST_COUNT : arguments.probed], 0.01),
             ]
             intervals = [await interrupt_host(host, arguments.crash) for _ in range(arguments.runs)]
             lost_count = sum([await pinger.finish() for pinger in pingers])
@@ -102,6 +103,7 @@ async def measure(arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--guests", type=int, default=25)
+    parser.add_argument("--probed", type=int, help="probe only this many of the guests")
     parser.add_argument("--runs", type=int, default=30)
     parser.add_argument("--busy", action="store_true", help="run two busy loops for each core")
     parser.add_argument("--crash", action="store_true", help="kill the hypervisor instead")
