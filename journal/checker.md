@@ -8,7 +8,7 @@ and without passing a run that it did not really watch.
 
 ## Decisions
 
-**Aim the fast probes; check the aim afterwards.** Probing all of Morrow at 100 Hz would be 900,000
+**Select guests for fast probes; check the coverage afterwards.** Probing all of Morrow at 100 Hz would be 900,000
 round trips a second. The orchestrator announces its next hosts, so only about four hosts are probed
 fast. The announcement is not trusted: each handoff in the process table needs probes dense enough
 that no gap plus the following round trip could hide 200 ms, or the run is invalid.

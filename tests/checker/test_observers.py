@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from hitless.cloud.messages import ReportPorts
-from hitless.lab.probes.aim import ProbeAim
 from hitless.lab.probes.capture import decode_frames
+from hitless.lab.probes.selection import ProbeSelector
 from hitless.lab.probes.sockets import create_socket, receive_data
 from hitless.lab.probes.tls import Stream, load_secrets
 from hitless.orchestrator import records
@@ -109,8 +109,8 @@ def test_stream_is_decrypted_from_any_write(tls_flight, skipped_write_count, ski
 
 
 def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
-    aim = ProbeAim(0.001, seed=1)
-    aim.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(9)})
+    selector = ProbeSelector(0.001, seed=1)
+    selector.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(9)})
     plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
     for event in (
         records.OperationStarted(plan, 0),
@@ -119,11 +119,13 @@ def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
         records.MaintenanceEnded("host-0", "completed"),
         records.MaintenanceStarted("host-1", "host", "switch"),
     ):
-        aim.apply_event(event)
+        selector.apply_event(event)
 
-    intervals = {guest_id: item.interval_s for guest_id, item in aim.compute_aims(0).items()}
-    aim.apply_event(records.MaintenanceEnded("host-1", "completed"))
-    aim.apply_event(records.ReadyToFinalize())
+    intervals = {
+        guest_id: item.interval_s for guest_id, item in selector.compute_settings(0).items()
+    }
+    selector.apply_event(records.MaintenanceEnded("host-1", "completed"))
+    selector.apply_event(records.ReadyToFinalize())
 
     assert intervals == {"guest-1": 0.001, "guest-2": 0.001, "guest-3": 0.01, "guest-4": 0.01}
-    assert aim.compute_aims(1) == {}
+    assert selector.compute_settings(1) == {}

@@ -22,11 +22,11 @@ from hitless.lab.checker.verdict import build_report
 from hitless.lab.description import LabDescription, LabError, load_description
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
-from hitless.lab.probes.aim import FINE_SAMPLE_SIZE, LINGER_S, ProbeAim
 from hitless.lab.probes.database import DatabaseObserver
 from hitless.lab.probes.journal import JournalFollower
 from hitless.lab.probes.remote import RemoteMachine, issue_observer_certificate
-from hitless.lab.probes.shard import Aim, ProbeShard
+from hitless.lab.probes.selection import FINE_SAMPLE_SIZE, LINGER_S, ProbeSelector
+from hitless.lab.probes.shard import ProbeSetting, ProbeShard
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import ObserverTasks, Worker
 from hitless.lab.report import FaultOutcome, Report
@@ -85,8 +85,8 @@ class Observation:
         self._tasks = ObserverTasks(self._history)
         self._workers: list[Worker[Any]] = []
         scenario = description.scenario
-        self._aim = ProbeAim(scenario.probes.fast_interval_ms / 1000, scenario.seed)
-        self._aim_changed = asyncio.Event()
+        self._selector = ProbeSelector(scenario.probes.fast_interval_ms / 1000, scenario.seed)
+        self._selection_changed = asyncio.Event()
         self._tls = issue_observer_certificate(description)
         self._machines = [
             RemoteMachine(node, self._tls)
@@ -116,11 +116,11 @@ class Observation:
                 f" such as {silent_ids[0]}"
             )
         await self._traffic.call(ApiTraffic.start)
-        self._population.start_churn(self._aim.get_next_guests)
+        self._population.start_churn(self._selector.get_next_guests)
         for loop in (
             self._follow_journal,
             self._follow_guests,
-            self._send_aims,
+            self._send_settings,
             self._poll_counters,
         ):
             self._tasks.spawn(loop())
@@ -148,13 +148,13 @@ class Observation:
         if component in ("", "orchestrator", "database") and any(
             node.name in nodes for node in self._description.get_nodes("control")
         ):
-            self._aim.feed_faults[fault_id] = fault
+            self._selector.feed_faults[fault_id] = fault
         if action in ("restart_with_release", "drain_host", "reboot"):  # Outside any plan.
-            self._aim.manual_nodes[fault_id] = list(nodes)
-            self._aim_changed.set()
+            self._selector.manual_nodes[fault_id] = list(nodes)
+            self._selection_changed.set()
 
     def record_fault_end(self, fault_id: str) -> None:
-        self._aim.manual_nodes.pop(fault_id, None)
+        self._selector.manual_nodes.pop(fault_id, None)
         for fault in self._history.faults:
             if fault.fault_id == fault_id and fault.ended is None:
                 fault.ended = time.time()
@@ -193,7 +193,7 @@ class Observation:
     ) -> Report:
         """Stop the load, collect the final evidence from the running lab, and check the history."""
         history, load_stopped = self._history, time.time()
-        self._aim.stop()
+        self._selector.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
         await self._wait_until_settled()
@@ -281,7 +281,7 @@ class Observation:
                 self._history.observer_errors.append(f"no final guest list: {error}")
                 return
             self._history.placements = placements
-            settled = self._aim.hosts_by_guest.keys() <= live_ids and not any(
+            settled = self._selector.hosts_by_guest.keys() <= live_ids and not any(
                 item.status in ("pending", "starting", "deleting") for item in placements
             )
             if settled or time.monotonic() > deadline:
@@ -291,38 +291,44 @@ class Observation:
     async def _follow_journal(self) -> None:
         while True:
             for event in await self._journal.call(JournalFollower.wait_for_events):
-                self._aim.apply_event(event)
+                self._selector.apply_event(event)
                 if isinstance(event, Entry) and isinstance(event.record, MigrationFinished):
                     guest_id = event.record.move.guest_id
                     if shard := self._population.shards_by_guest.get(guest_id):
                         self._tasks.spawn(shard.call(ProbeShard.check_memory, guest_id))
-            self._aim_changed.set()
+            self._selection_changed.set()
 
     async def _follow_guests(self) -> None:
         while True:
-            self._aim.update_guests(await self._watcher.call(ProcessWatcher.wait_for_guest_changes))
-            self._aim_changed.set()
+            self._selector.update_guests(
+                await self._watcher.call(ProcessWatcher.wait_for_guest_changes)
+            )
+            self._selection_changed.set()
 
     async def _follow_remote_guests(self, machine: RemoteMachine) -> None:
         while True:
             try:
-                self._aim.update_guests(await machine.wait_for_guest_changes(), machine.name)
+                self._selector.update_guests(await machine.wait_for_guest_changes(), machine.name)
             except OSError:  # It may return; `finish` reports it if it does not.
                 await asyncio.sleep(1)
-            self._aim_changed.set()
+            self._selection_changed.set()
 
-    async def _send_aims(self) -> None:
-        previous: dict[Worker[ProbeShard], dict[str, Aim]] = {}
+    async def _send_settings(self) -> None:
+        previous: dict[Worker[ProbeShard], dict[str, ProbeSetting]] = {}
         while True:
-            await wait_for_event(self._aim_changed, LINGER_S / 2)
-            self._aim_changed.clear()
-            current: dict[Worker[ProbeShard], dict[str, Aim]] = {item: {} for item in self._shards}
-            for guest_id, aim in self._aim.compute_aims(time.monotonic()).items():
+            await wait_for_event(self._selection_changed, LINGER_S / 2)
+            self._selection_changed.clear()
+            current: dict[Worker[ProbeShard], dict[str, ProbeSetting]] = {
+                item: {} for item in self._shards
+            }
+            for guest_id, setting in self._selector.compute_settings(time.monotonic()).items():
                 if shard := self._population.shards_by_guest.get(guest_id):
-                    current[shard][guest_id] = aim
-            changed = [shard for shard, aims in current.items() if aims != previous.get(shard)]
+                    current[shard][guest_id] = setting
+            changed = [
+                shard for shard, settings in current.items() if settings != previous.get(shard)
+            ]
             await asyncio.gather(
-                *(item.call(ProbeShard.set_aims, current[item]) for item in changed)
+                *(item.call(ProbeShard.set_settings, current[item]) for item in changed)
             )
             previous = current
 

@@ -33,7 +33,7 @@ _REPLY = struct.Struct("<8x5Q")  # Request ID, nonce, counter, session index, co
 _ECHO = int(protocol.Operation.ECHO)
 
 
-class Aim(NamedTuple):
+class ProbeSetting(NamedTuple):
     """Fast probes for one guest."""
 
     interval_s: float
@@ -62,13 +62,13 @@ class ProbeShard:
         self._sessions: list[GuestSession] = []
         self._sessions_by_id: dict[str, GuestSession] = {}
         self._booting: set[GuestSession] = set()
-        self._aims: dict[GuestSession, Aim] = {}
+        self._settings: dict[GuestSession, ProbeSetting] = {}
         self._fast_due: dict[GuestSession, float] = {}
         self._probers: dict[GuestSession, GuestSession] = {}  # By the guest that they probe.
         self._last_probers: dict[GuestSession, GuestSession] = {}
         self._idle_probers: collections.deque[GuestSession] = collections.deque()
         self._stops: dict[GuestSession, asyncio.Task[None]] = {}
-        self._aim_changed = asyncio.Event()
+        self._setting_changed = asyncio.Event()
         self._sent_count = self._received_count = 0
         self._sent_counts: collections.deque[tuple[float, int]] = collections.deque()
         self._settled_count = 0
@@ -93,15 +93,17 @@ class ProbeShard:
             await wait_for_event(session.connected, deadline - time.monotonic())
         return [session.guest.guest_id for session in sessions if not session.connected.is_set()]
 
-    async def set_aims(self, aims_by_id: Mapping[str, Aim]) -> None:
+    async def set_settings(self, settings_by_id: Mapping[str, ProbeSetting]) -> None:
         """Replace the set of guests that get fast probes."""
-        aims = {self._sessions_by_id[guest_id]: aim for guest_id, aim in aims_by_id.items()}
-        for session in [session for session in self._aims if session not in aims]:
-            self._set_aim(session, None)
-        for session, aim in aims.items():
-            if not session.stopping and aim != self._aims.get(session):
-                self._set_aim(session, aim)
-        self._aim_changed.set()
+        settings = {
+            self._sessions_by_id[guest_id]: setting for guest_id, setting in settings_by_id.items()
+        }
+        for session in [session for session in self._settings if session not in settings]:
+            self._set_setting(session, None)
+        for session, setting in settings.items():
+            if not session.stopping and setting != self._settings.get(session):
+                self._set_setting(session, setting)
+        self._setting_changed.set()
 
     async def check_memory(self, guest_id: str) -> None:
         self._sessions_by_id[guest_id].request_memory_check()
@@ -119,7 +121,7 @@ class ProbeShard:
         return PingCounters(self._sent_count, lost_count, self._max_fast_round_trip_s)
 
     async def finish(self) -> None:
-        await self.set_aims({})
+        await self.set_settings({})
         retired = list(self._stops)
         remaining = [session for session in self._sessions if session not in self._stops]
         await self._probe_final_rules(remaining, retired)
@@ -137,15 +139,17 @@ class ProbeShard:
         self._history.evidence = [session.build_evidence() for session in self._sessions]
         save_history(self._history, self._directory, self._name)
 
-    def _set_aim(self, session: GuestSession, aim: Aim | None) -> None:
-        if aim is None:
-            self._aims.pop(session, None)
+    def _set_setting(self, session: GuestSession, setting: ProbeSetting | None) -> None:
+        if setting is None:
+            self._settings.pop(session, None)
             self._fast_due.pop(session, None)
         else:
-            self._aims[session] = aim
-            self._fast_due.setdefault(session, time.time() + random.random() * aim.interval_s)
-        session.set_fast_probes(sampling=aim is not None, reading_fast=bool(aim and aim.disk_reads))
-        if not (aim and aim.from_peer):
+            self._settings[session] = setting
+            self._fast_due.setdefault(session, time.time() + random.random() * setting.interval_s)
+        session.set_fast_probes(
+            sampling=setting is not None, reading_fast=bool(setting and setting.disk_reads)
+        )
+        if not (setting and setting.from_peer):
             self._release_prober(session)
         elif session not in self._probers and self._is_established(session):
             self._assign_prober(session)
@@ -185,7 +189,7 @@ class ProbeShard:
         session.evidence.stopped_at = time.time()
         session.stopping = True
         self._booting.discard(session)
-        self._set_aim(session, None)
+        self._set_setting(session, None)
         for target in [target for target, prober in self._probers.items() if prober is session]:
             self._release_prober(target)
             self._assign_prober(target)
@@ -269,12 +273,12 @@ class ProbeShard:
 
     async def _send_fast_pings(self) -> None:
         while True:
-            if not self._aims:
-                self._aim_changed.clear()
-                await self._aim_changed.wait()
+            if not self._settings:
+                self._setting_changed.clear()
+                await self._setting_changed.wait()
             now, shortest_s = time.time(), IDLE_TICK_S
             for session, due in self._fast_due.items():
-                interval_s = self._aims[session].interval_s
+                interval_s = self._settings[session].interval_s
                 shortest_s = min(shortest_s, interval_s)
                 if due <= now and session not in self._booting:
                     self._send_ping(session)
@@ -304,7 +308,7 @@ class ProbeShard:
                 round_trip_s = max(received - session.ping_times[request_id], 0)
                 session.ping_round_trips[request_id] = round_trip_s
                 self._received_count += round_trip_s <= PING_TIMEOUT_S
-                if round_trip_s > self._max_fast_round_trip_s and session in self._aims:
+                if round_trip_s > self._max_fast_round_trip_s and session in self._settings:
                     self._max_fast_round_trip_s = round_trip_s
 
     def _handle_marker(

@@ -14,7 +14,7 @@ from collections.abc import Mapping
 from hitless.lab.checker.history import Fault
 from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
 from hitless.lab.checker.timeline import get_fault_end
-from hitless.lab.probes.shard import Aim
+from hitless.lab.probes.shard import ProbeSetting
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Plan
 
@@ -29,14 +29,14 @@ FEED_RECOVERY_S = 5.0
 LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list and its maintenance.
 
 
-class ProbeAim:
+class ProbeSelector:
     def __init__(self, fast_interval_s: float, seed: int) -> None:
         self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self.feed_faults: dict[str, Fault] = {}  # That may delay the announcements, by ID.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
-        self._imminent_aim = Aim(fast_interval_s, from_peer=True, disk_reads=True)
+        self._imminent_setting = ProbeSetting(fast_interval_s, from_peer=True, disk_reads=True)
         self._slow_interval_s = max(fast_interval_s, SAMPLING_INTERVAL_S)
         self._plan: Plan | None = None
         self._started_steps: set[str] = set()
@@ -46,7 +46,7 @@ class ProbeAim:
         self._rebooting_nodes: set[str] = set()
         self._migrating_guests: dict[str, str] = {}  # By migration ID.
         self._network_sample: list[str] = []
-        self._recent_aims: dict[str, tuple[Aim, float]] = {}
+        self._recent_settings: dict[str, tuple[ProbeSetting, float]] = {}
         self._waiting_nodes: dict[str, set[str]] = defaultdict(set)  # By the name of their step.
         self._holding = False
 
@@ -99,10 +99,10 @@ class ProbeAim:
             case records.ReadyToFinalize() | records.OperationFinished():
                 self._holding = True
 
-    def compute_aims(self, now: float) -> dict[str, Aim]:
-        """Return the aim for each guest that needs fast probes at the monotonic time `now`."""
-        aims: dict[str, Aim] = {}
-        steady_aim = Aim(self._slow_interval_s, from_peer=True)
+    def compute_settings(self, now: float) -> dict[str, ProbeSetting]:
+        """Return the setting for each guest that needs fast probes at the monotonic time `now`."""
+        settings: dict[str, ProbeSetting] = {}
+        steady_setting = ProbeSetting(self._slow_interval_s, from_peer=True)
         # A drain needs no lookahead: each migration is announced before it is prepared.
         waiting = (
             host
@@ -110,30 +110,36 @@ class ProbeAim:
             if host not in self._roles_in_maintenance and host not in self._rebooting_nodes
         )
         if self.feed_faults and self._plan is not None and not self._holding:
-            aims |= dict.fromkeys(self._get_network_sample(), Aim(self._slow_interval_s))
+            settings |= dict.fromkeys(
+                self._get_network_sample(), ProbeSetting(self._slow_interval_s)
+            )
         next_hosts: list[str] = []
         if self._plan is not None and self._is_role_near("host"):
             limit = self._plan.policy.max_hosts_in_maintenance
             next_hosts = list(itertools.islice(waiting, limit))
             for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
-                aims |= dict.fromkeys(self._guests_by_host[host], Aim(self._slow_interval_s))
+                settings |= dict.fromkeys(
+                    self._guests_by_host[host], ProbeSetting(self._slow_interval_s)
+                )
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
-            aims |= dict.fromkeys(self._get_network_sample(), steady_aim)
+            settings |= dict.fromkeys(self._get_network_sample(), steady_setting)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
             if host in self._rebooting_nodes:
-                aims |= dict.fromkeys(guest_ids, steady_aim)
+                settings |= dict.fromkeys(guest_ids, steady_setting)
             else:
-                aims |= dict.fromkeys(guest_ids, steady_aim._replace(disk_reads=True))
-                aims |= dict.fromkeys(guest_ids[:FINE_SAMPLE_SIZE], self._imminent_aim)
-        aims |= dict.fromkeys(self._migrating_guests.values(), self._imminent_aim)
-        recent = {key: item for key, item in self._recent_aims.items() if item[1] > now}
-        self._recent_aims = recent | {key: (aim, now + LINGER_S) for key, aim in aims.items()}
-        return {key: Aim(self._slow_interval_s) for key in recent} | aims
+                settings |= dict.fromkeys(guest_ids, steady_setting._replace(disk_reads=True))
+                settings |= dict.fromkeys(guest_ids[:FINE_SAMPLE_SIZE], self._imminent_setting)
+        settings |= dict.fromkeys(self._migrating_guests.values(), self._imminent_setting)
+        recent = {key: item for key, item in self._recent_settings.items() if item[1] > now}
+        self._recent_settings = recent | {
+            key: (setting, now + LINGER_S) for key, setting in settings.items()
+        }
+        return {key: ProbeSetting(self._slow_interval_s) for key in recent} | settings
 
     def stop(self) -> None:
-        """Aim at no upcoming node any more, even if the operation is unfinished."""
+        """Select no upcoming node any more, even if the operation is unfinished."""
         self._holding = True
 
     def get_next_guests(self) -> list[str]:
