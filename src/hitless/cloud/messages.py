@@ -12,6 +12,7 @@ from hitless.compat.codec import Request
 from hitless.protocol.configuration import Strict
 
 WATCH_TIMEOUT_S = 10.0
+BYTES_PER_GB = 10**9
 
 
 class Acknowledgement(Strict, frozen=True):

@@ -11,33 +11,19 @@ import logging
 import os
 import select
 import socket
-import struct
 from collections.abc import Callable
 
+from hitless.cloud import nbd_protocol as wire
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.state import ConnectionPhase, VolumeState
-from hitless.cloud.messages import VolumeSpec
+from hitless.cloud.messages import BYTES_PER_GB, VolumeSpec
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.peer import split_address
 
-READ = 0
-WRITE = 1
-FLUSH = 3
-BYTES_PER_GB = 10**9
 CONNECTION_KEY_PREFIX = "volume/"
 
-_DISCONNECT = 2
-_FLAG_FUA = 1
-_REQUEST = struct.Struct(">IHHQQI")  # Magic, flags, command, cookie, offset, length.
-_REQUEST_MAGIC = 0x25609513
-_REPLY = struct.Struct(">IIQ")  # Magic, error, cookie.
-_REPLY_MAGIC = 0x67446698
-_GREETING = struct.Struct(">16sH")
-_GREETING_MAGIC = b"NBDMAGICIHAVEOPT"
-_HANDSHAKE_FLAGS = 0x3  # Fixed newstyle, no zeroes.
-_EXPORT = struct.Struct(">QH")  # Size, transmission flags.
-_EXPORT_FLAG_MASK = 0xE  # Read-only, flush, FUA.
-_REQUIRED_EXPORT_FLAGS = 0xC
+_REQUIRED_EXPORT_FLAGS = wire.EXPORT_FLUSH | wire.EXPORT_FUA
+_EXPORT_FLAG_MASK = _REQUIRED_EXPORT_FLAGS | wire.EXPORT_READ_ONLY
 _SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _RECEIVE_BYTES = 64 << 10
 _CONNECT_TIMEOUT_MS = 2000
@@ -78,8 +64,10 @@ class NbdClient:
     def submit(self, cookie: int, command: int, offset: int, length: int, data: bytes) -> None:
         # With FUA no completed write depends on a server's cache, so a flush on a later connection
         # is truthful even if the server lost power in between.
-        flags = _FLAG_FUA if command == WRITE else 0
-        request = _REQUEST.pack(_REQUEST_MAGIC, flags, command, cookie, offset, length) + data
+        flags = wire.COMMAND_FUA if command == wire.WRITE else 0
+        request = (
+            wire.REQUEST.pack(wire.REQUEST_MAGIC, flags, command, cookie, offset, length) + data
+        )
         self._requests[cookie] = request
         if self._phase is ConnectionPhase.READY:
             self._unsent += request
@@ -111,7 +99,9 @@ class NbdClient:
         """Close an idle connection."""
         if self.connection is not None and self._phase is ConnectionPhase.READY:
             with contextlib.suppress(OSError):
-                self.connection.send(_REQUEST.pack(_REQUEST_MAGIC, 0, _DISCONNECT, 0, 0, 0))
+                self.connection.send(
+                    wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
+                )
         self._end_connection()
 
     def fence(self) -> None:
@@ -129,7 +119,9 @@ class NbdClient:
 
     def import_state(self, state: VolumeState) -> None:
         self._phase = state.phase
-        self._requests = {_REQUEST.unpack_from(request)[3]: request for request in state.requests}
+        self._requests = {
+            wire.REQUEST.unpack_from(request)[3]: request for request in state.requests
+        }
         self._unsent += state.unsent
         self._received += state.received
 
@@ -242,17 +234,14 @@ class NbdClient:
         self._flush()
 
     def _parse_handshake(self, connection: socket.socket) -> None:
-        if self._phase is ConnectionPhase.GREETING and len(self._received) >= _GREETING.size:
-            magic, flags = _GREETING.unpack_from(self._received)
-            if magic != _GREETING_MAGIC or flags & _HANDSHAKE_FLAGS != _HANDSHAKE_FLAGS:
-                raise ConnectionError(f"unsupported NBD greeting {magic!r} with flags={flags:#x}")
+        if self._phase is ConnectionPhase.GREETING and len(self._received) >= wire.GREETING.size:
+            self._unsent += wire.answer_greeting(*wire.GREETING.unpack_from(self._received))
             name = self._spec.export_name.encode()
-            # The client's flags, then NBD_OPT_EXPORT_NAME.
-            self._unsent += struct.pack(">I8sII", _HANDSHAKE_FLAGS, magic[8:], 1, len(name)) + name
+            self._unsent += wire.pack_option(wire.OPTION_EXPORT_NAME, name)
             self._phase = ConnectionPhase.EXPORT
             self._received.clear()
-        elif self._phase is ConnectionPhase.EXPORT and len(self._received) >= _EXPORT.size:
-            size, flags = _EXPORT.unpack_from(self._received)
+        elif self._phase is ConnectionPhase.EXPORT and len(self._received) >= wire.EXPORT.size:
+            size, flags = wire.EXPORT.unpack_from(self._received)
             if size < self.size or flags & _EXPORT_FLAG_MASK != _REQUIRED_EXPORT_FLAGS:
                 raise ConnectionError(
                     f"the export has size={size} and flags={flags:#x}; it must have at least"
@@ -265,18 +254,18 @@ class NbdClient:
 
     def _parse_replies(self) -> None:
         received = self._received
-        while len(received) >= _REPLY.size:
-            magic, error, cookie = _REPLY.unpack_from(received)
-            if magic != _REPLY_MAGIC or error or cookie not in self._requests:
+        while len(received) >= wire.REPLY.size:
+            magic, error, cookie = wire.REPLY.unpack_from(received)
+            if magic != wire.REPLY_MAGIC or error or cookie not in self._requests:
                 # A full or failing disk is an outage too: the guest waits, and sees no error.
                 self._log_stall(f"NBD reply with magic={magic:#x}, error={error}, cookie={cookie}")
                 self.fence()
                 return
-            _, _, command, _, _, length = _REQUEST.unpack_from(self._requests[cookie])
-            end = _REPLY.size + (length if command == READ else 0)
+            _, _, command, _, _, length = wire.REQUEST.unpack_from(self._requests[cookie])
+            end = wire.REPLY.size + (length if command == wire.READ else 0)
             if len(received) < end:
                 return
-            data = bytes(received[_REPLY.size : end])
+            data = bytes(received[wire.REPLY.size : end])
             del received[:end], self._requests[cookie]
             self._retry_delay_s = 0.0
             self._on_reply(cookie, command, length, data)

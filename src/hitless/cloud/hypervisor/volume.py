@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 
+from hitless.cloud import nbd_protocol
 from hitless.cloud.hypervisor import nbd
 from hitless.cloud.hypervisor.launcher import get_user_id
 from hitless.cloud.hypervisor.poller import Poller
@@ -70,7 +71,7 @@ class Volume:
         elif opcode in (fuse.READ, fuse.WRITE):
             self._submit_transfer(opcode, unique)
         elif opcode == fuse.FSYNC:
-            self.client.submit(unique, nbd.FLUSH, 0, 0, b"")
+            self.client.submit(unique, nbd_protocol.FLUSH, 0, 0, b"")
         elif opcode == fuse.GETATTR:
             self._reply(unique, fuse.pack_attributes(self.client.size, get_user_id(self._address)))
         elif opcode == fuse.INIT:
@@ -88,14 +89,16 @@ class Volume:
         if length <= 0:
             self._reply(unique, error=errno.ENOSPC if opcode == fuse.WRITE else 0)
         elif opcode == fuse.READ:
-            self.client.submit(unique, nbd.READ, offset, length, b"")
+            self.client.submit(unique, nbd_protocol.READ, offset, length, b"")
         else:
             start = fuse.TRANSFER_REQUEST.size
             data = bytes(_buffer[start : start + length])
-            self.client.submit(unique, nbd.WRITE, offset, length, data)
+            self.client.submit(unique, nbd_protocol.WRITE, offset, length, data)
 
     def _complete(self, unique: int, command: int, length: int, data: bytes) -> None:
-        self._reply(unique, fuse.WRITE_REPLY.pack(length) if command == nbd.WRITE else data)
+        self._reply(
+            unique, fuse.WRITE_REPLY.pack(length) if command == nbd_protocol.WRITE else data
+        )
 
     def _reply(self, unique: int, payload: bytes = b"", error: int = 0) -> None:
         with contextlib.suppress(FileNotFoundError):
