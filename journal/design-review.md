@@ -50,11 +50,13 @@ declarations, or the formats of two releases, which must stay separate. Reading 
 | Duplicate | Now |
 |---|---|
 | Three unused queries for probed guests in the store, and untested copies in the driver | `cloud/store/probes.py` |
-| Waits for a descriptor | `rpc.tasks.wait_for_descriptor` |
+| The NBD wire format, in the hypervisor and the storage agent | `cloud/nbd_protocol.py` |
+| Three waits for a descriptor | `rpc.tasks.wait_for_descriptor` |
 | Two Internet checksums | `linux.packets.compute_checksum` |
+| Two blocking waits in tests | `tests.support.waiting.block_until` |
 
-No file exceeded 500 lines and no function 70. About twenty names that were metaphors or bare verbs
-were replaced.
+Three constants and one counter were unused. No file exceeded 500 lines and no function 70. About
+thirty names that were metaphors or bare verbs were replaced.
 
 ## Left as it is
 
@@ -70,3 +72,6 @@ were replaced.
 - The OpenStack driver cannot cancel a running migration, and waits for Nova's own timeout.
 - The retry loops of agents, the orchestrator and the operator's client stay separate: they differ in
   what they catch, in their bound and in what they raise.
+- `scenarios/reboot-all.toml` passes with a first-attempt success ratio of 0.75. In one run on a
+  loaded machine 451 of 2,072 requests were refused, so planned reboots of control nodes are far
+  from the default of 0.99.

@@ -328,7 +328,7 @@ class Observation:
                 shard for shard, settings in current.items() if settings != previous.get(shard)
             ]
             await asyncio.gather(
-                *(item.call(ProbeShard.set_settings, current[item]) for item in changed)
+                *(item.call(ProbeShard.replace_settings, current[item]) for item in changed)
             )
             previous = current
 

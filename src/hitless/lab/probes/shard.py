@@ -93,16 +93,16 @@ class ProbeShard:
             await wait_for_event(session.connected, deadline - time.monotonic())
         return [session.guest.guest_id for session in sessions if not session.connected.is_set()]
 
-    async def set_settings(self, settings_by_id: Mapping[str, ProbeSetting]) -> None:
+    async def replace_settings(self, settings_by_id: Mapping[str, ProbeSetting]) -> None:
         """Replace the set of guests that get fast probes."""
         settings = {
             self._sessions_by_id[guest_id]: setting for guest_id, setting in settings_by_id.items()
         }
         for session in [session for session in self._settings if session not in settings]:
-            self._set_setting(session, None)
+            self._apply_setting(session, None)
         for session, setting in settings.items():
             if not session.stopping and setting != self._settings.get(session):
-                self._set_setting(session, setting)
+                self._apply_setting(session, setting)
         self._setting_changed.set()
 
     async def check_memory(self, guest_id: str) -> None:
@@ -121,7 +121,7 @@ class ProbeShard:
         return PingCounters(self._sent_count, lost_count, self._max_fast_round_trip_s)
 
     async def finish(self) -> None:
-        await self.set_settings({})
+        await self.replace_settings({})
         retired = list(self._stops)
         remaining = [session for session in self._sessions if session not in self._stops]
         await self._probe_final_rules(remaining, retired)
@@ -139,7 +139,7 @@ class ProbeShard:
         self._history.evidence = [session.build_evidence() for session in self._sessions]
         save_history(self._history, self._directory, self._name)
 
-    def _set_setting(self, session: GuestSession, setting: ProbeSetting | None) -> None:
+    def _apply_setting(self, session: GuestSession, setting: ProbeSetting | None) -> None:
         if setting is None:
             self._settings.pop(session, None)
             self._fast_due.pop(session, None)
@@ -189,7 +189,7 @@ class ProbeShard:
         session.evidence.stopped_at = time.time()
         session.stopping = True
         self._booting.discard(session)
-        self._set_setting(session, None)
+        self._apply_setting(session, None)
         for target in [target for target, prober in self._probers.items() if prober is session]:
             self._release_prober(target)
             self._assign_prober(target)
