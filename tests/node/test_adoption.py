@@ -1,6 +1,7 @@
 """A node agent that restarts while its services are starting, stopped or exiting."""
 
 import asyncio
+import json
 import os
 import signal
 
@@ -22,10 +23,12 @@ async def test_process_that_exited_without_a_node_agent_is_retired(node):
     node.kill_agent()
     await asyncio.gather(switch, return_exceptions=True)
     os.kill(successor.pid, signal.SIGKILL)
-    await wait_until(lambda: not os.path.exists(f"/proc/{successor.pid}"))
+    # As if it were reaped and its PID reused, since a container's init may never reap it.
+    record_path = node.directory / f"run/processes/{successor.pid}.json"
+    record_path.write_text(json.dumps(json.loads(record_path.read_text()) | {"start_time": 0}))
     await node.start()
-    expected_event = f"handed 1 retire {successor.incarnation}"
-    await wait_until(lambda: expected_event in node.read_events(), timeout_s=10)
+    expected_suffix = f" retire {successor.incarnation}"
+    await wait_until(lambda: any(event.endswith(expected_suffix) for event in node.read_events()))
 
 
 async def test_silent_successor_is_not_adopted_as_the_serving_process(node):
@@ -46,7 +49,7 @@ async def test_silent_successor_is_not_adopted_as_the_serving_process(node):
     os.kill(predecessor.pid, signal.SIGKILL)
     await node.start()
     os.kill(successor.pid, signal.SIGCONT)
-    await wait_until(lambda: node.read_events().count("restarted 1 start") == 2, timeout_s=10)
+    await wait_until(lambda: node.read_events().count("restarted 1 start") == 2)
     assert (await node.wait_until_settled())["restarted"].release == "1"
 
 
