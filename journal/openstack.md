@@ -20,7 +20,33 @@ is the last control node, long before any compute. The manifest says `rollback_e
 | Write a pin file to every node first | Rejected: a node with an empty disk, or a new one, would start unpinned. |
 | The new bundle is pinned unless a marker exists | Chosen. Losing the marker only pins again. |
 
-The option is not mutable, so lifting it needs a restart.
+The option is not mutable, so lifting it needs a restart. A compute took up to 45 s to restart,
+because oslo.messaging polls for each reply every 0.5 s, and that can exceed `service_down_time`. The
+driver therefore hides the restarting node from the health check, and waits for its heartbeats itself.
+
+## A request lost in a graceful stop
+A conductor got SIGTERM, one call from a compute timed out 60 s later, and an accepted delete ended
+in ERROR. The only trace was `Received method (60, 30) during closing channel`, a Basic.Cancel.
+
+oslo.messaging's `stop` stops reading but never cancels its consumers, so the broker keeps sending
+while the running handlers finish. `Connection.close` then deletes the fanout queue, and waiting for
+Queue.DeleteOk dispatches every buffered delivery: the listener acknowledges each and appends it to a
+list that nobody reads any more. Without that deletion the channel closes first, deliveries are
+ignored, and the broker requeues them. `tests/openstack/rpc_stop.py` sends 20 casts in that window:
+
+| Option | Lost, in each of 3 runs on 17.1.0 and on 17.3.0 | Verdict |
+|---|---|---|
+| Defaults | 20 of 20 | |
+| `use_queue_manager` | 0 of 20 | Chosen. Queue names then derive from the host and program, so the manifest sets `hostname` to the node's name, and the readiness ping opts out |
+| `rabbit_stream_fanout` | Not run | Skips the deletion too, but changes the queue type for the whole cloud |
+
+## When a migration is finished
+The driver first took a server's new host and empty task state as the end. The source's log showed
+its cleanup running for 4 s after the reboot command had been issued, and the last step of that
+cleanup releases the source's allocation. The driver now waits for that release, and the test checks
+that Placement holds allocations of live servers only. A migration that Nova refuses because the
+tenant deleted the server first (4 of 10 in one drain) is a cancellation: as a failure it made the
+planner avoid a healthy destination.
 
 ## What did not fit, and how the abstraction changed
 - Nothing could run a command on a node outside a schema step, or restart a service on the same

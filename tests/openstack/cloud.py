@@ -42,9 +42,10 @@ CREDENTIALS = {
 }
 AUTHENTICATION = {"auth_type": "password", "region_name": "RegionOne", **CREDENTIALS}
 # The node agent is the init of its PID namespace, so its exit ends every process of the node.
+# A shell's background job inherits an ignored SIGINT, which is the reboot command here.
 BOOT_SCRIPT = """while true; do
     rm -rf run; cat /proc/sys/kernel/random/uuid >boot_id
-    unshare --pid --fork --mount-proc "$0" node serve --config node.toml
+    unshare --pid --fork --mount-proc env --default-signal=INT "$0" node serve --config node.toml
 done"""
 REBOOT_TABLE = f"""
 [reboot]

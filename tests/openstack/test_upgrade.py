@@ -237,5 +237,7 @@ def test_upgrade_loses_no_accepted_request(cloud):
     disabled = {s.host: s.disabled_reason for s in compute.services() if s.status != "enabled"}
     assert disabled == {DISABLED_NODE: "failing fan"}
     check_pin(cloud, unpinned_at)
+    consumers = cloud.query_database("SELECT DISTINCT consumer_id FROM placement.allocations")
+    assert {consumer_id for [consumer_id] in consumers} == servers.keys()
     log_phase(f"{tenant.request_count} requests, {len(tenant.deleted_ids)} deletes, no error")
     print(cloud.run_hitless("report"))

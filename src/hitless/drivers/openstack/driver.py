@@ -36,7 +36,8 @@ from hitless.protocol.node_api import NodeApi, NodeUnreachableError
 
 UNPIN_COMMAND = "unpin"
 _UNPIN_OWNER = "unpin"
-_HEARTBEAT_TIMEOUT_S = 60.0  # Nova's default `service_down_time`.
+# A restarted service answers RPCs 5 s before its first heartbeat.
+_HEARTBEAT_TIMEOUT_S = 20.0
 _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
 
 
@@ -138,7 +139,7 @@ class OpenStackDriver:
         return msgspec.json.encode([server.id for server in servers])
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
-        services = await self._nova.list_services(node)
+        services = await self._wait_for_heartbeats(node)
         blockers = [
             Blocker("member_unreachable", f"{node}/{service.binary}", "Nova reports it down")
             for service in services
@@ -230,19 +231,21 @@ class OpenStackDriver:
         self._unpinning_node = node
         try:
             await self._run_command(node, release, UNPIN_COMMAND)
-            await self._wait_for_heartbeats(node)
+            if blockers := await self.check_node(node, baseline=b""):
+                raise BlockedError(*blockers)
         finally:
             self._unpinning_node = None
         await self.uncordon(node, _UNPIN_OWNER)
         async with self._store.edit() as state:
             state.unpinned[node] = release
 
-    async def _wait_for_heartbeats(self, node: str) -> None:
-        """A restarted service answers RPCs some seconds before its first heartbeat."""
+    async def _wait_for_heartbeats(self, node: str) -> list[Service]:
+        """Return the services of `node` once all are up, or after `_HEARTBEAT_TIMEOUT_S`."""
         deadline = time.monotonic() + _HEARTBEAT_TIMEOUT_S
-        while blockers := await self.check_node(node, baseline=b""):
-            if time.monotonic() > deadline:
-                raise BlockedError(*blockers)
+        while True:
+            services = await self._nova.list_services(node)
+            if all(service.state == "up" for service in services) or time.monotonic() > deadline:
+                return services
             await asyncio.sleep(_CHANGE_INTERVAL_S)
 
     async def _run_command(self, node: str, release: str, name: str) -> None:

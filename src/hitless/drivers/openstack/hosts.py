@@ -47,7 +47,7 @@ class Hosts:
         pinned_ids = {m for g in groups if g.policy == "affinity" for m in g.members}
         guests: dict[str | None, dict[str, Guest]] = {}
         for server in servers:
-            is_transient = server.status in ("BUILD", "DELETED") or server.task_state == "deleting"
+            is_transient = server.status == "BUILD" or server.is_deleted
             is_live = server.status in ("ACTIVE", "PAUSED", "MIGRATING")
             guests.setdefault(server.host, {})[server.id] = Guest(
                 server.id,

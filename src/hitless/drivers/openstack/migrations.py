@@ -5,6 +5,7 @@ released just before the request; a create that wins that gap makes the migratio
 """
 
 import asyncio
+import time
 import uuid
 from collections.abc import Collection, Sequence
 from typing import Any
@@ -17,6 +18,7 @@ from hitless.drivers.openstack.state import StateStore
 from hitless.orchestrator.driver import Migration, Move
 
 _RETAINED_COUNT = 200  # Of finished migrations.
+_CLEANUP_TIMEOUT_S = 60.0  # A source that crashed never releases its allocation.
 
 
 def _get_consumer_id(move: Move) -> str:
@@ -33,6 +35,7 @@ class Migrations:
         self._store = store
         self._hosts = hosts
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
+        self._cleanup_deadlines: dict[str, float] = {}  # By migration ID.
 
     def has_incoming(self, host: str) -> bool:
         migrations = filter(_is_unfinished, self._store.state.migrations.values())
@@ -69,7 +72,9 @@ class Migrations:
             try:
                 await self._nova.migrate_server(move.guest_id, move.destination)
             except RequestRefusedError as error:
-                await self._update(migration, state="aborted", reason="failed", detail=str(error))
+                server = await self._nova.find_server(move.guest_id)
+                reason = "cancelled" if server is None or server.is_deleted else "failed"
+                await self._update(migration, state="aborted", reason=reason, detail=str(error))
 
     async def cancel(self, migration_id: str) -> None:
         """A running migration is left to Nova's own completion timeout."""
@@ -89,15 +94,25 @@ class Migrations:
 
     async def _observe(self, migration: Migration) -> None:
         server = await self._nova.find_server(migration.move.guest_id)
-        if server is None or server.task_state == "deleting":
+        if server is None or server.is_deleted:
             await self._update(migration, state="aborted", reason="cancelled")
         elif server.task_state is not None:
             return
         elif server.host == migration.move.destination and server.status != "ERROR":
-            await self._update(migration, state="completed", copied_mib=server.flavor.ram)
+            if await self._has_cleanup_ended(migration.move):
+                await self._update(migration, state="completed", copied_mib=server.flavor.ram)
         else:
             detail = f"the server is {server.status} on {server.host}"
             await self._update(migration, state="aborted", reason="failed", detail=detail)
+
+    async def _has_cleanup_ended(self, move: Move) -> bool:
+        """The server changes host first; the source releases its allocation as its last step."""
+        now = time.monotonic()
+        if now < self._cleanup_deadlines.setdefault(move.migration_id, now + _CLEANUP_TIMEOUT_S):
+            for consumer_id in await self._nova.list_migration_ids(move.guest_id, move.source):
+                if (await self._nova.get_allocations(consumer_id))["allocations"]:
+                    return False
+        return True
 
     async def _build_claim(self, move: Move) -> dict[str, Any] | None:
         """Return a claim of what the guest uses on its source, or None if it is not there."""
@@ -118,6 +133,7 @@ class Migrations:
     async def _update(self, migration: Migration, **changes: Any) -> None:
         async with self._store.edit() as state:
             key = migration.move.migration_id
+            self._cleanup_deadlines.pop(key, None)
             del state.migrations[key]  # Moves it to the end, among the retained.
             state.migrations[key] = msgspec.structs.replace(migration, **changes)
             finished = [key for key, item in state.migrations.items() if not _is_unfinished(item)]

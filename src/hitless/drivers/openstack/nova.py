@@ -45,11 +45,20 @@ class Server(msgspec.Struct):
     host: str | None = msgspec.field(name="OS-EXT-SRV-ATTR:host")
     task_state: str | None = msgspec.field(name="OS-EXT-STS:task_state")
 
+    @property
+    def is_deleted(self) -> bool:
+        """True from the tenant's request on, while its host may still be deleting it."""
+        return self.status == "DELETED" or self.task_state == "deleting"
+
 
 class ServerGroup(msgspec.Struct):
     id: str
     policy: str
     members: list[str]
+
+
+class _MigrationRecord(msgspec.Struct):
+    uuid: str
 
 
 class _ServiceHost(msgspec.Struct):
@@ -105,6 +114,12 @@ class Nova:
         """Nova's scheduler checks `host` with its own filters, and may refuse it."""
         action = {"os-migrateLive": {"host": host, "block_migration": "auto"}}
         await self._request("compute", "POST", f"/servers/{server_id}/action", json=action)
+
+    async def list_migration_ids(self, server_id: str, source: str) -> list[str]:
+        """Each is also the consumer that holds the server's allocation on `source` meanwhile."""
+        filters = {"instance_uuid": server_id, "source_compute": source}
+        records = await self._list("/os-migrations", "migrations", _MigrationRecord, filters)
+        return [record.uuid for record in records]
 
     async def get_memory_mib(self, provider_id: str) -> int:
         path = f"/resource_providers/{provider_id}/inventories/MEMORY_MB"
