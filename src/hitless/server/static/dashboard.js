@@ -4,7 +4,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
 const DENSE_HOST_COUNT = 600;
 const SPARSE_HOST_COUNT = 60;
-const MAX_BLOCKER_COUNT = 5;
+const MAX_LINE_COUNT = 5;
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 let hostsByName = new Map();
@@ -22,6 +22,11 @@ function createElement(name, className, ...children) {
 const createRow = (className, ...cells) =>
   createElement("tr", className, ...cells.map((cell) => createElement("td", "", cell)));
 
+function limitLines(lines) {
+  const hiddenCount = lines.length - MAX_LINE_COUNT;
+  return hiddenCount > 0 ? [...lines.slice(0, MAX_LINE_COUNT), `and ${hiddenCount} more`] : lines;
+}
+
 function formatDuration(seconds) {
   if (seconds < 60) return `${seconds.toFixed(1)} s`;
   const minutes = Math.floor(seconds / 60);
@@ -38,12 +43,16 @@ function renderHeader(status) {
     ? `${status.direction} from release ${status.source_release} to ${status.target_release}`
     : "";
   document.title = `hitless: ${status.state}`;
-  const paragraphs = status.blockers.slice(0, MAX_BLOCKER_COUNT).flatMap((blocker) => [
-    createElement("p", "", createElement("b", "", `${blocker.reason} ${blocker.subject}: `), blocker.detail),
-    createElement("p", "muted", blocker.remedy),
-  ]);
-  const hiddenCount = status.blockers.length - MAX_BLOCKER_COUNT;
-  if (hiddenCount > 0) paragraphs.push(createElement("p", "", `and ${hiddenCount} more`));
+  const reasons = new Set(status.blockers.map((blocker) => blocker.reason));
+  const paragraphs = [...reasons].flatMap((reason) => {
+    const group = status.blockers.filter((blocker) => blocker.reason === reason);
+    const lines = limitLines(group.map((blocker) => `${blocker.subject}: ${blocker.detail}`));
+    return [
+      createElement("p", "", createElement("b", "", reason)),
+      ...lines.map((line) => createElement("div", "", line)),
+      createElement("p", "muted", group[0].remedy),
+    ];
+  });
   getElement("blockers").hidden = !paragraphs.length;
   getElement("blockers").replaceChildren(...paragraphs);
 }
@@ -103,6 +112,12 @@ function renderFleet(hosts) {
     [createElement("span", `host ${state}`), `${count} ${state.replace("_", " ")}`]));
 }
 
+function renderMaintenance(status) {
+  const lines = status.in_maintenance.map(({ node, activity, started_at: start }) =>
+    `${node}: ${activity}, ${formatDuration(Math.max(0, status.time - start))}`);
+  getElement("maintenance").replaceChildren(...limitLines(lines).map((line) => createElement("div", "", line)));
+}
+
 function renderSteps(steps) {
   getElement("steps").replaceChildren(...steps.map((step) => {
     const progress = document.createElement("progress");
@@ -114,7 +129,7 @@ function renderSteps(steps) {
 }
 
 function renderCap({ status, cap_holders: holders, cap_holder_count: count }) {
-  const cap = `Messages and rows use the formats of release ${status.version?.cap ?? "unknown"}.`;
+  const cap = `Release ${status.version?.cap ?? "unknown"}'s formats are in use.`;
   getElement("cap").textContent = count ? `${cap} ${count} members hold the cap back:` : cap;
   getElement("holders").replaceChildren(...holders.map((member) =>
     createRow("", member.node, member.component, member.reachable ? "" : createElement("b", "", "unreachable"))));
@@ -126,6 +141,7 @@ function render(snapshot) {
   renderHeader(status);
   renderSummary(status);
   renderFleet(snapshot.hosts);
+  renderMaintenance(status);
   renderSteps(status.steps);
   renderCap(snapshot);
   drawChart(getElement("pauses"), snapshot.handoff_pauses, [], status.time);
