@@ -55,6 +55,8 @@ planner avoid a healthy destination.
   `pre_stop_command`.
 - nova-compute builds outside its RPC handler, so a graceful stop does not wait for it. The cordon
   therefore waits for the host's tasks, and for builds that were not yet placed when it began.
+  It first missed a delete's last seconds, which have no task state: a compute that the test stopped
+  right after its cordon left that server in ERROR.
 - Nova's and Keystone's WSGI modules parse `sys.argv`, which under gunicorn is gunicorn's.
 
 `orchestrator/` got no special case. The first run hung in a drain: the driver used a checksum as a host's

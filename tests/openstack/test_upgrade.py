@@ -70,7 +70,8 @@ class Tenant(threading.Thread):
         servers = self.list_servers()
         self.request_count += 2
         assert set(self.live_ids) <= servers.keys(), "a list lacks an accepted server"
-        if len(self.live_ids) > LIVE_SERVER_COUNT:
+        # Two deletes for each create, so that the backlog of a slow period shrinks again.
+        for _ in range(min(2, len(self.live_ids) - LIVE_SERVER_COUNT)):
             oldest = servers[self.live_ids[0]]
             assert oldest.status != "ERROR", f"{oldest.id} failed: {oldest.fault}"
             if oldest.status == "ACTIVE" and oldest.compute_host != self.avoided_host:

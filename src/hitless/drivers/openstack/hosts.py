@@ -90,7 +90,9 @@ class Hosts:
         def is_busy(server: Server) -> bool:
             if server.host is None:
                 return server.id in unplaced_ids and server.status == "BUILD"
-            return server.host == host and server.task_state not in (None, "migrating")
+            # The last seconds of a delete have the status DELETED and no task state.
+            has_task = server.is_deleted or server.task_state not in (None, "migrating")
+            return server.host == host and has_task
 
         deadline = time.monotonic() + SETTLE_TIMEOUT_S
         while True:
@@ -99,7 +101,7 @@ class Hosts:
             if not (busy := [server for server in servers if is_busy(server)]):
                 return
             if time.monotonic() > deadline:
-                detail = f"server {busy[0].id} is still {busy[0].task_state}"
+                detail = f"server {busy[0].id} is still {busy[0].task_state or busy[0].status}"
                 raise BlockedError(Blocker("step_failed", host, detail))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
