@@ -22,15 +22,15 @@ from tests.support.control_plane import get_guests, report_guest
 async def test_guest_lifecycle_releases_everything(cloud):
     host = await cloud.add_node("host-0")
     network = await cloud.add_node("network-0", "network")
-    watch = asyncio.create_task(host.call(WatchHost((await host.call(WatchHost(-1))).revision)))
     server = await cloud.create_server(user_data="seed=1", volume_size_gb=7)
     await cloud.schedule_guests()
-    [guest] = (await watch).guests
-    assert (guest.state, guest.user_data, guest.volume.size_gb) == ("starting", "seed=1", 7)
+    watch = asyncio.create_task(host.call(WatchHost((await host.call(WatchHost(-1))).revision)))
     routes = await network.call(WatchRoutes(-1))
     assert routes.routes == (Route(server["address"], server["floating_address"], "10.2.0.1"),)
 
     await network.call(ReportRoutes(routes.revision))
+    [guest] = (await watch).guests
+    assert (guest.state, guest.user_data, guest.volume.size_gb) == ("starting", "seed=1", 7)
     path = f"/v1/servers/{server['id']}"
     for state in ("running", "exited"):
         await report_guest(host, server["id"], state)
@@ -177,20 +177,22 @@ async def test_removed_host_keeps_volumes_until_it_is_powered_off(cloud):
 
 
 @pytest.mark.parametrize("cause", ["confirmation", "timeout"])
-async def test_new_guest_is_starting_until_its_route_is_applied(cloud, cause):
+async def test_host_starts_a_guest_only_after_its_route_is_applied(cloud, cause):
     host = await cloud.add_node("host-0")
     first, second = [await cloud.add_node(f"network-{index}", "network") for index in range(2)]
-    guest_id = await cloud.run_server(host)
+    guest_id, deleted_id = [(await cloud.create_server())["id"] for _ in range(2)]
+    await cloud.schedule_guests()
+    await cloud.client.delete(f"/v1/servers/{deleted_id}")
     report = ReportRoutes((await first.call(WatchRoutes(-1))).revision)
     await first.call(report)
     await cloud.schedule_guests()
-    path = f"/v1/servers/{guest_id}"
-    assert (await cloud.client.get(path)).json()["status"] == "starting"
-    assert (await get_guests(host))[guest_id].state == "running"
+    before = await host.call(WatchHost(-1))
+    assert [(guest.guest_id, guest.state) for guest in before.guests] == [(deleted_id, "deleted")]
     if cause == "confirmation":
         await second.call(report)
     else:
         await cloud.database.execute("UPDATE guests SET unrouted_since = now() - interval '9 s'")
         await cloud.schedule_guests()
-    await cloud.add_node("network-2", "network")  # The status never goes back.
-    assert (await cloud.client.get(path)).json()["status"] == "running"
+    assert (await host.call(WatchHost(before.revision))).revision > before.revision
+    await cloud.add_node("network-2", "network")  # It does not hide the guest again.
+    assert (await get_guests(host))[guest_id].state == "starting"

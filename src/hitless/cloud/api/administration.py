@@ -13,15 +13,14 @@ from hitless.cloud.api.resources import (
     Tenant,
     TenantUpdate,
 )
-from hitless.cloud.store.routes import STATUS_SQL
 from hitless.protocol.configuration import Name
 
 _HEALTHY = '{"status":"ok"}'
 _PUT_TENANT_SQL = f"""
 INSERT INTO tenants (name, token_hash) VALUES ($1, $2)
 ON CONFLICT (name) DO UPDATE SET token_hash = $2 RETURNING {render_json("name")}"""
-_GUEST_JSON = render_json(f"""
-    id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE {STATUS_SQL} END AS status, memory_mib,
+_GUEST_JSON = render_json("""
+    id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
     host(address) AS address, host(floating_address) AS floating_address""")
 _GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
 

@@ -13,7 +13,6 @@ from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
 from hitless.cloud.api.rows import RowFormat
 from hitless.cloud.config import NetworkConfig
 from hitless.cloud.store.ledger import SCHEDULER_CHANNEL
-from hitless.cloud.store.routes import STATUS_SQL
 from hitless.database.client import Database
 
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
@@ -22,7 +21,7 @@ _NOTIFY_INTERVAL_S = 0.05
 
 _RULE_COLUMNS = "rules, rules_revision, applied_rules_revision = rules_revision AS rules_applied"
 _SERVER_JSON = render_json(f"""
-    s.id, name, label, priority, revision, {STATUS_SQL} AS status, memory_mib, user_data, pool,
+    s.id, name, label, priority, revision, state AS status, memory_mib, user_data, pool,
     migratable, handoff, group_id, volume_id, host(address) AS address,
     host(floating_address) AS floating_address, {_RULE_COLUMNS}""")
 

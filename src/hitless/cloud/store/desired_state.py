@@ -3,6 +3,7 @@
 import msgspec
 
 from hitless.cloud.messages import HostState, PortState, RouteState
+from hitless.cloud.store.routes import AWAITS_ROUTE_SQL
 from hitless.database.client import Database
 
 _VOLUME_JSON = """json_build_object(
@@ -33,7 +34,7 @@ SELECT json_build_object(
                     (SELECT migration_address FROM nodes WHERE name = m.destination),
                 'link_mib_per_s', m.link_mib_per_s,
                 'max_throttle_ratio', m.max_throttle_ratio) END)
-        FROM {_HOST_GUESTS} ORDER BY g.key),
+        FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL} ORDER BY g.key),
     'erased_volumes', ARRAY(
         SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
 FROM node_state WHERE name = $1"""

@@ -109,7 +109,7 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     for node, revision in batch.applied_routes:
         if await change.connection.fetchval(_APPLIED_ROUTES_SQL, node, revision):
             change.changed_hosts.add(node)  # The driver waits for a drain to be applied.
-    if batch.guests or batch.applied_routes:
+    if batch.applied_routes:
         await routes.mark_routed_guests(change)
     if batch.migrations or batch.applied_routes:
         await migrations.complete_confirmed_migrations(change)

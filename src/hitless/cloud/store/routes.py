@@ -5,9 +5,9 @@ from hitless.cloud.store.ledger import LedgerChange
 # By then a network node whose agent has stopped has lost its health addresses, and its traffic.
 FIRST_ROUTE_TIMEOUT_S = 8
 
-# A guest counts as running only once a client can reach it through any network node.
-STATUS_SQL = """
-CASE WHEN state = 'running' AND unrouted_since IS NOT NULL THEN 'starting' ELSE state END"""
+# A host starts a guest only once it is routed. Otherwise some of its connections would work, and
+# others would stall in a network node that lacks the route.
+AWAITS_ROUTE_SQL = "(g.state = 'starting' AND g.unrouted_since IS NOT NULL AND NOT g.deleted)"
 
 
 def build_confirmation_sql(revision_sql: str) -> str:
@@ -29,6 +29,7 @@ NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
 
 
 async def mark_routed_guests(change: LedgerChange) -> None:
-    await change.connection.execute(
-        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL}"
+    rows = await change.connection.fetch(
+        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL} RETURNING host"
     )
+    change.notified_hosts.update(row["host"] for row in rows)
