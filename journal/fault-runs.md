@@ -59,10 +59,13 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 - **S9. A leader whose clock jumped back by 300 s soaked for that long.** Soaks and reboot timeouts now
   use the monotonic clock.
 - **S10. No run could span machines**, because nothing started the evidence server.
+- **S11. A guest created while a network node's agent was stopped had connections that stalled for 5.1
+  and 7.1 s**, until that node's health addresses expired. C7 had hidden it. A host now sees a new
+  guest only once every network node has confirmed its route, or after 8 s. The price: with a network
+  node down, a guest boots 8 s later, where before only its status was late.
+  `network-agent-stopped.toml` failed before the change and passed after it, one run each.
 
 ## Changes to the checks
-
-A second reader should confirm that C2 and C5 to C7 are as strict as before.
 
 - **C1. A smaller scenario.** `chaos.toml` saturated 8 cores before any fault fired (seeds 2, 3, 8, 12,
   26): the 10 ms probes of 100 guests kept 24 hypervisors at up to 25% of a core each. It is unchanged.
@@ -90,6 +93,33 @@ storage power loss or one-way cut of a control node, rarely hit a control node, 
 inside a handoff; that was changed before batch 1. Still unchecked are the items under "What is not
 observed" in `docs/checker.md`, and that no step starts while a majority is gone, which follows only
 from the commit before each effect.
+
+## Second reading
+
+A model that wrote none of these changes read every diff of the checker, the probes, the load and the
+scenarios since the tag `baseline`.
+
+| Change | Finding |
+|---|---|
+| C1 | **Less strict**, and not restored: the heavier scenario has no passing run. `docs/guarantees.md` says so |
+| C2 | Too wide: one lost disk also excused a second switch in every later operation, and took that service out of the order check for good. It now counts only in its own operation, with a test |
+| C3 | Only adds probes; the stronger ones override it |
+| C4 | The pause is still required. `finalize` within a heartbeat's lifetime of a stop is no longer tested |
+| C5 | As strict. A1 still measures 30 s from the scheduled time, and A2 now knows the guest |
+| C6 | As strict. The same rows are summed, and a lost or undeleted one changes the count |
+| C7 | Too wide: it also covered a killed or stopped network agent, which the list above did not say, and faults of agents suspend nothing. That part is removed, and the defect behind it fixed (S11). **The rest is a loss of strictness that stays**, now only for guests that start 7 s or more into the partition. The docs also claimed that such a guest stays `starting`; it is `running` after 8 s |
+| C8 | As strict. A fault that never fires still makes the run invalid |
+| U1 | **Less strict**: a failing scenario was relaxed and then removed. The miss is now among the limits in `docs/guarantees.md` |
+| The takeover check, the evidence of other machines, declared faults | Only add checks or evidence |
+
+Why C7 stays: a conductor cannot tell a partitioned network node, which forwards, from a dead one.
+Waiting without a timeout would stop every create while any network node is dead, which breaks A2 for
+a far more common fault. A real fix lets a network node pass traffic for unknown guests to a peer. It
+touches all three rule layouts, and was not tried.
+
+One allowance older than the tag is wider than the promise. A2's 60 s should start late only when a
+fault isolates the guest's host; the checker also starts them late after a fault of a control, network
+or storage node. `docs/checker.md` lists it.
 
 ## Not fixed
 

@@ -337,6 +337,23 @@ def test_only_a_fault_on_the_data_path_excuses_a_lost_ping(node, component, star
     assert (report.pings.lost, report.pings.excused) == (1, excused)
 
 
+@pytest.mark.parametrize(
+    ("action", "component", "started", "excused"),
+    [
+        ("partition_control_network", "", -13, True),
+        ("partition_control_network", "", -6, False),  # The guest did not wait for its route.
+        ("partition_control_network", "", -4, False),  # The guest started before the fault.
+        ("sigstop", "network_agent", -13, False),
+    ],
+)
+def test_only_a_partitioned_network_node_excuses_a_new_guest(action, component, started, excused):
+    history = create_history()
+    history.faults.append(Fault("fault", action, ["network-0"], component, started, 16))
+    lose_ping(history)
+
+    assert get_promises(history) == (set() if excused else {"G5"})
+
+
 def test_no_fault_excuses_a_broken_connection_or_a_lost_write():
     history = create_history()
     history.faults.append(Fault("kill", "sigkill", ["host-0"], "hypervisor", 16.5, 16.5))
@@ -389,6 +406,20 @@ def test_only_a_lost_disk_excuses_a_second_switch(disk, expected):
     add_maintenance(history, "network-0", 28.5, 29.5)
 
     assert get_promises(history) == expected
+
+
+def test_disk_lost_before_an_operation_excuses_no_second_switch_in_it():
+    history = create_history()
+    history.faults.append(Fault("off", "power_loss", ["network-0"], "", -15, -14, disk="old"))
+    history.power_events.append(PowerEvent("network-0", "power_loss", -15))
+    history.processes.append(Process("network-0", "network_agent", 5, -20, 2, exited=-14.9))
+    get_process(history, "network-0", "network_agent", 2).exited = 13.93
+    history.processes.append(Process("network-0", "network_agent", 3, 13.91, 1, exited=13.96))
+    history.processes.append(Process("network-0", "network_agent", 4, 13.94, 2))
+
+    report = build_report(history)
+
+    assert any("release 2 twice" in item.detail for item in report.violations)
 
 
 @pytest.mark.parametrize(("delay_s", "expected"), [(4, set()), (6, {"O1"})])

@@ -11,6 +11,8 @@ from hitless.lab.checker.timeline import Interval, Timeline, get_fault_end, get_
 HYPERVISOR_WATCHDOG_S = 3.0
 HYPERVISOR_RECOVERY_S = 5.0
 NETWORK_NODE_RECOVERY_S = 5.0  # From the start of the fault: traffic must leave the node.
+# A new guest waits 8 s for its route. The rest allows for a route sent just before the fault.
+MIN_ROUTE_WAIT_S = 7.0
 LINK_RECOVERY_S = 5.0
 STORAGE_RECOVERY_S = 10.0
 AGENT_RECOVERY_S = 10.0
@@ -83,7 +85,7 @@ class FaultModel:
             self._control_windows.append(_get_window(fault, AGENT_RECOVERY_S))
             if (stops and not fault.component) or network in ("tenant", "public"):
                 self._gateway_windows.append(_get_window(fault, NETWORK_NODE_RECOVERY_S, 0))
-            elif network == "management" or (stops and fault.component == "network_agent"):
+            elif network == "management":
                 self._add_unrouted_guests(_get_window(fault, NETWORK_NODE_RECOVERY_S))
         elif role == "storage":
             self._storage_windows.append(_get_window(fault, STORAGE_RECOVERY_S))
@@ -92,9 +94,9 @@ class FaultModel:
             self._add_control_fault(fault, node)
 
     def _add_unrouted_guests(self, window: Interval) -> None:
-        """A guest stays "starting" until every network node that forwards has its route."""
+        """A network node that hears no conductor keeps forwarding, without new guests' routes."""
         for guest_id, processes in self._timeline.guest_processes.items():
-            if window.contains(processes[0].started):
+            if window.start + MIN_ROUTE_WAIT_S <= processes[0].started <= window.end:
                 self._guest_windows[guest_id].append(window)
 
     def _add_control_fault(self, fault: Fault, node: str) -> None:

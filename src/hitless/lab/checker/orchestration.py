@@ -40,11 +40,15 @@ def _list_disk_reverts(timeline: Timeline) -> list[Succession]:
     ]
 
 
-def _count_earlier_reverts(reverts: list[Succession], switch: Succession) -> int:
-    """Each one calls for one more switch of that service."""
+def _count_earlier_reverts(
+    timeline: Timeline, reverts: list[Succession], switch: Succession
+) -> int:
+    """Each one calls for one more switch of that service, in the same operation."""
     service = (switch.successor.node, switch.successor.component)
     return sum(
-        (item.successor.node, item.successor.component) == service and item.time < switch.time
+        (item.successor.node, item.successor.component) == service
+        and item.time < switch.time
+        and _get_operation_index(timeline, item.time) == _get_operation_index(timeline, switch.time)
         for item in reverts
     )
 
@@ -77,7 +81,7 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         )
         key = (_get_operation_index(timeline, item.time), node, f"{component} to release {release}")
         counts[key] += 1
-        is_excess = counts[key] == 2 + _count_earlier_reverts(reverts, item)
+        is_excess = counts[key] == 2 + _count_earlier_reverts(timeline, reverts, item)
         if is_excess and not _has_failed(timeline, node, item.time):
             yield Finding("O1", item.time, f"{node} switched {key[2]} twice")
     for item in timeline.list_service_successions():
@@ -188,7 +192,7 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if (
             _has_failed(timeline, new.node, switch.time)
             or timeline.find_process_fault(old, switch.time)
-            or _count_earlier_reverts(reverts, switch)
+            or _count_earlier_reverts(timeline, reverts, switch)
         ):
             continue
         if run.roles[new.node] == "control":
