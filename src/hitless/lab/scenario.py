@@ -1,4 +1,4 @@
-"""The scenario format. `scenarios/example.toml` shows every key."""
+"""The scenario format. `scenarios/example.toml` and docs/lab.md explain the keys."""
 
 import fnmatch
 import math
