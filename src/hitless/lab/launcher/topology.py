@@ -45,15 +45,16 @@ def plan_nodes(
     machines = itertools.cycle(available)
     for role, count in server_counts.items():
         nodes += [create_node(directory, role, index, next(machines)) for index in range(count)]
-    if remaining := available[sum(server_counts.values()) :]:
-        machines = itertools.cycle(remaining)
+    available = available[sum(server_counts.values()) :] or available
     # One qdisc enforces a rack's uplink limit, so such a rack stays on one machine.
     keeps_racks = bool(scenario.migration.rack_uplink_mib_per_s)
-    assignments: dict[str, int] = {}
-    for index, host in enumerate(layout.hosts):
-        if (key := host.rack if keeps_racks else host.name) not in assignments:
-            assignments[key] = next(machines)
-        nodes.append(create_node(directory, "host", index, assignments[key], host))
+    keys = [host.rack if keeps_racks else host.name for host in layout.hosts]
+    ranks = {key: rank for rank, key in enumerate(dict.fromkeys(keys))}
+    # In blocks: an upgrade takes one host from each rack in turn, and round robin can put all of
+    # those on one machine (journal/many-machines.md).
+    for index, (key, host) in enumerate(zip(keys, layout.hosts, strict=True)):
+        machine = available[ranks[key] * len(available) // len(ranks)]
+        nodes.append(create_node(directory, "host", index, machine, host))
     return tuple(nodes)
 
 

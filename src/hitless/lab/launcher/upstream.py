@@ -16,6 +16,8 @@ from hitless.lab.launcher import network, topology
 from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
 
 _INTERVAL_S = 0.05
+# On a machine with only hosts, just `lab exec` uses the routes.
+_HOST_MACHINE_INTERVAL_S = 1.0
 _MAX_MISS_COUNT = 4
 _ECHO_REQUEST = struct.pack("!BBHHH", 8, 0, 0, 0, 0)  # The kernel fills in the checksum.
 
@@ -29,13 +31,15 @@ def main() -> NoReturn:
     probe.setblocking(False)
     probe.bind((topology.get_router_address(description.machine), 0))
     miss_counts = dict.fromkeys(nodes, _MAX_MISS_COUNT)
+    roles = {node.role for node in description.get_local_nodes()}
+    interval_s = _HOST_MACHINE_INTERVAL_S if roles == {"client", "host"} else _INTERVAL_S
     installed: list[str] = []
     while True:
         for address in nodes:
             miss_counts[address] += 1
             with contextlib.suppress(OSError):  # A node that is off has no route.
                 probe.sendto(_ECHO_REQUEST, (address, 0))
-        time.sleep(_INTERVAL_S)
+        time.sleep(interval_s)
         with contextlib.suppress(OSError):
             while True:
                 miss_counts[probe.recvfrom(64)[1][0]] = 0

@@ -15,6 +15,8 @@ from hitless.lab.probes.worker import ObserverTasks, Worker
 from hitless.lab.scenario import DEFAULT_POOL
 from hitless.rpc.tasks import wait_for_event
 
+INITIAL_BATCH_SIZE = 150
+BATCH_TIMEOUT_S = 1
 RULE_CHANGES_PER_S = 2
 
 
@@ -62,8 +64,13 @@ class Population:
         self._pool = DEFAULT_POOL if DEFAULT_POOL in pools else pools[0]
 
     async def add_initial_guests(self) -> None:
-        description = self._description
-        await self._add_guests([_convert_guest(description, item) for item in description.guests])
+        """In batches, because thousands of simultaneous handshakes overflow a real link's queue."""
+        guests = [_convert_guest(self._description, item) for item in self._description.guests]
+        for start in range(0, len(guests), INITIAL_BATCH_SIZE):
+            await self._add_guests(guests[start : start + INITIAL_BATCH_SIZE])
+            await asyncio.gather(
+                *(s.call(ProbeShard.wait_until_connected, BATCH_TIMEOUT_S) for s in self._shards)
+            )
 
     def start_churn(self, get_preferred_ids: Callable[[], list[str]]) -> None:
         """Half of the rule changes go to `get_preferred_ids()`: guests whose agents restart."""
