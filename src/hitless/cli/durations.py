@@ -31,7 +31,7 @@ def parse_duration(text: str) -> float:
 
 def parse_window(text: str, now: datetime.datetime) -> Window:
     """Accept a duration, the next HH:MM in local time, or an ISO 8601 date and time."""
-    if re.fullmatch(r"[\d.]+", text):
+    if text != "0" and re.fullmatch(r"[\d.]+", text):
         raise ValueError(f"{text!r} has no unit; write {text}h, {text}m or a time such as 06:00")
     if ":" not in text:
         return Window(parse_duration(text))
