@@ -222,7 +222,9 @@ def test_upgrade_loses_no_accepted_request(cloud):
 
     def get_settled_servers():
         servers = tenant.list_servers()
-        return servers if not any(server.task_state for server in servers.values()) else None
+        # The last seconds of a delete have the status DELETED and no task state.
+        is_busy = any(s.task_state or s.status in ("BUILD", "DELETED") for s in servers.values())
+        return None if is_busy else servers
 
     servers = wait_until(get_settled_servers, 120)
     assert tenant.errors == []
