@@ -63,7 +63,8 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
   and 7.1 s**, until that node's health addresses expired. C7 had hidden it. A host now sees a new
   guest only once every network node has confirmed its route, or after 8 s. The price: with a network
   node down, a guest boots 8 s later, where before only its status was late.
-  `network-agent-stopped.toml` failed before the change and passed after it, one run each.
+  `network-agent-stopped.toml` failed before the change and passed after it, one run each. Two
+  variants then passed once each: a partition in place of the stop, and a power loss during a drain.
 
 ## Changes to the checks
 
