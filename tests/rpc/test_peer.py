@@ -14,6 +14,7 @@ from hitless.rpc.peer import (
     serve,
 )
 from hitless.rpc.tls import create_context
+from tests.support.waiting import wait_until
 
 AUTHORITY = certificates.create_authority()
 
@@ -112,3 +113,20 @@ async def test_client_that_never_starts_the_handshake_is_disconnected(address):
     reader, writer = await asyncio.open_connection(*address.split(":"))
     assert await asyncio.wait_for(reader.read(), 30) == b""
     writer.close()
+
+
+async def test_gradual_close_serves_the_remaining_connections(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listening_socket:
+        context = build_context(tmp_path, "server", server_side=True)
+        listener = await serve(listening_socket, handle_frame, context)
+        address = f"127.0.0.1:{listening_socket.getsockname()[1]}"
+    context = build_context(tmp_path, "client")
+    peers = [await connect_tls(address, "server", context) for _ in range(2)]
+    for peer in peers:
+        await peer.call("echo", b"", timeout_s=5)
+    closing = asyncio.create_task(listener.close_gradually(peers_per_s=0.01, max_duration_s=4))
+    await wait_until(lambda: any(peer.closed.is_set() for peer in peers))
+    [remaining] = [peer for peer in peers if not peer.closed.is_set()]
+    assert await remaining.call("echo", b"", timeout_s=5) == b"client"
+    await closing
+    await wait_until(remaining.closed.is_set)

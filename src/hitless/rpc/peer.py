@@ -187,6 +187,17 @@ class Listener:
         for peer in list(self.peers):
             peer.close()
 
+    async def close_gradually(self, peers_per_s: float, max_duration_s: float) -> None:
+        """Stop accepting, and close one connection at a time while the others are still served."""
+        self._server.close()
+        loop, peers = asyncio.get_running_loop(), list(self.peers)
+        interval_s = min(1 / peers_per_s, max_duration_s / max(len(peers), 1))
+        started_at = loop.time()
+        for index, peer in enumerate(peers):
+            await asyncio.sleep(started_at + index * interval_s - loop.time())
+            peer.close()
+        self.close()
+
 
 async def serve(
     listening_socket: socket.socket, handler: Handler, context: ssl.SSLContext | None
