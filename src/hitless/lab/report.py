@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 Result = Literal["pass", "fail", "invalid"]
+MAX_LISTED_PAUSES = 12  # A failover can name every member. The JSON report has them all.
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -138,7 +139,10 @@ def format_report(report: Report) -> str:
         rows.append(
             ("API", f"{api.request_count:,} requests, {api.refused_count} refused, {latency}")
         )
-    rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in report.pauses]
+    pauses = report.pauses[:MAX_LISTED_PAUSES]
+    rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in pauses]
+    if omitted_count := len(report.pauses) - len(pauses):
+        rows.append(("Pause", f"and {omitted_count} more"))
     if report.result == "pass":
         rows.append(("Promises", "no violation; docs/guarantees.md lists them"))
     rows += [(f"Violation {item.promise}", item.detail) for item in report.violations]
