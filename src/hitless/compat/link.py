@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import ssl
+import time
 from collections.abc import Mapping
 from typing import TypeVar, cast
 
@@ -26,6 +27,9 @@ ReplyT = TypeVar("ReplyT")
 CALL_TIMEOUT_S = 30.0
 _CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 2.5
 _MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
+# A second isolated conductor suggests that the database is down, which no reconnection repairs.
+# The handshakes of all members would only delay the recovery (journal/many-machines.md).
+_ISOLATED_SWITCH_INTERVAL_RANGE_S = (10.0, 30.0)
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
 
@@ -39,6 +43,7 @@ class _RemoteRegistry:
         self._incarnation = member
         self._peer: Peer | None = None
         self._has_failed = False
+        self._next_isolated_switch_at = 0.0
         self._connect_timeout_s = _CONNECT_TIMEOUT_S
         self._connect_lock = asyncio.Lock()
 
@@ -78,6 +83,7 @@ class _RemoteRegistry:
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        self._next_isolated_switch_at = 0.0
         return msgspec.msgpack.decode(reply, type=HeartbeatReply)
 
     async def retire(self, retirement: Retirement) -> None:
@@ -97,7 +103,9 @@ class _RemoteRegistry:
         except RemoteError as error:
             if error.code == "refused":
                 raise RegistrationRefusedError(str(error)) from None
-            if error.code == "isolated":
+            if error.code == "isolated" and time.monotonic() >= self._next_isolated_switch_at:
+                interval_s = random.uniform(*_ISOLATED_SWITCH_INTERVAL_RANGE_S)
+                self._next_isolated_switch_at = time.monotonic() + interval_s
                 self._abandon(peer)
             raise ConnectionError(str(error)) from None
 
