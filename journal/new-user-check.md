@@ -6,9 +6,18 @@ cores and was shared, at a load average between 30 and 500, so the times are not
 
 ## The demo and the tutorial
 
-`make setup` took 14 s with the Debian packages present, and `make demo` passed in 25 s. The first run
-under `taskset -c 0-1` failed with connection resets and `member_unreachable` pauses. It had 4 hosts,
-and other work (load average 32 to 44) was also scheduled on those cores. The demo now has 3 hosts.
+`make setup` took 14 s with the Debian packages present, and `make demo` passed in 25 s. Under
+`taskset` on two cores, which other labs also used (load average 30 to 80), it did not always pass:
+
+| Demo | Passed | Wall time | Failures |
+|---|---|---|---|
+| 4 hosts, 20 guests, 30 requests/s | 0 of 1 | | Resets, and `member_unreachable` pauses |
+| 3 hosts, 12 guests, 20 requests/s | 2 of 4 | about 50 to 60 s | Resets and timeouts; a pause of 341 ms |
+| 3 hosts, 6 guests, 10 requests/s, half the creates, fast pings every 20 ms | 5 of 6 | 51 to 57 s | A pause of 224 ms |
+
+The second row used 82 and 97 CPU-seconds in two runs: 1.2 cores in the warm-up, and both cores
+during the upgrade. The third row's changes were not measured separately, and no run had two idle
+cores. No limit of the checker was changed.
 
 Plan, straggler, capacity pause, rollback, upgrade and finalize all worked, and a ping every 50 ms
 lost none of 3,012 packets.
@@ -42,7 +51,7 @@ The example scenario did not reach its own `final_state`, in two of two real run
 had 384 MiB free, and a drain needs 256 MiB and a reserve of about 40. Creates take 8 MiB/s, so the
 slack is gone about when the warm-up ends, and `insufficient_capacity` is the right answer. Draining
 first in the last wave was enough for the simulator on three of six seeds, and not for the lab. The
-example's hosts now have 320 MiB.
+example's hosts now have 320 MiB, and it passed its one real run.
 
 ## Installation
 
