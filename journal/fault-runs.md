@@ -111,6 +111,10 @@ scenarios since the tag `baseline`.
 | C7 | Too wide: it also covered a killed or stopped network agent, which the list above did not say, and faults of agents suspend nothing. That part is removed, and the defect behind it fixed (S11). **The rest is a loss of strictness that stays**, now only for guests that start 7 s or more into the partition. The docs also claimed that such a guest stays `starting`; it is `running` after 8 s |
 | C8 | As strict. A fault that never fires still makes the run invalid |
 | U1 | **Less strict**: a failing scenario was relaxed and then removed. The miss is now among the limits in `docs/guarantees.md` |
+| `morrow-mixed.toml` | **Lighter than first written**, with the same limits: 2 hosts in maintenance instead of 4, reboots of 1 s instead of 3 s, and its two faults moved apart |
+| `example.toml` | Hosts of 320 instead of 256 MiB. It is an example, and with 256 MiB it correctly paused for capacity |
+| The first connections open in batches | As strict. It precedes the warm-up, and every guest must still connect |
+| The Nova test also waits for `BUILD` and `DELETED` to end | As strict: the same assertions and timeout, and a server stuck in either state fails the wait |
 | The takeover check, the evidence of other machines, declared faults | Only add checks or evidence |
 
 Why C7 stays: a conductor cannot tell a partitioned network node, which forwards, from a dead one.
