@@ -22,7 +22,7 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.migration_throughput
 	$(BIN)/python -m benchmarks.drain_scale
 
-# The random-fault check. On 32 cores, add CHAOS=scenarios/chaos.toml.
+# The random-fault check.
 SEEDS ?= $(shell seq 30)
 CHAOS ?= scenarios/chaos-small.toml
 chaos: setup

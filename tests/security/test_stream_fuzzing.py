@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from hitless.cloud import nbd_protocol
 from hitless.cloud.hypervisor import nbd, transfer
 from hitless.cloud.hypervisor.migration import messages
 from hitless.cloud.hypervisor.migration.stream import Stream
@@ -150,9 +151,9 @@ async def test_nbd_replies_complete_a_request_once_and_with_its_length():
             client = nbd.NbdClient(
                 "guest", spec, poller, UNUSED_STORE, lambda *r: replies.put_nowait(r)
             )
-            client.submit(7, nbd.READ, 0, 4, b"")
+            client.submit(7, nbd_protocol.READ, 0, 4, b"")
             *header, data = await asyncio.wait_for(replies.get(), 30)
-            assert (header, len(data)) == ([7, nbd.READ, 4], 4)
+            assert (header, len(data)) == ([7, nbd_protocol.READ, 4], 4)
             damaged_count += data != b"data"  # NBD has no checksum.
             client.disconnect()
     poller.close()
@@ -177,6 +178,6 @@ async def test_fuse_requests_stay_inside_the_volume(monkeypatch):
             if transfers:
                 cookie, command, offset, length, data = transfers.pop()
                 assert cookie == unique and offset + length <= size
-                assert len(data) == (length if command == nbd.WRITE else 0)
+                assert len(data) == (length if command == nbd_protocol.WRITE else 0)
             elif opcode not in fuse.OPCODES_WITHOUT_REPLY:
                 assert struct.unpack_from("=8xQ", kernel.recv(4096)) == (unique,)
