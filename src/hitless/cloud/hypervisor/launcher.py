@@ -11,6 +11,7 @@ input, and exits at EOF. The child talks to the hypervisor over that socket:
 It runs without site-packages, and imports everything before its root changes.
 """
 
+import contextlib
 import fcntl
 import marshal
 import os
@@ -31,6 +32,7 @@ VOLUME_PATH = "/volume"
 MAX_REQUEST_BYTES = 128 << 10
 _MAX_GUEST_TASKS = 256
 _DESCRIPTOR_LIMIT = 16  # A program receives its descriptors under lower numbers.
+_QEMU_NICE = -10  # A virtual CPU must not queue behind the host's other work, such as an upgrade.
 _SIOCGSKNS = 0x894C
 _STAGING_ROOT = "/sys"  # Exists everywhere, and holds nothing that the new root needs.
 _SYSTEM_DIRECTORIES = ("/usr", "/bin", "/lib", "/lib64")
@@ -67,7 +69,7 @@ def main(runtime: str, paths: Sequence[str]) -> None:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.
             libc.unshare(libc.CLONE_NEWPID)
             if os.fork() == 0:
-                _run_child(channel, device_directory, has_proc=is_qemu)
+                _run_child(channel, device_directory, is_qemu=is_qemu)
             libc.setns(own_pidfd, libc.CLONE_NEWPID)
 
 
@@ -104,7 +106,7 @@ def _bind_read_only(path: str) -> None:
     libc.mount("", f".{path}", flags=_READ_ONLY | libc.MS_NODEV)
 
 
-def _run_child(channel: socket.socket, device_directory: int, *, has_proc: bool) -> NoReturn:
+def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) -> NoReturn:
     try:
         null = os.open("/dev/null", os.O_RDWR)
         for standard_descriptor in (0, 1, 2):
@@ -115,13 +117,22 @@ def _run_child(channel: socket.socket, device_directory: int, *, has_proc: bool)
         channel = socket.socket(fileno=moved)
         sandbox = Sandbox(*marshal.loads(channel.recv(MAX_REQUEST_BYTES)))
         _create_devices(channel, device_directory, sandbox)
-        if has_proc:  # QEMU opens its descriptors by path. It sees only its own PID namespace.
-            libc.mount("proc", "/proc", "proc", libc.MS_NOSUID | libc.MS_NODEV, "subset=pid")
+        if is_qemu:
+            _prepare_for_qemu()
         _execute_guest(channel, sandbox)
     except Exception as error:
         channel.send(f"{type(error).__name__}: {error}".encode())
     finally:
         os._exit(1)
+
+
+def _prepare_for_qemu() -> None:
+    # QEMU opens its descriptors by path. It sees only its own PID namespace.
+    libc.mount("proc", "/proc", "proc", libc.MS_NOSUID | libc.MS_NODEV, "subset=pid")
+    os.setpriority(os.PRIO_PROCESS, 0, _QEMU_NICE)
+    # With autogroups, sessions compete instead of tasks.
+    with contextlib.suppress(FileNotFoundError), open("/proc/self/autogroup", "r+b", 0) as file:
+        file.write(b"%d" % _QEMU_NICE)
 
 
 def _create_devices(channel: socket.socket, device_directory: int, sandbox: Sandbox) -> None:
