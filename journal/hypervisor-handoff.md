@@ -16,7 +16,8 @@ design was not built here, so its share of that is not measured.
 
 The epoll set is nested in the event loop, so that stopping all I/O is one call. Its first version handled
 up to 1,024 events in a turn. With 200 guests and a saturated relay, each step of the handoff then waited
-for a turn, and three of five handoffs missed their deadline and fell back to recovery. It now handles 64.
+for a turn, and three of five handoffs missed their deadline and fell back to recovery. It now handles 64, and
+none of fifteen did, with a tenth of the earlier disk writes.
 
 ## Priority
 

@@ -50,3 +50,27 @@ served the network and the disk once. The goal of 25 ms at the median is out of 
 | `mitigations=off` and nine other kernel options, for less code to translate | 110 and 131 ms of CPU against 103 and 133 ms: no gain |
 | `SCHED_RR` for both processes for 400 ms | `scenarios/qemu.toml` on the loaded machine, one run each: median 201 to 121 ms, maximum 638 to 206 ms. The load average also fell from about 60 to 45. Kept |
 | The `microvm` machine, for less device state | The kernel could not calibrate its TSC under emulation and hung |
+
+## Every run of `scenarios/qemu.toml`
+
+None had the machine to itself. Only run 7 lost pings. The pause is that of a handoff, as pings show it.
+
+| Run | State of the code | Median, maximum | Result |
+|---|---|---|---|
+| 1 | First version | | Hung on a storage agent's defect, fixed separately |
+| 2 | | 234, 778 ms | G4, G7 and V3, at load average 77 |
+| 3 | | 109, 185 ms | Paused on a booting guest; G4 by disk reads; V3 |
+| 4 | Waits for a booting guest | 201, 638 ms | G4 |
+| 5 | Real-time priority for 400 ms | 121, 206 ms | G4 and G7 |
+| 6 | Also for a migration's source | | Timed out at load average 1,260 |
+| 7 | | 115, 2,724 ms | Many violations; the API stalled for 9 s too, during another lab's run |
+| 8 | | 84, 384 ms | G4: one guest stalled for 300 ms before its replacement. Cause not found |
+| 9 | | | Timed out beside a 400-host lab |
+| 10 | | 91, 246 ms | G4, and gaps in the probes |
+| 11 | | 125, 623 ms | G4: guests on every host answered slowly, with or without a handoff |
+| 12 | QEMU's autogroup set to -10 from outside | 87, 139 ms | Pass |
+| 13 | The launcher sets that priority | 109, 205 ms | G4 |
+| 14 | | 97, 215 ms | G4 |
+
+Translation alone takes half of the limit, so the rest is too little on shared cores. The next steps are a
+run on an idle machine, and one under KVM.
