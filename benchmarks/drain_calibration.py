@@ -11,7 +11,7 @@ import msgspec
 from hitless.lab.report import Report
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
-DEFAULT_SCENARIOS = ("drain-serial.toml", "drain-mixed.toml", "drain.toml")
+DEFAULT_SCENARIOS = ("drain-serial.toml", "example.toml", "drain-mixed.toml", "drain.toml")
 
 
 def run_scenario(command: str, scenario: Path, seed: int) -> Report:

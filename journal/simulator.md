@@ -43,3 +43,16 @@ steps.
 | harvester/harvester#8147 | `test_a_failed_migration_leaves_no_constraint` |
 | harvester/harvester#11248 | `test_pauses_without_copying_until_a_busy_guest_slows` |
 | apache/cloudstack#14026 | `test_a_repeated_drain_migrates_each_guest_once` |
+
+## Calibration runs
+| Scenario, seed | Machine | Real | Simulated |
+|---|---|---|---|
+| `drain-serial`, 11 | shared, 32 cores | 40.9 s | −3.4% |
+| `drain-mixed`, 11 | the same | 39.9 s | −3.3% |
+| `drain`, 11 and 1 (none passed its own checks) | the same | 121.0, 124.0, 124.5 s | −17 to −21% |
+| `drain-limit-20`, 1 | the same | 114.8 s | −17% |
+| `drain-serial`, 11 | idle, 8 cores | 42.2 s | −6.2% |
+| `drain-mixed`, 11 (failed A1; probably out of CPU) | the same | 60.7 s | −36% |
+
+The latest runs are in `docs/simulator.md`. `example.toml` was added as a third small scenario after
+the 40-host ones had missed the goal, so "three within 15%" holds only up to 16 hosts.
