@@ -98,7 +98,7 @@ from the commit before each effect.
 ## Second reading
 
 A model that wrote none of these changes read every diff of the checker, the probes, the load and the
-scenarios since the tag `baseline`.
+scenarios since the tag `baseline`, and the earlier ones for QEMU.
 
 | Change | Finding |
 |---|---|
@@ -113,6 +113,9 @@ scenarios since the tag `baseline`.
 | U1 | **Less strict**: a failing scenario was relaxed and then removed. The miss is now among the limits in `docs/guarantees.md` |
 | `morrow-mixed.toml` | **Lighter than first written**, with the same limits: 2 hosts in maintenance instead of 4, reboots of 1 s instead of 3 s, and its two faults moved apart |
 | `example.toml` | Hosts of 320 instead of 256 MiB. It is an example, and with 256 MiB it correctly paused for capacity |
+| The demo | **Lighter after two failures on 2 cores**: half the guests and load, and probes every 20 ms instead of 10 ms. Its limits are the same. It is no evidence for the promises; `smoke.toml` keeps the old load |
+| O5 counts two QEMU processes of one guest on a host once | Right, as they map the same RAM. Process guests are counted as before |
+| No fast probes are required of a migration that ends within 0.5 s of the guest's first reply | The skipped interval is empty, since probes start only then. Its stalls and work are still checked. A migration of a guest that has never answered goes unmeasured |
 | The first connections open in batches | As strict. It precedes the warm-up, and every guest must still connect |
 | The Nova test also waits for `BUILD` and `DELETED` to end | As strict: the same assertions and timeout, and a server stuck in either state fails the wait |
 | The takeover check, the evidence of other machines, declared faults | Only add checks or evidence |
