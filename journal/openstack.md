@@ -44,7 +44,11 @@ ignored, and the broker requeues them. `tests/openstack/rpc_stop.py` sends 20 ca
 The driver first took a server's new host and empty task state as the end. The source's log showed
 its cleanup running for 4 s after the reboot command had been issued, and the last step of that
 cleanup releases the source's allocation. The driver now waits for that release, and the test checks
-that Placement holds allocations of live servers only. A migration that Nova refuses because the
+that Placement holds allocations of live servers only. That check then found one leak: a server was
+deleted after it had changed host, the driver cancelled the migration at once, and the reboot
+interrupted the source's cleanup. A cancellation now waits for the release too.
+
+A migration that Nova refuses because the
 tenant deleted the server first (4 of 10 in one drain) is a cancellation: as a failure it made the
 planner avoid a healthy destination.
 
@@ -56,7 +60,7 @@ planner avoid a healthy destination.
 - nova-compute builds outside its RPC handler, so a graceful stop does not wait for it. The cordon
   therefore waits for the host's tasks, and for builds that were not yet placed when it began.
   It first missed a delete's last seconds, which have no task state: a compute that the test stopped
-  right after its cordon left that server in ERROR.
+  right after its cordon left that server in ERROR. The test's final wait had the same gap.
 - Nova's and Keystone's WSGI modules parse `sys.argv`, which under gunicorn is gunicorn's.
 
 `orchestrator/` got no special case. The first run hung in a drain: the driver used a checksum as a host's

@@ -35,7 +35,8 @@ class Migrations:
         self._store = store
         self._hosts = hosts
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
-        self._cleanup_deadlines: dict[str, float] = {}  # By migration ID.
+        # The deadline and the source's consumer IDs, by migration ID.
+        self._cleanups: dict[str, tuple[float, list[str]]] = {}
 
     def has_incoming(self, host: str) -> bool:
         migrations = filter(_is_unfinished, self._store.state.migrations.values())
@@ -95,7 +96,8 @@ class Migrations:
     async def _observe(self, migration: Migration) -> None:
         server = await self._nova.find_server(migration.move.guest_id)
         if server is None or server.is_deleted:
-            await self._update(migration, state="aborted", reason="cancelled")
+            if await self._has_cleanup_ended(migration.move):
+                await self._update(migration, state="aborted", reason="cancelled")
         elif server.task_state is not None:
             return
         elif server.host == migration.move.destination and server.status != "ERROR":
@@ -107,9 +109,14 @@ class Migrations:
 
     async def _has_cleanup_ended(self, move: Move) -> bool:
         """The server changes host first; the source releases its allocation as its last step."""
-        now = time.monotonic()
-        if now < self._cleanup_deadlines.setdefault(move.migration_id, now + _CLEANUP_TIMEOUT_S):
-            for consumer_id in await self._nova.list_migration_ids(move.guest_id, move.source):
+        if move.migration_id not in self._cleanups:
+            # Listed once, because Nova deletes a server's migration records with the server.
+            consumer_ids = await self._nova.list_migration_ids(move.guest_id, move.source)
+            deadline = time.monotonic() + _CLEANUP_TIMEOUT_S
+            self._cleanups[move.migration_id] = (deadline, consumer_ids)
+        deadline, consumer_ids = self._cleanups[move.migration_id]
+        if time.monotonic() < deadline:
+            for consumer_id in consumer_ids:
                 if (await self._nova.get_allocations(consumer_id))["allocations"]:
                     return False
         return True
@@ -133,7 +140,7 @@ class Migrations:
     async def _update(self, migration: Migration, **changes: Any) -> None:
         async with self._store.edit() as state:
             key = migration.move.migration_id
-            self._cleanup_deadlines.pop(key, None)
+            self._cleanups.pop(key, None)
             del state.migrations[key]  # Moves it to the end, among the retained.
             state.migrations[key] = msgspec.structs.replace(migration, **changes)
             finished = [key for key, item in state.migrations.items() if not _is_unfinished(item)]
