@@ -47,6 +47,8 @@ cleanup releases the source's allocation. The driver now waits for that release,
 that Placement holds allocations of live servers only. That check then found one leak: a server was
 deleted after it had changed host, the driver cancelled the migration at once, and the reboot
 interrupted the source's cleanup. A cancellation now waits for the release too.
+Repeated once on a running cloud: the allocation existed at the delete, and was gone when the drain
+returned.
 
 A migration that Nova refuses because the
 tenant deleted the server first (4 of 10 in one drain) is a cancellation: as a failure it made the
