@@ -56,6 +56,11 @@ for successors, whose imports cost about half a CPU-second a host.
    stopping conductor now closes 150 connections a second, which costs 11 s at this size. A conductor
    that *dies*, and a database failover, still cause the burst; a limit on concurrent handshakes was
    not built.
+4. **It finished** (`257caa0`, an otherwise idle machine) in 83.4 s, with no violation and two gaps in
+   the probes. While hosts switched, the hypervisors used 7.6 to 11.5 cores, the guests 3 to 4, and the
+   other agents with their successors 3 to 5. The rollback, Ansible and a control node's loss were not
+   run at this size. Reaching 60 s needs both a control phase without the 11 s of paced reconnections
+   and about 130 ms a host instead of 163, gaps included.
 
 ## Wrong guesses
 
