@@ -44,6 +44,12 @@ _SESSION_SETTINGS = {
     "default_transaction_isolation": "read committed",
     "jit": "off",
 }
+# The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
+# there would hold its locks indefinitely. Such a session has sent no COMMIT.
+_TERMINATE_STALLED_SQL = """
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE datname = current_database() AND usename = current_user AND state = 'active'
+  AND wait_event = 'ClientRead' AND query_start < clock_timestamp() - interval '1.5 s'"""
 _SERVER_FAILURES = (
     asyncpg.PostgresConnectionError,
     asyncpg.OperatorInterventionError,
@@ -126,6 +132,7 @@ class Database:
             except _LOCK_FAILURES as error:
                 with contextlib.suppress(Exception):
                     await connection.execute("ROLLBACK")
+                    await connection.execute(_TERMINATE_STALLED_SQL)
                 raise LockTimeoutError(str(error)) from error
             except Exception as error:
                 if _is_failure(connection, error):
@@ -194,6 +201,8 @@ class Database:
             try:
                 rows = await connection.fetch(sql, *arguments)
             except _LOCK_FAILURES as error:
+                with contextlib.suppress(Exception):
+                    await connection.execute(_TERMINATE_STALLED_SQL)
                 raise LockTimeoutError(str(error)) from error
             except Exception as error:
                 if _is_failure(connection, error):
