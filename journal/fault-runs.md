@@ -6,10 +6,15 @@ that passes after a fix is weak evidence for that fix; the tests named below are
 
 ## Result
 
-On commit `a058320`, `chaos-small.toml` passed seeds 1 to 30, and seeds 101 to 115, which had never
-been run. Seeds 1 to 30 had 240 faults, 646 migrations, 179,653 API requests, 77,425 disk writes and
-3,624,238 pings. 13,406 pings were lost, all within a fault's recovery bound. The longest write outage
-was 21.0 s, the longest leader takeover 3.6 s, and the longest handoff pause 57 ms.
+On commit `3fe1163`, `chaos-small.toml` passed seeds 1 to 30, and 14 other scenarios passed. The 29
+reports that were kept (seed 4's was not copied; its run exited with 0) have 178,314 API requests and
+3,665,336 pings. 13,911 pings were lost, all within a fault's recovery bound. The longest write outage
+was 15.0 s, the longest leader takeover 3.6 s, and the longest handoff pause 15 ms.
+
+**That was the second attempt.** The first, on `257caa0`, had 27 passes, one failure that led to a fix
+(S12) and two invalid runs (U4); `majority-loss` failed there too (U5). Nothing was changed for U4 and
+U5, so their later passes show only that they are intermittent, and `make chaos` can end with an
+invalid seed on 8 cores.
 
 `chaos.toml`, with 116 guests, has never passed on these machines (C1).
 
@@ -28,6 +33,9 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 7 | 43, 47, 50, 63, 65, 69, 71–73, 75–78, 80, 81; `majority-loss` | 70 (S9); 74, 82 (C7); 79 (C8) |
 | 8, `20617ef` | 70, 74, 79, 82–95; `machines` | |
 | 9, `a058320` | 1–30, 101–115; `hold-rollback`, `hold-finalize`, `defective-release`, `defective-hypervisor`, `majority-loss`, `failover`, `old-disk`, `leader-stopped`, `reboot-all`, `crash`, `rollback`, `straggler`, the three `pause-*` | `chaos.toml` 1 and 2 lacked fast probes, and 3 had API timeouts; `handoff`, `drain` and `drain-limit-20` were stopped at 0% idle CPU (all C1) |
+| 10, `1c2a4e2` | 201–230, which had never been run | |
+| 11, `257caa0` | 1–10, 12–21, 23–29; `hold-rollback`, `hold-finalize`, `old-disk`, `reboot-all`, `failover`, `rollback`, `crash`, `straggler`, `network-agent-stopped`, the three `pause-*` | 30 (S12); 11 and 22 invalid (U4); `majority-loss` (U5) |
+| 12, `3fe1163` | 1–30; the scenarios of batch 11, `majority-loss` included; `leader-stopped` | |
 
 ## Defects of the system
 
@@ -65,6 +73,13 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
   node down, a guest boots 8 s later, where before only its status was late.
   `network-agent-stopped.toml` failed before the change and passed after it, one run each. Two
   variants then passed once each: a partition in place of the stop, and a power loss during a drain.
+- **S12. A stopped leader kept the ledger's lock for as long as it was stopped**, 9.7 s in seed 30. Its
+  successor won the lease after 3 s and could not fence, and no rule change was confirmed. The 2 s of
+  `idle_in_transaction_session_timeout` were meant to bound this, but that timer starts only once the
+  server reports that it is ready, and asyncpg prepares a statement without asking for that report.
+  The logs show only the blocked locks; a client that stalls after a prepare reproduces them. Any
+  service could stall there. After a lock timeout, a client now terminates the sessions of its user
+  that have waited 1.5 s for their client inside a statement. Test: `test_stalled_clients.py`.
 
 ## Changes to the checks
 
@@ -138,6 +153,13 @@ or storage node. `docs/checker.md` lists it.
 - **U2.** In seed 47 two rule changes took over 5 s, while two switches took 2.6 and 4.2 s instead of
   0.5 s. CPU starvation is likely, but was not recorded. The seed passed later, with no fix for this.
 - **U3.** See below.
+- **U4.** In seeds 11 and 22 the 10 ms probes came up to 140 and 80 ms apart during a network node's
+  switch, with 1% and 8% of the CPU idle. The runs are invalid for missing evidence, and show no
+  violation.
+- **U5.** `majority-loss` paused for 12 s with `insufficient_capacity`, which it does not list. In the
+  outage the client gave up five refused deletes, and ten retried creates then arrived together: guests
+  held 232 MiB, and the five other hosts have 240, less the reserve. The pause was right, and nothing
+  else was violated. The scenario has too little room for its own churn, and is unchanged.
 
 ## On ten machines
 
