@@ -1,6 +1,8 @@
 """Throwaway PostgreSQL servers on loopback."""
 
 import contextlib
+import itertools
+import os
 import shutil
 import socket
 import subprocess
@@ -15,9 +17,19 @@ from hitless.database.config import DatabaseConfig
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
 
+# Below the ephemeral range, where any client could take a port before its server binds it, and in
+# a separate block for each pytest worker.
+_BLOCK_SIZE = 300
+_WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+_FIRST_PORT = 12_000 + _WORKER_INDEX % 64 * _BLOCK_SIZE
+_PORTS = itertools.cycle(range(_FIRST_PORT, _FIRST_PORT + _BLOCK_SIZE))
+
+
 def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    for port in itertools.islice(_PORTS, _BLOCK_SIZE):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise OSError(f"all {_BLOCK_SIZE} ports from {_FIRST_PORT} are in use")
 
 
 class PostgresServer:
