@@ -154,7 +154,7 @@ class Host(NodeHarness):
     def list_guest_processes(self):
         """Return the environments of this host's guests, by PID, from the process table."""
         processes = {}
-        for path in Path("/proc").glob("[0-9]*/environ"):
+        for path in (entry / "environ" for entry in Path("/proc").glob("[0-9]*")):
             with contextlib.suppress(OSError):
                 entries = (entry.partition("=") for entry in path.read_text("latin1").split("\0"))
                 variables = {name: value for name, _, value in entries}

@@ -164,7 +164,7 @@ class Cloud:
     def find_processes(self, node, program):
         """Return the Nova release of each process of `program` on `node`, by PID."""
         releases = {}
-        for path in Path("/proc").glob("[0-9]*/cmdline"):
+        for path in (entry / "cmdline" for entry in Path("/proc").glob("[0-9]*")):
             with contextlib.suppress(OSError):
                 command = path.read_text()
                 if f"/bin/{program}\0" in command and f"/{node}/" in command:

@@ -195,7 +195,7 @@ async def test_no_secret_is_in_a_log_or_an_argument(lab):
     tokens = [path.read_text().strip() for path in Path(lab.directory).glob("*.token")]
     secrets = [*tokens, lab.admin_token, *(tenant.token for tenant in lab.tenants)]
     texts = [path.read_bytes() for path in Path(lab.directory).glob("nodes/*/logs/*.log")]
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in (entry / "cmdline" for entry in Path("/proc").glob("[0-9]*")):
         with contextlib.suppress(OSError):
             texts.append(path.read_bytes())
     assert any(b'"logger": "audit"' in text for text in texts)
