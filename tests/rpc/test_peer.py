@@ -2,10 +2,12 @@ import asyncio
 import random
 import socket
 import ssl
+from contextlib import ExitStack
 
 import pytest
 
 from hitless.node import certificates
+from hitless.rpc.acceptor import HANDSHAKES_PER_ITERATION
 from hitless.rpc.peer import (
     MAX_CONCURRENT_REQUESTS,
     MAX_FRAME_BYTES,
@@ -14,7 +16,6 @@ from hitless.rpc.peer import (
     serve,
 )
 from hitless.rpc.tls import create_context
-from tests.support.waiting import wait_until
 
 AUTHORITY = certificates.create_authority()
 
@@ -115,18 +116,40 @@ async def test_client_that_never_starts_the_handshake_is_disconnected(address):
     writer.close()
 
 
-async def test_gradual_close_serves_the_remaining_connections(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listening_socket:
-        context = build_context(tmp_path, "server", server_side=True)
-        listener = await serve(listening_socket, handle_frame, context)
-        address = f"127.0.0.1:{listening_socket.getsockname()[1]}"
+async def test_burst_is_admitted_newest_first_and_without_departed_clients(tmp_path):
+    """Both ends share the event loop, so every connection is queued before the first accept."""
+    server_names, handshake_count = [], 20
+    server_context = build_context(tmp_path, "server", server_side=True)
+    server_context.sni_callback = lambda _connection, name, _context: server_names.append(name)
+    client_context = build_context(tmp_path, "client")
+    with socket.create_server(("127.0.0.1", 0)) as listening_socket, ExitStack() as connections:
+        listener = await serve(listening_socket, handle_frame, server_context)
+        for index in range(2 * handshake_count):
+            connection = client_context.wrap_socket(
+                socket.create_connection(listening_socket.getsockname()),
+                server_hostname=f"client-{index}",
+                do_handshake_on_connect=False,
+            )
+            connections.enter_context(connection).setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                connection.do_handshake()
+            if index % 2:
+                connection.close()
+        async with asyncio.timeout(30):
+            while (count := len(server_names)) < handshake_count:
+                await asyncio.sleep(0)
+                assert len(server_names) - count <= HANDSHAKES_PER_ITERATION
+        listener.close()
+    indexes = [int(name.removeprefix("client-")) for name in server_names]
+    assert sorted(indexes) == list(range(0, 2 * handshake_count, 2))
+    assert min(indexes[:5]) > max(indexes[-5:])
+
+
+async def test_silent_clients_do_not_delay_a_handshake(address, tmp_path):
     context = build_context(tmp_path, "client")
-    peers = [await connect_tls(address, "server", context) for _ in range(2)]
-    for peer in peers:
-        await peer.call("echo", b"", timeout_s=5)
-    closing = asyncio.create_task(listener.close_gradually(peers_per_s=0.01, max_duration_s=4))
-    await wait_until(lambda: any(peer.closed.is_set() for peer in peers))
-    [remaining] = [peer for peer in peers if not peer.closed.is_set()]
-    assert await remaining.call("echo", b"", timeout_s=5) == b"client"
-    await closing
-    await wait_until(remaining.closed.is_set)
+    silent = [await asyncio.open_connection(*address.split(":")) for _ in range(100)]
+    peer = await connect_tls(address, "server", context)
+    assert await peer.call("echo", b"", timeout_s=30) == b"client"
+    assert not any(reader.at_eof() for reader, _ in silent)
+    for connection in (peer, *(writer for _, writer in silent)):
+        connection.close()

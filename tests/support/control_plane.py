@@ -87,9 +87,7 @@ class ControlPlane:
 
     async def start_service(self, component, release, create_service, predecessor=None):
         node = predecessor.context.node if predecessor else f"control-{uuid.uuid4().hex[:8]}"
-        config_path = self._directory / f"{node}.toml"
-        if predecessor is None:
-            config_path.write_bytes(self._encode_config(node))
+        config_path = predecessor.context.config_path if predecessor else self.write_config(node)
         store = predecessor.context.descriptors if predecessor else MemoryDescriptorStore()
         incarnation = f"{node}:{uuid.uuid4().hex}"
         service = create_service(
@@ -135,7 +133,7 @@ class ControlPlane:
         )
         link = ConductorLink(
             {conductor.context.node: conductor.control.conductor_listen},
-            create_context(self._issue_certificate(name, role), server_side=False),
+            create_context(self.issue_certificate(name, role), server_side=False),
             Registration(description, "agent", f"{name}:{uuid.uuid4().hex}", release, False),
             import_release(release, "messages").CODEC,
         )
@@ -171,13 +169,13 @@ class ControlPlane:
         async with self.database.transaction() as connection:
             return await operation(connection, *arguments, **keywords)
 
-    def _issue_certificate(self, name, role):
+    def issue_certificate(self, name, role):
         credential = certificates.issue_certificate(self._authority, name, role, ["127.0.0.1"])
         return certificates.write_credential(
             self._directory, name, credential, self._authority.certificate
         )
 
-    def _encode_config(self, node):
+    def write_config(self, node):
         prefix_length = self._private_network.partition("/")[2]
         control = ControlConfig(
             msgspec.structs.replace(self._database_config, pool_size=4),
@@ -188,15 +186,17 @@ class ControlPlane:
         )
         config = CloudConfig(
             NodeDescription(node, "control", "127.0.0.1:1"),
-            self._issue_certificate(node, "control"),
+            self.issue_certificate(node, "control"),
             conductors=(),
             network=NetworkConfig(self._private_network, f"100.64.0.0/{prefix_length}", "none"),
             control=control,
         )
         tables = msgspec.to_builtins(config)
-        return msgspec.toml.encode(
-            {key: table for key, table in tables.items() if table is not None}
+        path = self._directory / f"{node}.toml"
+        path.write_bytes(
+            msgspec.toml.encode({key: table for key, table in tables.items() if table is not None})
         )
+        return path
 
 
 async def report_guest(link, guest_id, state, migration_id=None, status=None, **fields):

@@ -7,7 +7,6 @@ success, so a late operation has its connection terminated and is never cancelle
 
 import asyncio
 import contextlib
-import ssl
 from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
@@ -22,6 +21,7 @@ from hitless.database.config import (
 from hitless.linux.files import read_secret
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tls import create_anonymous_context
 
 if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
@@ -112,7 +112,7 @@ class Database:
     def __init__(self, config: DatabaseConfig) -> None:
         self._config = config
         self._password = read_secret(config.password_file)
-        self._tls = config.authority and ssl.create_default_context(cafile=config.authority)
+        self._tls = config.authority and create_anonymous_context(config.authority)
         self._primary: _Primary | None = None
         self._discovery: asyncio.Task[_Primary | str] | None = None
         self._discovery_failure = ""

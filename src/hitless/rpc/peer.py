@@ -6,15 +6,18 @@ changes; `version` names the format of `body`, and 0 marks a body that is the sa
 
 import asyncio
 import enum
+import functools
 import itertools
 import logging
 import socket
 import ssl
+import threading
 from collections.abc import Awaitable, Callable
 from typing import cast
 
 import msgspec
 
+from hitless.rpc.acceptor import Acceptor
 from hitless.rpc.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 16 << 20
@@ -51,7 +54,17 @@ Handler = Callable[["Peer", Frame], Awaitable[bytes]]
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
 
 
-class Peer(asyncio.Protocol):
+class _ReceiveBuffer(threading.local):
+    """Shared by a thread's connections. Without it, each read maps and unmaps 256 KiB."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(64 << 10))
+
+
+_receive_buffer = _ReceiveBuffer()
+
+
+class Peer(asyncio.BufferedProtocol):
     """One connection. Requests run concurrently, and continue if their caller disconnects."""
 
     def __init__(self, handler: Handler | None = None, peers: set["Peer"] | None = None) -> None:
@@ -109,9 +122,12 @@ class Peer(asyncio.Protocol):
             if not future.done():
                 future.set_result(None)
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _receive_buffer.view
+
+    def buffer_updated(self, nbytes: int) -> None:
         buffer = self._buffer
-        buffer += data
+        buffer += _receive_buffer.view[:nbytes]
         while len(buffer) >= _HEADER_BYTES:
             end = _HEADER_BYTES + int.from_bytes(buffer[:_HEADER_BYTES])
             if end > MAX_FRAME_BYTES:
@@ -178,7 +194,7 @@ class Peer(asyncio.Protocol):
 class Listener:
     """Accepts connections on a listening socket, which stays open for a successor."""
 
-    def __init__(self, server: asyncio.Server, peers: set[Peer]) -> None:
+    def __init__(self, server: asyncio.Server | Acceptor, peers: set[Peer]) -> None:
         self._server = server
         self.peers = peers
 
@@ -187,32 +203,18 @@ class Listener:
         for peer in list(self.peers):
             peer.close()
 
-    async def close_gradually(self, peers_per_s: float, max_duration_s: float) -> None:
-        """Stop accepting, and close one connection at a time while the others are still served."""
-        self._server.close()
-        loop, peers = asyncio.get_running_loop(), list(self.peers)
-        interval_s = min(1 / peers_per_s, max_duration_s / max(len(peers), 1))
-        started_at = loop.time()
-        for index, peer in enumerate(peers):
-            await asyncio.sleep(started_at + index * interval_s - loop.time())
-            peer.close()
-        self.close()
-
 
 async def serve(
     listening_socket: socket.socket, handler: Handler, context: ssl.SSLContext | None
 ) -> Listener:
     """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
-    if context is not None:
-        # Accepted sockets inherit it; asyncio sets it only if the socket's `proto` is TCP.
-        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     peers: set[Peer] = set()
+    create_peer = functools.partial(Peer, handler, peers)
+    if context is not None:
+        acceptor = Acceptor(listening_socket, create_peer, context, HANDSHAKE_TIMEOUT_S)
+        return Listener(acceptor, peers)
     server = await asyncio.get_running_loop().create_server(
-        lambda: Peer(handler, peers),
-        sock=listening_socket.dup(),
-        backlog=socket.SOMAXCONN,
-        ssl=context,
-        ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_S,
+        create_peer, sock=listening_socket.dup(), backlog=socket.SOMAXCONN
     )
     return Listener(server, peers)
 

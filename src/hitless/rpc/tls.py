@@ -9,6 +9,9 @@ from typing import NamedTuple
 import msgspec
 
 ORCHESTRATOR_ROLE = "orchestrator"
+# The curve of the certificates. A system default that prefers P-384 adds no strength to them, and
+# more than doubles the cost of a handshake (journal/control-plane-speed.md).
+KEY_EXCHANGE_CURVE = "prime256v1"
 
 
 class TlsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,6 +40,7 @@ def create_context(config: TlsConfig, *, server_side: bool) -> ssl.SSLContext:
     """Return a TLS 1.3 context that requires a peer certificate from `config.authority`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     context.verify_mode = ssl.CERT_REQUIRED
     with name_files_in_errors(config.authority):
         context.load_verify_locations(config.authority)
@@ -47,6 +51,13 @@ def create_context(config: TlsConfig, *, server_side: bool) -> ssl.SSLContext:
     # The convention of ssl.create_default_context, which lets an operator decode a capture.
     if key_log_path := os.environ.get("SSLKEYLOGFILE"):
         context.keylog_filename = key_log_path
+    return context
+
+
+def create_anonymous_context(authority: str) -> ssl.SSLContext:
+    """Return a client context without a certificate, which trusts the PEM file `authority`."""
+    context = ssl.create_default_context(cafile=authority)
+    context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     return context
 
 

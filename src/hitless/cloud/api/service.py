@@ -15,6 +15,7 @@ from hitless.cloud.service import ControlBase, adopt_listener
 from hitless.linux.files import read_secret
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.tls import KEY_EXCHANGE_CURVE
 
 
 class Api(ControlBase):
@@ -41,6 +42,7 @@ class Api(ControlBase):
             operations, self.database, self.membership, admin_token, self._drain
         )
         tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls_context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
         tls_context.load_cert_chain(self.config.tls.certificate, self.config.tls.key)
         self._server = HttpServer(application.router, tls_context)
 

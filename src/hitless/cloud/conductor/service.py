@@ -11,11 +11,6 @@ from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
 
-# Each reconnect costs the successor a TLS handshake. Hundreds at once outlast the members'
-# timeouts, which then repeat them (journal/speed.md).
-_RECONNECTS_PER_S = 150
-_MAX_CLOSE_DURATION_S = 8.0  # Below the component's stop_timeout_s.
-
 
 class Conductor(ControlBase):
     def __init__(self, context: ServiceContext, codec: Codec) -> None:
@@ -35,6 +30,6 @@ class Conductor(ControlBase):
 
     async def stop(self) -> None:
         """Close every connection: requests are idempotent, and agents repeat them."""
-        await self._listener.close_gradually(_RECONNECTS_PER_S, _MAX_CLOSE_DURATION_S)
+        self._listener.close()
         await self._gateway.close()
         await self.tasks.cancel()

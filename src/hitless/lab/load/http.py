@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import ssl
 import time
 from typing import NamedTuple, cast
 from urllib.parse import urlsplit
@@ -10,6 +9,7 @@ from urllib.parse import urlsplit
 import httptools
 
 from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tls import create_anonymous_context
 
 MAX_IDLE_S = 4.0  # Below any server's idle timeout, so that no request races with a close.
 MAX_CONCURRENT_HANDSHAKES = 8  # After a stall, one for each waiting request would take every core.
@@ -79,7 +79,7 @@ class HttpClient:
     def __init__(self, url: str, authority: str) -> None:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 443
-        self._context = ssl.create_default_context(cafile=authority)
+        self._context = create_anonymous_context(authority)
         self._idle: collections.deque[_Connection] = collections.deque()
         self._waiters: collections.deque[asyncio.Future[_Connection]] = collections.deque()
         self._busy_count = self._handshake_count = 0
