@@ -109,7 +109,7 @@ class NodeClient:
 
     async def _call(self, node: str, method: str, request: NodeRequest) -> bytes:
         try:
-            return await self._call_while_alive(await self._get_peer(node), method, request)
+            return await self._call_while_alive(await self.connect(node), method, request)
         except RemoteError as error:
             if error.code == node_messages.STALE_SESSION:
                 raise _StaleSessionError from None
@@ -137,7 +137,8 @@ class NodeClient:
         except (OSError, RemoteError):
             peer.close()
 
-    async def _get_peer(self, node: str) -> Peer:
+    async def connect(self, node: str) -> Peer:
+        """Return the connection to `node`, and open it if necessary. Raises OSError."""
         async with self._connect_locks[node]:
             if node not in self._peers or self._peers[node].closed.is_set():
                 address = await self._resolve_address(node)

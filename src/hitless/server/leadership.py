@@ -8,11 +8,11 @@ from typing import Any, NoReturn, TypeVar
 
 from hitless.database.client import Database
 from hitless.node.client import NodeClient
-from hitless.orchestrator.calls import run_concurrently
+from hitless.orchestrator.calls import map_concurrently, run_concurrently
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
-from hitless.orchestrator.driver import Node
+from hitless.orchestrator.driver import BlockedError, Node
 from hitless.orchestrator.manual import ManualOperations
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
 from hitless.rpc.tls import create_context
@@ -27,6 +27,7 @@ from hitless.server.store import JournalStore, PostgresJournal
 
 T = TypeVar("T")
 _ADDRESS_CACHE_S = 2.0
+_CONNECT_INTERVAL_S = 15.0
 _log = logging.getLogger(__name__)
 
 
@@ -61,7 +62,9 @@ class Term:
 
     async def run(self) -> None:
         try:
-            await run_concurrently(self.lease.run(), self.orchestrator.run(), self._mark_ready())
+            await run_concurrently(
+                self.lease.run(), self.orchestrator.run(), self._mark_ready(), self._connect_ahead()
+            )
         finally:
             self.has_ended = True
             for task in self._commands:
@@ -86,6 +89,20 @@ class Term:
     async def _mark_ready(self) -> None:
         await self.orchestrator.wait_until_ready()
         self.is_ready = True
+
+    async def _connect_ahead(self) -> NoReturn:
+        """Keeps the handshakes with a whole fleet out of the first `plan` or `apply`."""
+
+        async def connect_node(node: Node) -> None:
+            with contextlib.suppress(OSError):
+                await self._nodes.connect(node.name)
+
+        await self.orchestrator.wait_until_ready()
+        while True:
+            await asyncio.sleep(_CONNECT_INTERVAL_S)
+            if self.orchestrator.state.get_unfinished_operation() is None:
+                with contextlib.suppress(ConnectionError, BlockedError):
+                    await map_concurrently(connect_node, await self.driver.list_nodes())
 
     async def _resolve_address(self, node: str) -> str:
         """Known addresses keep working while the cloud's database is down."""

@@ -16,7 +16,7 @@ from hitless.cloud.network.agent import (
     set_sysctl,
     synchronize_routes,
 )
-from hitless.cloud.network.health import MAX_MISSED_PROBES, PROBE_INTERVAL_S
+from hitless.cloud.network.health import MAX_DETECTION_S
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.ruleset import Ruleset
 from hitless.cloud.retry import repeat_forever
@@ -34,7 +34,7 @@ from hitless.protocol.service import ServiceContext, StoredEntry
 
 HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
-TRAFFIC_SETTLE_S = 2 * (MAX_MISSED_PROBES + 1) * PROBE_INTERVAL_S
+TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
 
 

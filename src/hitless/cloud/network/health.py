@@ -6,8 +6,10 @@ from collections.abc import Collection
 
 from hitless.cloud.messages import Gateway
 
-PROBE_INTERVAL_S = 0.25
+PROBE_INTERVAL_S = 0.5
+CONFIRMATION_INTERVAL_S = 0.1  # After a miss, until the node answers or is dropped.
 MAX_MISSED_PROBES = 3
+MAX_DETECTION_S = 2 * PROBE_INTERVAL_S + (MAX_MISSED_PROBES - 1) * CONFIRMATION_INTERVAL_S
 _ECHO_REQUEST = bytes.fromhex("0800 8f93 686c 0000")  # Type, code, checksum, identifier, sequence.
 _ECHO_REPLY = bytes.fromhex("0000 9793 686c 0000")
 
@@ -22,6 +24,11 @@ class GatewayProber:
 
     def close(self) -> None:
         self._socket.close()
+
+    def get_interval_s(self) -> float:
+        """Return the time until the next round."""
+        is_unsure = any(0 < count < MAX_MISSED_PROBES for count in self._missed_counts.values())
+        return CONFIRMATION_INTERVAL_S if is_unsure else PROBE_INTERVAL_S
 
     def probe(self, gateways: Collection[Gateway], current: Collection[str]) -> set[str]:
         """Evaluate the previous round, start the next one, and return the tunnel addresses to use.

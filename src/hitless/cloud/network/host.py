@@ -19,7 +19,7 @@ from hitless.cloud.network.agent import (
     compare_routes,
     synchronize_routes,
 )
-from hitless.cloud.network.health import PROBE_INTERVAL_S, GatewayProber
+from hitless.cloud.network.health import GatewayProber
 from hitless.cloud.network.layout import CREATE_UDP_FLOWS, FlowLayout, build_host_base
 from hitless.cloud.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
 from hitless.cloud.network.ruleset import Ruleset
@@ -167,7 +167,7 @@ class HostNetworkAgent(NetworkAgent):
             self._uplinks = set(tunnel_addresses)
 
     async def _probe_gateways(self) -> None:
-        await asyncio.sleep(PROBE_INTERVAL_S)
+        await asyncio.sleep(self._prober.get_interval_s())
         self._set_uplinks(self._prober.probe(self.gateways, self._uplinks))
 
     async def _connect_port(self, peer: Peer, request: ConnectPort) -> Acknowledgement:

@@ -26,7 +26,7 @@ REBOOT_EXIT_CODE = 75
 _RESTART_DELAY_S = 0.1
 _MIN_START_INTERVAL_S = 1.0
 _STOP_TIMEOUT_S = 3.0
-_PRIORITY_INTERVAL_S = 0.25
+_MIN_PRIORITY_INTERVAL_S, _MAX_PRIORITY_INTERVAL_S = 0.25, 4.0
 
 
 def _write_log(message: str) -> None:
@@ -163,14 +163,18 @@ def _supervise_units(units: list[_Unit], nice: int) -> None:
             listener.bind(f"\0notify-{unit.name}")
             watched[listener.detach()] = unit
     known_names: set[str] = set()
+    idle_s = _MIN_PRIORITY_INTERVAL_S if nice else 3600
     while True:
         _reap_children(units)
         for unit in units:
             if unit.deadline <= time.monotonic():
                 unit.handle_deadline()
         if nice:
-            known_names = _prioritize_sessions(nice, known_names)
-        idle_s = _PRIORITY_INTERVAL_S if nice else 3600
+            # Backs off, since hundreds of nodes that poll use much of a core.
+            previous_names, known_names = known_names, _prioritize_sessions(nice, known_names)
+            idle_s = min(idle_s * 2, _MAX_PRIORITY_INTERVAL_S)
+            if known_names - previous_names:
+                idle_s = _MIN_PRIORITY_INTERVAL_S
         timeout_s = min(idle_s, *(unit.deadline - time.monotonic() for unit in units))
         for descriptor in select.select([signals, *watched], [], [], max(0, timeout_s))[0]:
             content = os.read(descriptor, 4096)

@@ -1,8 +1,8 @@
 """The guests of a run: creates and deletes them, and assigns each one to a probe shard."""
 
 import asyncio
-import itertools
 import random
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
@@ -16,6 +16,7 @@ from hitless.lab.scenario import DEFAULT_POOL
 from hitless.rpc.tasks import wait_for_event
 
 INITIAL_BATCH_SIZE = 150
+MAX_GROUP_SIZE = 32  # Guests of one host whose periodic probes are sent together.
 BATCH_TIMEOUT_S = 1
 RULE_CHANGES_PER_S = 2
 
@@ -54,6 +55,7 @@ class Population:
         self._history = history
         self._traffic = traffic
         self._shards = shards
+        self._guest_counts: Counter[Worker[ProbeShard]] = Counter()
         self._tasks = ObserverTasks(history)
         self._running: set[asyncio.Task[None]] = set()
         self._stopping = asyncio.Event()
@@ -65,12 +67,28 @@ class Population:
 
     async def add_initial_guests(self) -> None:
         """In batches, because thousands of simultaneous handshakes overflow a real link's queue."""
-        guests = [_convert_guest(self._description, item) for item in self._description.guests]
-        for start in range(0, len(guests), INITIAL_BATCH_SIZE):
-            await self._add_guests(guests[start : start + INITIAL_BATCH_SIZE])
-            await asyncio.gather(
-                *(s.call(ProbeShard.wait_until_connected, BATCH_TIMEOUT_S) for s in self._shards)
-            )
+        guests_by_host = defaultdict(list)
+        for item in self._description.guests:
+            guests_by_host[item.plan.host].append(_convert_guest(self._description, item))
+        groups = [
+            guests[start : start + MAX_GROUP_SIZE]
+            for guests in guests_by_host.values()
+            for start in range(0, len(guests), MAX_GROUP_SIZE)
+        ]
+        # Hosts that an upgrade takes in succession should not share a shard.
+        random.Random(f"shards-{self._scenario.seed}").shuffle(groups)
+        batch_size = 0
+        for guests in groups:
+            await self._add_guests(guests)
+            batch_size += len(guests)
+            if batch_size >= INITIAL_BATCH_SIZE:
+                batch_size = 0
+                await asyncio.gather(
+                    *(
+                        s.call(ProbeShard.wait_until_connected, BATCH_TIMEOUT_S)
+                        for s in self._shards
+                    )
+                )
 
     def start_churn(self, get_preferred_ids: Callable[[], list[str]]) -> None:
         """Half of the rule changes go to `get_preferred_ids()`: guests whose agents restart."""
@@ -108,13 +126,11 @@ class Population:
         return task
 
     async def _add_guests(self, guests: Sequence[Guest]) -> None:
-        offset = len(self._history.guests)
         self._history.guests += guests
-        for index, shard in enumerate(self._shards):
-            first = (index - offset) % len(self._shards)
-            if share := list(itertools.islice(guests, first, None, len(self._shards))):
-                await shard.call(ProbeShard.add_guests, share)
-                self.shards_by_guest |= {guest.guest_id: shard for guest in share}
+        shard = min(self._shards, key=self._guest_counts.__getitem__)
+        self._guest_counts[shard] += len(guests)
+        await shard.call(ProbeShard.add_guests, guests)
+        self.shards_by_guest |= {guest.guest_id: shard for guest in guests}
         self.guests |= {guest.guest_id: guest for guest in guests}
 
     async def _repeat(self, rate_per_s: float, action: Callable[[], Awaitable[None]]) -> None:

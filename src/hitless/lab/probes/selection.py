@@ -1,6 +1,6 @@
 """Decides which guests get fast probes.
 
-A host is in maintenance for only about 100 ms, so its guests are probed from the time when the
+A host is in maintenance for only tens of milliseconds, so its guests are probed from the time when the
 orchestrator announces it as upcoming. An announcement is only a hint: the checker marks the run
 invalid if a handoff that it finds in the process table was not covered.
 """
@@ -18,7 +18,10 @@ from hitless.lab.probes.shard import ProbeSetting
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Plan
 
-LOOKAHEAD_HOST_COUNT = 2  # Beyond the hosts that can enter maintenance next.
+# Beyond the hosts that can enter maintenance next, one is probed at the full rate. Those after it
+# are probed just often enough that a late announcement leaves no gap in the evidence.
+LOOKAHEAD_HOST_COUNT = 6
+LOOKAHEAD_INTERVAL_S = 0.05
 NETWORK_SAMPLE_SIZE = 100
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/checker.md).
@@ -38,6 +41,9 @@ class ProbeSelector:
         self._random = random.Random(f"aim-{seed}")
         self._imminent_setting = ProbeSetting(fast_interval_s, from_peer=True, disk_reads=True)
         self._slow_interval_s = max(fast_interval_s, SAMPLING_INTERVAL_S)
+        self._lookahead_setting = ProbeSetting(
+            max(fast_interval_s, LOOKAHEAD_INTERVAL_S), is_coarse=True
+        )
         self._plan: Plan | None = None
         self._started_steps: set[str] = set()
         self._finished_steps: set[str] = set()
@@ -90,6 +96,8 @@ class ProbeSelector:
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
+                for guest_id in self._guests_by_host.get(node, ()):
+                    self._recent_settings.pop(guest_id, None)
                 if result != "completed" and node in self._guests_by_host:  # It will be retried.
                     self._upcoming_hosts.insert(0, node)
             case records.MigrationStarted(move=move):
@@ -117,10 +125,9 @@ class ProbeSelector:
         if self._plan is not None and self._is_role_near("host"):
             limit = self._plan.policy.max_hosts_in_maintenance
             next_hosts = list(itertools.islice(waiting, limit))
-            for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
-                settings |= dict.fromkeys(
-                    self._guests_by_host[host], ProbeSetting(self._slow_interval_s)
-                )
+            for index, host in enumerate(itertools.islice(waiting, LOOKAHEAD_HOST_COUNT)):
+                setting = self._lookahead_setting if index else ProbeSetting(self._slow_interval_s)
+                settings = dict.fromkeys(self._guests_by_host[host], setting) | settings
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
             settings |= dict.fromkeys(self._get_network_sample(), steady_setting)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
@@ -136,7 +143,7 @@ class ProbeSelector:
         self._recent_settings = recent | {
             key: (setting, now + LINGER_S) for key, setting in settings.items()
         }
-        return {key: ProbeSetting(self._slow_interval_s) for key in recent} | settings
+        return {key: setting for key, (setting, _) in self._recent_settings.items()}
 
     def stop(self) -> None:
         """Select no upcoming node any more, even if the operation is unfinished."""
@@ -164,6 +171,10 @@ class ProbeSelector:
         if len(self.hosts_by_guest) <= NETWORK_SAMPLE_SIZE:
             return list(self.hosts_by_guest)
         if not self._network_sample:
-            guest_ids = sorted(self.hosts_by_guest)
-            self._network_sample = self._random.sample(guest_ids, NETWORK_SAMPLE_SIZE)
+            # Whole hosts: a network node treats all guests alike, and waking a hundred hypervisors
+            # for single packets can saturate the machine (journal/speed.md).
+            hosts = sorted(self._guests_by_host)
+            self._random.shuffle(hosts)
+            guest_ids = (item for host in hosts for item in sorted(self._guests_by_host[host]))
+            self._network_sample = list(itertools.islice(guest_ids, NETWORK_SAMPLE_SIZE))
         return self._network_sample

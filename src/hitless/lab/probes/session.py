@@ -24,7 +24,9 @@ from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
 from hitless.lab.guest import protocol
 from hitless.lab.guest.protocol import Operation, Reply
 from hitless.lab.probes.remote import VOLUME_PREFIX_SIZE
+from hitless.lab.probes.schedule import align_time, compute_next_due
 from hitless.lab.probes.sockets import GuestConnection, create_socket
+from hitless.lab.scenario import Probes
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
 BLOCK_COUNT = VOLUME_PREFIX_SIZE // protocol.PAGE_SIZE  # Few, so that most writes overwrite.
@@ -32,12 +34,16 @@ ECHOES_PER_NEW_CONNECTION = 5
 FAST_DISK_READ_INTERVAL_S = 0.05
 STATUS_INTERVAL_S = 0.5
 FINAL_CHECK_TIMEOUT_S = 10
+_TIMER_RESOLUTION_S = 0.002  # uvloop rounds to milliseconds, so a timer can fire early.
 _SAMPLING_INTERVAL_US = round(SAMPLING_INTERVAL_S * 1e6)
 _KINDS = {item: ExchangeKind.__members__.get(item.name, ExchangeKind.CONTROL) for item in Operation}
 
 
 class GuestSession:
-    def __init__(self, guest: Guest, index: int, echo_interval_s: float, tasks: TaskSet) -> None:
+    def __init__(
+        self, guest: Guest, index: int, probes: Probes, phase_s: float, tasks: TaskSet
+    ) -> None:
+        """Periodic requests coincide with the pings, which have the phase `phase_s`."""
         self.guest = guest
         self.index = index  # Within the shard; pings carry it.
         self.evidence = GuestEvidence(guest.guest_id)
@@ -48,7 +54,10 @@ class GuestSession:
         self.connected = asyncio.Event()
         self.peer_settled = asyncio.Event()  # It has no probe of another guest outstanding.
         self.stopping = False
-        self._echo_interval_s = echo_interval_s
+        self._echo_interval_s = probes.echo_interval_s
+        self._ping_interval_s = probes.ping_interval_s
+        self.phase_s = phase_s
+        self._first_echo_due = 0.0
         self._tasks = tasks
         self._loops: list[asyncio.Task[None]] = []
         self._random = random.Random(guest.seed)
@@ -146,6 +155,7 @@ class GuestSession:
             self._page_count = (await self._sample_status(False, "")).page_count
         finally:
             self.connected.set()
+        self._first_echo_due = self._choose_first_due(self._echo_interval_s)
         for function in (self._run_echoes, self._run_control, self._run_data):
             self._spawn_loop(function)
         self._spawn_loop(self._run_new_connections)
@@ -203,25 +213,30 @@ class GuestSession:
         intact = block == protocol.compute_block(self.guest.seed, index, sequence)
         return 0 if intact else errno.EBADMSG, index, sequence
 
-    async def _wait_for_period(self, interval_s: float, *, first: bool) -> bool:
-        """Return False once the session is stopping. The first wait spreads the guests out."""
-        timeout_s = interval_s * (self._random.random() if first else 1)
-        return not await wait_for_event(self._stop_requested, timeout_s)
+    def _choose_first_due(self, interval_s: float) -> float:
+        """Spread the guests over `interval_s`."""
+        step_s = min(interval_s, self._ping_interval_s)
+        earliest = time.monotonic() + (interval_s - step_s) * self._random.random()
+        return align_time(earliest, step_s, self.phase_s)
+
+    async def _wait_until_due(self, due: float) -> bool:
+        """Return False once the session is stopping."""
+        return not await wait_for_event(self._stop_requested, due - time.monotonic())
 
     async def _run_echoes(self) -> None:
-        running = await self._wait_for_period(self._echo_interval_s, first=True)
-        while True:
+        due, running = self._first_echo_due, True
+        while running:
+            running = await self._wait_until_due(due)
+            due = compute_next_due(due, self._echo_interval_s)
             # The last connection belongs to _run_data, where a stalled disk may hold it up.
             for connection in self._connections[:-1]:
                 await self._exchange(connection, Operation.ECHO, 0, self._random.getrandbits(64))
-            if not running:
-                return
-            running = await self._wait_for_period(self._echo_interval_s, first=False)
 
     async def _run_new_connections(self) -> None:
-        interval_s, first = self._echo_interval_s * ECHOES_PER_NEW_CONNECTION, True
-        while await self._wait_for_period(interval_s, first=first):
-            first = False
+        interval_s = self._echo_interval_s * ECHOES_PER_NEW_CONNECTION
+        due = self._choose_first_due(interval_s)
+        while await self._wait_until_due(due):
+            due = compute_next_due(due, interval_s)
             with create_socket(socket.SOCK_STREAM) as denied:
                 # Its handshake has as long as the permitted one; the guest counts what it accepts.
                 denied.connect_ex((self.guest.floating_address, protocol.DENIED_PORT))
@@ -282,20 +297,19 @@ class GuestSession:
         """One request at a time, so that the recorded order is the order of effect."""
         connection = self._connections[-1]
         rate = self.guest.disk_writes_per_s
-        write_interval_s = 1 / rate if rate else math.inf
-        write_due = time.monotonic() + write_interval_s * self._random.uniform(0.01, 1)
-        page_due = time.monotonic() + self._echo_interval_s * self._random.random()
+        write_due = self._choose_first_due(1 / rate) if rate else math.inf
+        page_due = self._first_echo_due
         while not self.stopping:
             self._data_changed.clear()
             if self._memory_check_due:
                 self._memory_check_due = False
                 await self._exchange(connection, Operation.CHECK_MEMORY)
-            if time.monotonic() >= page_due:
-                page_due = time.monotonic() + self._echo_interval_s
+            if time.monotonic() >= page_due - _TIMER_RESOLUTION_S:
+                page_due = compute_next_due(page_due, self._echo_interval_s)
                 await self._exchange(connection, Operation.ECHO, 0, self._random.getrandbits(64))
                 await self._access_page(connection)
-            if time.monotonic() >= write_due:
-                write_due = max(write_due + write_interval_s, time.monotonic())
+            if time.monotonic() >= write_due - _TIMER_RESOLUTION_S:
+                write_due = compute_next_due(write_due, 1 / rate)
                 await self._write_block(connection)
             timeout_s = min(write_due, page_due) - time.monotonic()
             if self._reading_fast:

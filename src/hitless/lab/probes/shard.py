@@ -15,6 +15,7 @@ from hitless.lab.checker.limits import PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
 from hitless.lab.guest import protocol
 from hitless.lab.probes.remote import RemoteMachine, read_volume_prefix
+from hitless.lab.probes.schedule import align_time, compute_next_due
 from hitless.lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
 from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
 from hitless.lab.probes.worker import ObserverTasks
@@ -39,6 +40,7 @@ class ProbeSetting(NamedTuple):
     interval_s: float
     from_peer: bool = False  # Another guest probes it too.
     disk_reads: bool = False
+    is_coarse: bool = False  # Only pings, which the guests of a host get together.
 
 
 class PingCounters(NamedTuple):
@@ -73,17 +75,24 @@ class ProbeShard:
         self._sent_counts: collections.deque[tuple[float, int]] = collections.deque()
         self._settled_count = 0
         self._max_fast_round_trip_s = 0.0
-        self._tasks.spawn(self._send_slow_pings())
+        self._tasks.spawn(self._poll_replies())
         self._tasks.spawn(self._send_fast_pings())
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
-        for guest in guests:
-            index = len(self._sessions)
-            session = GuestSession(guest, index, self._probes.echo_interval_s, self._tasks)
+        """The periodic probes of `guests` share one phase.
+
+        A host that is woken once for all of its guests needs far less CPU for each packet
+        (journal/speed.md). Fast probes, which measure pauses, keep a phase for each guest.
+        """
+        phase_s = random.random() * self._probes.ping_interval_s
+        first_index = len(self._sessions)
+        for index, guest in enumerate(guests, first_index):
+            session = GuestSession(guest, index, self._probes, phase_s, self._tasks)
             self._sessions.append(session)
             self._sessions_by_id[guest.guest_id] = session
             self._booting.add(session)
-            self._idle_probers.insert(random.randint(0, len(self._idle_probers)), session)
+            self._idle_probers.append(session)
+        self._tasks.spawn(self._send_slow_pings(self._sessions[first_index:], phase_s))
 
     async def wait_until_connected(self, timeout_s: float) -> list[str]:
         """Return the IDs of the guests that are still silent after `timeout_s`."""
@@ -144,10 +153,13 @@ class ProbeShard:
             self._settings.pop(session, None)
             self._fast_due.pop(session, None)
         else:
-            self._settings[session] = setting
-            self._fast_due.setdefault(session, time.time() + random.random() * setting.interval_s)
+            previous, self._settings[session] = self._settings.get(session), setting
+            if previous is None or previous.interval_s != setting.interval_s:
+                phase_s = 0 if setting.is_coarse else random.random() * setting.interval_s
+                self._fast_due[session] = align_time(time.time(), setting.interval_s, phase_s)
         session.set_fast_probes(
-            sampling=setting is not None, reading_fast=bool(setting and setting.disk_reads)
+            sampling=bool(setting and not setting.is_coarse),
+            reading_fast=bool(setting and setting.disk_reads),
         )
         if not (setting and setting.from_peer):
             self._release_prober(session)
@@ -161,12 +173,17 @@ class ProbeShard:
         )
 
     def _assign_prober(self, target: GuestSession) -> None:
-        for _ in range(len(self._idle_probers)):
-            prober = self._idle_probers.popleft()
+        """The first pass over the idle probers skips the group of `target`, and so its host."""
+        count = len(self._idle_probers)
+        for index in range(2 * count):
+            if not self._idle_probers:
+                return
+            prober, prefers_other_host = self._idle_probers.popleft(), index < count
             if prober.stopping:
                 continue
             if (
                 prober is not target
+                and (prober.phase_s != target.phase_s or not prefers_other_host)
                 and prober.peer_settled.is_set()
                 and self._is_established(prober)
             ):
@@ -247,25 +264,23 @@ class ProbeShard:
             session.evidence.denied_probe_count += 1
             self._send_marker(session, _DENIED_ID, protocol.DENIED_PORT)
 
-    async def _send_slow_pings(self) -> None:
-        """Spreads the guests evenly over the interval. After a delay it catches up by one round."""
-        previous = boot_due = time.monotonic()
-        cursor, credit = 0, 0.0
-        while True:
-            await asyncio.sleep(IDLE_TICK_S)
-            now, count = time.monotonic(), len(self._sessions)
-            credit = min(credit + (now - previous) * count / self._probes.ping_interval_s, count)
-            previous = now
-            while credit >= 1:
-                credit -= 1
-                cursor = (cursor + 1) % count
-                session = self._sessions[cursor]
+    async def _send_slow_pings(self, sessions: Sequence[GuestSession], phase_s: float) -> None:
+        interval_s = self._probes.ping_interval_s
+        due = align_time(time.monotonic(), interval_s, phase_s)
+        while sessions := [session for session in sessions if not session.stopping]:
+            await asyncio.sleep(due - time.monotonic())
+            for session in sessions:
                 if not session.stopping and session not in self._booting:
                     self._send_ping(session)
-            if now >= boot_due:
-                boot_due = now + BOOT_PROBE_INTERVAL_S
-                for session in random.sample(list(self._booting), min(len(self._booting), 100)):
-                    self._send_marker(session, _BOOT_ID, protocol.SERVICE_PORT)
+            due = compute_next_due(due, interval_s)
+
+    async def _poll_replies(self) -> None:
+        """Also probes the guests that have not answered yet."""
+        while True:
+            await asyncio.sleep(BOOT_PROBE_INTERVAL_S)
+            now = time.monotonic()
+            for session in random.sample(list(self._booting), min(len(self._booting), 100)):
+                self._send_marker(session, _BOOT_ID, protocol.SERVICE_PORT)
             self._receive_replies()
             self._sent_counts.append((now, self._sent_count))
             while self._sent_counts[0][0] < now - PING_TIMEOUT_S:
@@ -276,7 +291,7 @@ class ProbeShard:
             if not self._settings:
                 self._setting_changed.clear()
                 await self._setting_changed.wait()
-            now, shortest_s = time.time(), IDLE_TICK_S
+            now, shortest_s = time.time(), 4 * IDLE_TICK_S
             for session, due in self._fast_due.items():
                 interval_s = self._settings[session].interval_s
                 shortest_s = min(shortest_s, interval_s)
