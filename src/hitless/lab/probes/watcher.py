@@ -144,6 +144,7 @@ class ProcessWatcher:
 
     def _record_exit(self, process: Process) -> None:
         process.exited = time.time()
+        self._names.discard(str(process.pid))  # Its PID can be reused before the next scan.
         if process.guest_id:
             self._guest_hosts[process.guest_id].remove(process.node)
             self._report_guest_change(process.guest_id)
