@@ -13,6 +13,13 @@ CREATE TABLE leader_fence (
 );
 INSERT INTO leader_fence (epoch) VALUES (0);
 
+-- Volatile, so the epoch is read with a snapshot from after the lock is granted.
+CREATE FUNCTION hold_leader_fence(lock_key bigint) RETURNS bigint LANGUAGE plpgsql VOLATILE AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(lock_key);
+    RETURN (SELECT epoch FROM leader_fence);
+END $$;
+
 -- Written from NodeDescription when a member registers.
 CREATE TABLE nodes (
     name text PRIMARY KEY,

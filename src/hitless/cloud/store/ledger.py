@@ -17,7 +17,7 @@ from hitless.placement.model import Guest, Host
 LEDGER_CHANNEL = "ledger_changed"
 DESIRED_STATE_CHANNEL = "desired_state_changed"
 SCHEDULER_CHANNEL = "scheduler_work"
-_LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
+LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
 
 # The fields of Guest, from "guests g". An exited guest blocks a drain until its tenant deletes it.
 GUEST_JSON = """json_build_object(
@@ -95,7 +95,7 @@ async def change_ledger(connection: Connection) -> AsyncIterator[LedgerChange]:
     Revisions advance last. The API locks a guest and then its host without this lock, so locking
     a host any earlier could deadlock with it.
     """
-    await connection.execute(f"SELECT pg_advisory_xact_lock({_LEDGER_LOCK_KEY})")
+    await connection.execute(f"SELECT pg_advisory_xact_lock({LEDGER_LOCK_KEY})")
     change = LedgerChange(connection)
     yield change
     if change.notified_hosts or change.changed_hosts:

@@ -29,20 +29,7 @@ class Move(Protocol):
     def destination(self) -> str: ...
 
 
-# A network or control node learns of its drain through a new route revision, and reports that
-# revision once its traffic has left.
-_SET_CORDONS_SQL = """
-WITH new AS (
-    SELECT name, role <> 'host' AS carries_traffic,
-           array_remove(cordons, $2) || CASE WHEN $3 THEN ARRAY[$2] END AS cordons
-    FROM node_state JOIN nodes USING (name) WHERE name = $1 AND ($2 = ANY (cordons)) <> $3
-), clock AS (
-    UPDATE route_clock SET revision = revision + 1 FROM new WHERE carries_traffic
-    RETURNING revision
-)
-UPDATE node_state s SET cordons = new.cordons, drain_route_revision = CASE
-    WHEN new.cordons <> '{}' THEN coalesce(drain_route_revision, (SELECT revision FROM clock)) END
-FROM new WHERE s.name = new.name RETURNING carries_traffic"""
+_SET_CORDON_SQL = f"SELECT set_cordon({ledger.LEDGER_LOCK_KEY}, $1, $2, $3, $4)"
 
 _MOVABLE_GUESTS_SQL = f"""
 SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
@@ -71,19 +58,13 @@ SELECT id FROM released"""
 
 
 async def cordon(connection: Connection, node: str, owner: str) -> None:
-    async with change_ledger(connection) as change:
-        await _set_cordon(change, node, owner, cordoned=True)
+    await connection.execute(_SET_CORDON_SQL, node, owner, True, None)
 
 
 async def uncordon(
     connection: Connection, node: str, owner: str, *, preferred: bool | None = None
 ) -> None:
-    async with change_ledger(connection) as change:
-        await _set_cordon(change, node, owner, cordoned=False)
-        if preferred is not None:
-            sql = "UPDATE node_state SET preferred = $2 WHERE name = $1"
-            await connection.execute(sql, node, preferred)
-            change.changed_hosts.add(node)
+    await connection.execute(_SET_CORDON_SQL, node, owner, False, preferred)
 
 
 async def set_preferred(connection: Connection, hosts: Collection[str]) -> None:
@@ -138,9 +119,9 @@ async def reserve(
         )
         for move in new_moves:
             change.changed_hosts |= {move.source, move.destination}
-        if cordon is not None:
-            await _set_cordon(change, cordon, owner, cordoned=True)
-        return True
+    if cordon is not None:
+        await connection.execute(_SET_CORDON_SQL, cordon, owner, True, None)
+    return True
 
 
 async def start_migration(
@@ -203,11 +184,6 @@ async def remove_host(connection: Connection, host: str, *, powered_off: bool) -
 async def is_drained(connection: Connection, node: str) -> bool:
     """Return whether `node` is cordoned, holds no claim and carries no traffic."""
     return bool(await connection.fetchval(_IS_DRAINED_SQL, node))
-
-
-async def _set_cordon(change: LedgerChange, node: str, owner: str, *, cordoned: bool) -> None:
-    if row := await change.connection.fetchrow(_SET_CORDONS_SQL, node, owner, cordoned):
-        (change.notified_hosts if row["carries_traffic"] else change.changed_hosts).add(node)
 
 
 async def _has_incoming_guests(connection: Connection, host: str, moves: Sequence[Move]) -> bool:

@@ -206,8 +206,8 @@ class BuiltinDriver:
     async def _change(self) -> AsyncIterator[Connection]:
         """A transaction that cannot commit after a newer leader's `fence` has returned."""
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
-            await connection.execute(f"SELECT pg_advisory_xact_lock_shared({_FENCE_LOCK})")
-            _check_epoch(self._epoch, await connection.fetchval("SELECT epoch FROM leader_fence"))
+            sql = f"SELECT hold_leader_fence({_FENCE_LOCK})"
+            _check_epoch(self._epoch, await connection.fetchval(sql))
             yield connection
 
     @contextlib.asynccontextmanager

@@ -153,6 +153,37 @@ BEGIN
     END LOOP;
 END $$;
 
+-- One round trip, since each host's maintenance waits for it twice. A network or control node learns
+-- of its drain through a new route revision, and reports that revision once its traffic has left.
+CREATE FUNCTION set_cordon(
+    ledger_lock_key bigint, node_name text, owner text, cordoned boolean, new_preferred boolean
+) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    carries_traffic boolean;
+    new_cordons text[];
+    route_revision bigint;
+BEGIN
+    PERFORM pg_advisory_xact_lock(ledger_lock_key);
+    SELECT role <> 'host', array_remove(cordons, owner) || CASE WHEN cordoned THEN ARRAY[owner] END
+    INTO carries_traffic, new_cordons
+    FROM node_state JOIN nodes USING (name)
+    WHERE name = node_name AND (owner = ANY (cordons)) <> cordoned;
+    IF FOUND THEN
+        IF carries_traffic THEN
+            UPDATE route_clock SET revision = revision + 1 RETURNING revision INTO route_revision;
+        END IF;
+        UPDATE node_state SET cordons = new_cordons, drain_route_revision = CASE
+            WHEN new_cordons <> '{}' THEN coalesce(drain_route_revision, route_revision) END
+        WHERE name = node_name;
+    ELSIF new_preferred IS NULL THEN
+        RETURN;
+    END IF;
+    UPDATE node_state SET preferred = new_preferred
+    WHERE name = node_name AND preferred <> new_preferred;
+    PERFORM advance_revisions(
+        CASE WHEN carries_traffic THEN ARRAY[node_name] END, ARRAY[node_name]);
+END $$;
+
 CREATE FUNCTION record_node_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO node_state (name) VALUES (NEW.name) ON CONFLICT DO NOTHING;
