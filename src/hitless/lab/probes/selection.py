@@ -1,8 +1,8 @@
 """Decides which guests get fast probes.
 
-A host is in maintenance for only tens of milliseconds, so its guests are probed from the time when the
-orchestrator announces it as upcoming. An announcement is only a hint: the checker marks the run
-invalid if a handoff that it finds in the process table was not covered.
+A host is in maintenance for only tens of milliseconds, so its guests are probed from the time when
+the orchestrator announces it as upcoming. An announcement is only a hint: the checker marks the
+run invalid if a handoff that it finds in the process table was not covered.
 """
 
 import itertools
