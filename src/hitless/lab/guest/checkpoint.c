@@ -18,9 +18,7 @@ bool park_requested;
 static uint32_t park_number;
 
 void enable_write_tracking(void) {
-    int descriptor = syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY);
-    if (dup2(descriptor, USERFAULT_FD) < 0) exit_with_error("userfaultfd");
-    if (descriptor != USERFAULT_FD) close(descriptor);
+    move_descriptor(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY), USERFAULT_FD, "userfaultfd");
 }
 
 /* The kernel chose the lowest free numbers and the targets ascend, so no socket has to move down,
@@ -67,6 +65,7 @@ static uint64_t get_real_time_ns(void) {
 }
 
 void park(void) {
+    join_disk_thread();
     state->parked_clock_ns = get_clock_ns();
     state->parked_real_ns = get_real_time_ns();
     wait_for_resume();

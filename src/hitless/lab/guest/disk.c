@@ -11,16 +11,21 @@
 #include <unistd.h>
 
 static pthread_t thread;
+static pthread_attr_t thread_attributes;
+static bool is_thread_joinable;
+static _Atomic int thread_error;
+/* With its own stack, glibc would free the pages at each exit and fault them in again. */
+static char thread_stack[128 << 10] __attribute__((aligned(PAGE_BYTES)));
 static struct connection *active;
 /* Outside the RAM, because the kernel's writes to pinned pages escape write tracking. */
 static uint64_t block[PAGE_WORDS] __attribute__((aligned(PAGE_BYTES)));
 
 void initialize_disk(void) {
     if (fcntl(VOLUME_FD, F_SETFL, O_DIRECT)) exit_with_error("O_DIRECT on the volume");
-    int event = eventfd(0, EFD_NONBLOCK);
-    if (dup2(event, DISK_EVENT_FD) < 0) exit_with_error("eventfd");
-    if (event != DISK_EVENT_FD) close(event);
-    watch_descriptor(EPOLL_CTL_ADD, DISK_EVENT_FD, EPOLLIN, SOURCE_DISK, 0);
+    pthread_attr_init(&thread_attributes);
+    pthread_attr_setstack(&thread_attributes, thread_stack, sizeof thread_stack);
+    move_descriptor(eventfd(0, 0), DISK_EVENT_FD, "eventfd");
+    watch_descriptor(EPOLL_CTL_ADD, DISK_EVENT_FD, EPOLLIN | EPOLLET, SOURCE_DISK, 0);
 }
 
 bool is_disk_busy(void) { return active; }
@@ -37,17 +42,24 @@ static void finish_request(int error) {
     send_reply(connection);
 }
 
-/* Returns 0 or an errno value. */
+/* Sets thread_error to 0 or an errno value. */
 static void *run_request(void *unused) {
     (void)unused;
     bool is_write = active->request.operation == WRITE_BLOCK;
     off_t offset = active->request.first * PAGE_BYTES;
     ssize_t size = is_write ? pwrite(VOLUME_FD, block, PAGE_BYTES, offset)
                             : pread(VOLUME_FD, block, PAGE_BYTES, offset);
-    intptr_t error = size < 0 ? errno : size != PAGE_BYTES ? EIO : 0;
+    int error = size < 0 ? errno : size != PAGE_BYTES ? EIO : 0;
     if (!error && is_write && fdatasync(VOLUME_FD)) error = errno;
+    thread_error = error;
     eventfd_write(DISK_EVENT_FD, 1);
-    return (void *)error;
+    return NULL;
+}
+
+/* Not called at the completion event, when the thread is still exiting and the join would sleep. */
+void join_disk_thread(void) {
+    if (is_thread_joinable) pthread_join(thread, NULL);
+    is_thread_joinable = false;
 }
 
 void start_disk_request(void) {
@@ -59,15 +71,11 @@ void start_disk_request(void) {
         active = next;
         fill_content(block, DOMAIN_BLOCK, next->request.first, next->request.second);
         block[0] = next->request.second;
-        int error = pthread_create(&thread, NULL, run_request, NULL);
+        join_disk_thread();
+        int error = pthread_create(&thread, &thread_attributes, run_request, NULL);
+        is_thread_joinable = !error;
         if (error) finish_request(error);
     }
 }
 
-void handle_disk_event(void) {
-    eventfd_t count;
-    void *error;
-    if (eventfd_read(DISK_EVENT_FD, &count)) return;
-    pthread_join(thread, &error);
-    finish_request((intptr_t)error);
-}
+void handle_disk_event(void) { finish_request(thread_error); }

@@ -14,10 +14,10 @@
 #define PROBE_SLOT_COUNT 512
 #define LISTENER_COUNT 6
 
-enum { MEMORY_FD = 3, CONTROL_FD, VOLUME_FD, USERFAULT_FD, EPOLL_FD, DISK_EVENT_FD };
+enum { MEMORY_FD = 3, CONTROL_FD, VOLUME_FD, USERFAULT_FD, EPOLL_FD, DISK_EVENT_FD, TIMER_FD };
 enum { SERVICE_PORT = 7000, DENIED_PORT = 7001, RAW_ECHO_PORT = 7007 };
 /* An epoll tag is a source in the high half and an index in the low half. */
-enum source { SOURCE_CONTROL, SOURCE_DISK, SOURCE_LISTENER, SOURCE_CONNECTION };
+enum source { SOURCE_CONTROL, SOURCE_DISK, SOURCE_TIMER, SOURCE_LISTENER, SOURCE_CONNECTION };
 enum domain { DOMAIN_PAGE, DOMAIN_BLOCK, DOMAIN_STREAM, DOMAIN_PADDING };
 enum operation {
     ECHO = 1, GET_STATUS, WRITE_PAGE, READ_PAGE, CHECK_MEMORY, WRITE_BLOCK, READ_BLOCK,
@@ -86,6 +86,7 @@ extern struct state *state;
 _Noreturn void exit_with_error(const char *operation);
 uint64_t get_clock_ns(void);
 uint64_t get_option(const char *name, uint64_t default_value);
+void move_descriptor(int descriptor, int target, const char *operation);
 void watch_descriptor(int operation, int descriptor, uint32_t events, enum source, uint32_t index);
 
 /* memory.c */
@@ -101,6 +102,7 @@ void initialize_disk(void);
 bool is_disk_busy(void);
 void start_disk_request(void);
 void handle_disk_event(void);
+void join_disk_thread(void);
 
 /* probes.c */
 void set_sampling(uint64_t interval_us);

@@ -10,6 +10,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -36,6 +37,12 @@ uint64_t get_option(const char *name, uint64_t default_value) {
             return strtoull(pair + length + 1, NULL, 10);
     }
     return default_value;
+}
+
+/* `descriptor` is the result of the system call `operation`. */
+void move_descriptor(int descriptor, int target, const char *operation) {
+    if (descriptor < 0 || dup2(descriptor, target) < 0) exit_with_error(operation);
+    if (descriptor != target) close(descriptor);
 }
 
 void watch_descriptor(int operation, int descriptor, uint32_t events, enum source source,
@@ -71,17 +78,27 @@ static uint64_t run_background_work(void) {
     return state->checking_count ? now_ns : earliest_ns;
 }
 
+/* Makes the timer expire no later than due_ns. An earlier expiry stays while it is distant, so
+ * that a guest whose requests keep postponing due_ns seldom reprograms the timer. */
+static void set_timer(uint64_t now_ns, uint64_t due_ns) {
+    static uint64_t expiry_ns = NEVER;
+    if (expiry_ns <= due_ns && expiry_ns > now_ns + (due_ns - now_ns) / 2) return;
+    uint64_t wait_ns = due_ns == NEVER ? 0 : due_ns - now_ns; /* 0 disarms. */
+    struct itimerspec setting = {.it_value = {wait_ns / SECOND_NS, wait_ns % SECOND_NS}};
+    if (timerfd_settime(TIMER_FD, 0, &setting, NULL)) exit_with_error("timerfd_settime");
+    expiry_ns = due_ns;
+}
+
 static _Noreturn void run_event_loop(void) {
     for (;;) {
         if (park_requested && !is_disk_busy()) park();
         uint64_t due_ns = run_background_work();
         if (!park_requested) start_disk_request();
         uint64_t now_ns = get_clock_ns();
-        uint64_t wait_ns = due_ns > now_ns ? due_ns - now_ns : 0;
-        struct timespec timeout = {wait_ns / SECOND_NS, wait_ns % SECOND_NS};
+        if (due_ns > now_ns) set_timer(now_ns, due_ns);
         struct epoll_event events[64];
-        int count = epoll_pwait2(EPOLL_FD, events, 64, due_ns == NEVER ? NULL : &timeout, NULL);
-        if (count < 0 && errno != EINTR) exit_with_error("epoll_pwait2");
+        int count = epoll_wait(EPOLL_FD, events, 64, due_ns > now_ns ? -1 : 0);
+        if (count < 0 && errno != EINTR) exit_with_error("epoll_wait");
         sample_clock(get_clock_ns());
         for (int index = 0; index < count; index++) dispatch_event(events[index].data.u64);
     }
@@ -103,9 +120,9 @@ int main(int argc, char **argv) {
     if (fstat(MEMORY_FD, &memory)) exit_with_error("fstat of the RAM");
     state = mmap(NULL, memory.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, MEMORY_FD, 0);
     if (state == MAP_FAILED) exit_with_error("mmap of the RAM");
-    int epoll = epoll_create1(0);
-    if (dup2(epoll, EPOLL_FD) < 0) exit_with_error("epoll_create1");
-    if (epoll != EPOLL_FD) close(epoll);
+    move_descriptor(epoll_create1(0), EPOLL_FD, "epoll_create1");
+    move_descriptor(timerfd_create(CLOCK_MONOTONIC, 0), TIMER_FD, "timerfd_create");
+    watch_descriptor(EPOLL_CTL_ADD, TIMER_FD, EPOLLIN | EPOLLET, SOURCE_TIMER, 0);
     initialize_disk();
 
     bool incoming = getenv("HITLESS_GUEST_INCOMING");

@@ -8,6 +8,7 @@
 #define GAMMA 0x9E3779B97F4A7C15ULL
 #define CHECK_SLICE_PAGES 64
 #define DIRTY_BATCH_KIB 128
+#define DIRTY_SLACK_NS (4 * SECOND_NS)
 #define PAGE_CREDIT (PAGE_BYTES / 1024 * 1000000ULL) /* In KiB/s times microseconds. */
 
 /* The output function of SplitMix64. */
@@ -125,7 +126,9 @@ static uint64_t get_dirty_rate(uint64_t now_ns) {
     return idle ? state->idle_kib_per_s : state->dirty_kib_per_s;
 }
 
-/* Rewrites the working set cyclically. Returns the time of the next batch. */
+/* Rewrites the working set cyclically. Returns the latest time of the next batch.
+ * A guest that writes less than DIRTY_BATCH_KIB in DIRTY_SLACK_NS does so when a request has woken
+ * it anyway, and needs its timer only without requests. */
 uint64_t dirty_pages(uint64_t now_ns) {
     uint64_t rate = get_dirty_rate(now_ns);
     if (!rate) {
@@ -133,13 +136,14 @@ uint64_t dirty_pages(uint64_t now_ns) {
         return state->idle_ms ? now_ns + 100 * MILLISECOND_NS : NEVER;
     }
     uint64_t interval_ns = DIRTY_BATCH_KIB * SECOND_NS / rate;
+    uint64_t slack_ns = !state->idle_ms && interval_ns > DIRTY_SLACK_NS ? DIRTY_SLACK_NS : 0;
     uint64_t max_interval_ns = state->idle_ms ? 100 * MILLISECOND_NS : SECOND_NS;
     if (interval_ns > max_interval_ns) interval_ns = max_interval_ns;
     if (interval_ns < MILLISECOND_NS) interval_ns = MILLISECOND_NS;
     uint64_t elapsed_ns = now_ns - state->dirtied_ns;
-    if (elapsed_ns < interval_ns) return state->dirtied_ns + interval_ns;
+    if (elapsed_ns < interval_ns) return state->dirtied_ns + interval_ns + slack_ns;
     /* A real workload does not make up for time in which it was stopped. */
-    uint64_t max_elapsed_ns = interval_ns + 3 * MILLISECOND_NS;
+    uint64_t max_elapsed_ns = interval_ns + slack_ns + 3 * MILLISECOND_NS;
     if (elapsed_ns > max_elapsed_ns) elapsed_ns = max_elapsed_ns;
     uint64_t working_set = state->status.page_count * state->working_set_ppm / 1000000;
     if (!working_set) working_set = 1;
@@ -153,5 +157,5 @@ uint64_t dirty_pages(uint64_t now_ns) {
         state->status.dirtied_page_count++;
     }
     state->dirtied_ns = now_ns;
-    return now_ns + interval_ns;
+    return now_ns + interval_ns + slack_ns;
 }

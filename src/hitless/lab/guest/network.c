@@ -109,24 +109,23 @@ static int perform_request(const struct request *request, struct message *output
     return EOPNOTSUPP;
 }
 
-static void serve_datagrams(struct listener *listener) {
-    for (int step = 0; step < MAX_STEPS_PER_EVENT; step++) {
-        union { struct request request; struct reply reply; char bytes[65536]; } input;
-        struct message output;
-        struct sockaddr_in peer;
-        socklen_t peer_size = sizeof peer;
-        ssize_t size = recvfrom(listener->descriptor, &input, sizeof input, 0, &peer, &peer_size);
-        if (size < 0) return;
-        if (listener->port == RAW_ECHO_PORT) {
-            sendto(listener->descriptor, &input, size, 0, &peer, peer_size);
-        } else if (size == sizeof(struct reply)) {
-            record_probe_reply(&input.reply);
-        } else if (size == sizeof(struct request)) {
-            start_reply(&input.request, &output.reply, listener->port);
-            output.reply.error = perform_request(&input.request, &output);
-            size = sizeof output.reply + output.reply.payload_size;
-            sendto(listener->descriptor, &output, size, 0, &peer, peer_size);
-        }
+/* One for each event: a second read would nearly always fail, and epoll reports the rest. */
+static void serve_datagram(struct listener *listener) {
+    union { struct request request; struct reply reply; char bytes[65536]; } input;
+    struct message output;
+    struct sockaddr_in peer;
+    socklen_t peer_size = sizeof peer;
+    ssize_t size = recvfrom(listener->descriptor, &input, sizeof input, 0, &peer, &peer_size);
+    if (size < 0) return;
+    if (listener->port == RAW_ECHO_PORT) {
+        sendto(listener->descriptor, &input, size, 0, &peer, peer_size);
+    } else if (size == sizeof(struct reply)) {
+        record_probe_reply(&input.reply);
+    } else if (size == sizeof(struct request)) {
+        start_reply(&input.request, &output.reply, listener->port);
+        output.reply.error = perform_request(&input.request, &output);
+        size = sizeof output.reply + output.reply.payload_size;
+        sendto(listener->descriptor, &output, size, 0, &peer, peer_size);
     }
 }
 
@@ -151,7 +150,7 @@ static void accept_connections(struct listener *listener) {
 }
 
 void handle_listener(struct listener *listener) {
-    if (listener->type == SOCK_DGRAM) serve_datagrams(listener);
+    if (listener->type == SOCK_DGRAM) serve_datagram(listener);
     else accept_connections(listener);
 }
 
@@ -228,9 +227,11 @@ static ssize_t transfer_data(struct connection *connection) {
 void serve_connection(struct connection *connection) {
     for (int step = 0; step < MAX_STEPS_PER_EVENT; step++) {
         if (connection->phase != READING && connection->phase != WRITING) break;
+        bool was_replying = connection->phase == WRITING && connection->port != RAW_ECHO_PORT;
         ssize_t size = transfer_data(connection);
         if (size < 0 && errno == EAGAIN) break;
         if (size <= 0) close_connection(connection);
+        if (was_replying && connection->phase == READING) break; /* epoll reports the next request. */
     }
     uint32_t phase = connection->phase;
     set_events(connection, phase == READING ? EPOLLIN : phase == WRITING ? EPOLLOUT : 0);
