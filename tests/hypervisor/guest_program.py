@@ -44,7 +44,6 @@ NONCE = os.urandom(8).hex()
 OPERATIONS = {
     "get_nonce": lambda: NONCE,
     "write": write_synced,
-    "sync": lambda: os.fsync(VOLUME),
     "read": lambda offset, length: os.pread(VOLUME, length, offset).decode(),
     "flock": lambda operation: fcntl.flock(VOLUME, operation),
     "lock_second_handle": lock_second_handle,

@@ -111,6 +111,11 @@ class Host(NodeHarness):
         plugin.append('command=truncate -s "$size" "$disk"')
         self.storage = subprocess.Popen(["nbdkit", *options, *plugin, *filter_arguments])
 
+    def suspend_storage(self):
+        """Return once every thread has stopped, which is later than the signal's delivery."""
+        self.storage.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.storage.pid, os.WSTOPPED)
+
     def kill_storage(self):
         self.storage.kill()
         self.storage.wait()

@@ -86,28 +86,28 @@ async def test_half_started_guest_is_replaced_after_a_crash(host):
     assert list(host.find_guest_pids()) == ["guest-0"]
 
 
-async def test_pending_lock_and_fsync_complete_after_a_handoff_and_a_crash(host):
+async def test_pending_lock_and_synced_write_complete_after_a_handoff_and_a_crash(host):
     """juicedata/juicefs#4504: a blocked flock failed when its daemon was replaced."""
     holder = await host.start_guest(build_spec(0))
     waiter, writer = [await host.connect_guest(build_spec(0)) for _ in range(2)]
     await holder.call("flock", fcntl.LOCK_EX)
     await writer.call("write", 0, "old")
-    host.storage.send_signal(signal.SIGSTOP)
+    host.suspend_storage()
     lock = asyncio.create_task(waiter.call("lock_second_handle"))
-    sync = asyncio.create_task(writer.call("sync"))
+    sync = asyncio.create_task(writer.call("write", 0, "new"))
     assert (await host.switch_release(2)).state == "succeeded"
     await host.kill_hypervisor()
     assert (await host.switch_release(1)).state == "succeeded"
     assert not lock.done() and not sync.done()
     host.storage.send_signal(signal.SIGCONT)
     await holder.call("flock", fcntl.LOCK_UN)
-    assert (await lock, await sync) == (None, None)
+    assert (await lock, await sync) == (None, 3)
 
 
 async def test_deletion_that_waits_for_storage_survives_a_handoff(host):
     guest = await host.start_guest(build_spec(0))
     await guest.call("write", 0, "old")
-    host.storage.send_signal(signal.SIGSTOP)
+    host.suspend_storage()
     guest.writer.write(b'["write", 0, "new"]\n')
     await asyncio.sleep(0.2)
     deletion = asyncio.create_task(host.call_hypervisor(DeleteGuest("guest-0")))

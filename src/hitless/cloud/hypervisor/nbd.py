@@ -62,8 +62,8 @@ class NbdClient:
         self._idle: asyncio.Event | None = None
 
     def submit(self, cookie: int, command: int, offset: int, length: int, data: bytes) -> None:
-        # With FUA no completed write depends on a server's cache, so a flush on a later connection
-        # is truthful even if the server lost power in between.
+        # With FUA no completed write depends on a server's cache, so the guest's fsync needs no
+        # request, and is correct even if the server lost power since the write.
         flags = wire.COMMAND_FUA if command == wire.WRITE else 0
         request = (
             wire.REQUEST.pack(wire.REQUEST_MAGIC, flags, command, cookie, offset, length) + data

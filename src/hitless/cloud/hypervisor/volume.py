@@ -70,8 +70,6 @@ class Volume:
             self._reply(unique, error=errno.EIO)
         elif opcode in (fuse.READ, fuse.WRITE):
             self._submit_transfer(opcode, unique)
-        elif opcode == fuse.FSYNC:
-            self.client.submit(unique, nbd_protocol.FLUSH, 0, 0, b"")
         elif opcode == fuse.GETATTR:
             self._reply(unique, fuse.pack_attributes(self.client.size, get_user_id(self._address)))
         elif opcode == fuse.INIT:
@@ -81,6 +79,8 @@ class Volume:
         elif opcode == fuse.RELEASE:
             self._reply(unique)
         else:
+            # Includes FSYNC, which the kernel then completes by itself: each write was durable
+            # when it returned.
             self._reply(unique, error=errno.EPERM if opcode == fuse.SETATTR else errno.ENOSYS)
 
     def _submit_transfer(self, opcode: int, unique: int) -> None:
