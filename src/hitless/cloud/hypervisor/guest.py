@@ -7,7 +7,7 @@ import socket
 from collections.abc import Sequence
 
 from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.hypervisor.relay import PacketPath
+from hitless.cloud.hypervisor.relay import PacketPath, TunPath
 from hitless.cloud.hypervisor.state import GuestRecord
 from hitless.cloud.hypervisor.volume import Volume
 from hitless.protocol.service import DescriptorStore
@@ -45,8 +45,8 @@ class Guest:
         self._connect_process()
 
     def _connect_process(self) -> None:
-        self.inbound = PacketPath(self._poller, self.host_tun, self.guest_tun)
-        self.outbound = PacketPath(self._poller, self.guest_tun, self.host_tun)
+        self.inbound: PacketPath = TunPath(self._poller, self.host_tun, self.guest_tun)
+        self.outbound: PacketPath = TunPath(self._poller, self.guest_tun, self.host_tun)
 
     def get_descriptors(self) -> list[int]:
         devices = (self.host_tun, self.guest_tun, self._fuse, self.memory, self.control.fileno())

@@ -5,20 +5,20 @@ import logging
 import os
 from collections.abc import Callable
 
+from hitless.cloud.hypervisor.forwarder import MAX_PACKET_BYTES
 from hitless.cloud.hypervisor.poller import Poller
 
 GUEST_MTU = 1450  # Leaves room for VXLAN on a 1,500-byte underlay.
 HOST_MTU = 1500  # Behind the stateless NAT, "fragmentation needed" would not reach the sender.
 # While nobody relays, each direction holds 200 ms of 10,000 packets a second. 16 KiB when empty.
 QUEUE_LENGTH = 2048
-_MAX_PACKET_BYTES = 2048
 _log = logging.getLogger(__name__)
 
 PacketHandler = Callable[[bytes], object]
 
 
 class PacketPath:
-    """One direction of a relay. It starts held."""
+    """One direction of a relay, served by the event loop. It starts held."""
 
     def __init__(self, poller: Poller, source: int, destination: int) -> None:
         self._poller = poller
@@ -59,10 +59,23 @@ class PacketPath:
 
     def _relay_packet(self) -> bool:
         try:
-            packet = os.read(self._source, _MAX_PACKET_BYTES)
+            packet = os.read(self._source, MAX_PACKET_BYTES)
         except OSError as error:
             if error.errno == errno.EBADFD:  # The interface was deleted.
                 self.hold()
             return False
         self._handler(packet)
         return True
+
+
+class TunPath(PacketPath):
+    """A path between two TUN devices. While it is released, the forwarder's thread serves it."""
+
+    def release(self) -> None:
+        self._handler = self.inject
+        self.hold()
+        self._poller.forwarder.add_path(self._source, self._destination)
+
+    def drain(self) -> None:
+        with self._poller.forwarder.suspend():
+            super().drain()

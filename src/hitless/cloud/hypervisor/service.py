@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
-import logging
+import functools
 import os
 import resource
 import socket
@@ -23,6 +23,7 @@ from hitless.cloud.hypervisor.messages import (
     StartGuest,
     WatchGuests,
 )
+from hitless.cloud.hypervisor.priority import EVENT_LOOP_PRIORITY, raise_priority
 from hitless.cloud.hypervisor.runtime import GuestRuntime, RuntimeContext
 from hitless.cloud.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless.cloud.service import LISTENER_KEY, AgentBase, adopt_listener
@@ -34,18 +35,6 @@ from hitless.rpc.peer import Listener, Peer, serve
 from hitless.rpc.tasks import Signal
 
 _RESERVED_DESCRIPTOR_COUNT = 4096  # For about 500 guests.
-_log = logging.getLogger(__name__)
-
-
-def _raise_priority() -> None:
-    """Run this thread ahead of the guests, whose packets and disk requests all wait for it.
-
-    A nice value would not do: it has no effect between sessions or control groups.
-    """
-    try:
-        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(2))
-    except PermissionError:
-        _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
 def _reserve_descriptor_table() -> None:
@@ -62,6 +51,7 @@ class HypervisorService(AgentBase):
         self._state_codec = state_codec
         self._changed = Signal()
         self._revision = 0
+        _reserve_descriptor_table()
         self._runtime = self._create_runtime()
         self._socket: socket.socket | None = None
         self._listener: Listener | None = None
@@ -71,9 +61,8 @@ class HypervisorService(AgentBase):
         self._guest_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
     async def prepare(self) -> None:
-        _reserve_descriptor_table()
         await super().prepare()
-        _raise_priority()
+        raise_priority(0, EVENT_LOOP_PRIORITY)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)
@@ -115,11 +104,16 @@ class HypervisorService(AgentBase):
     def release_state(self) -> None:
         self._accepting = False
         self._runtime.release_state()
-        self._runtime = self._create_runtime()
+        del self._runtime
         for endpoint in (self._listener, self._socket):
             if endpoint is not None:
                 endpoint.close()
         self._listener = self._socket = None
+
+    @functools.cached_property
+    def _runtime(self) -> GuestRuntime:
+        """Recreated on demand after `release_state`, which an exit normally follows."""
+        return self._create_runtime()
 
     def _create_runtime(self) -> GuestRuntime:
         config = self.config.hypervisor

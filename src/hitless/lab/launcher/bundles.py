@@ -28,7 +28,8 @@ _DEFECTS = {
     "fails_to_start": ("compute_agent", "import os\nos._exit(1)\n"),
     "drops_packets": (
         "hypervisor",
-        "from hitless.cloud.hypervisor.relay import PacketPath\n"
+        "from hitless.cloud.hypervisor.relay import PacketPath, TunPath\n"
+        "TunPath.release = PacketPath.release\n"
         "PacketPath.inject = lambda self, packet: None\n",
     ),
 }

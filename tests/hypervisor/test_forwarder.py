@@ -1,0 +1,93 @@
+"""The forwarder's thread, on datagram sockets in place of TUN devices."""
+
+import contextlib
+import os
+import select
+import socket
+import threading
+
+import pytest
+
+from hitless.cloud.hypervisor.poller import Poller
+from hitless.cloud.hypervisor.relay import TunPath
+from tests.support.waiting import wait_until
+
+PACKET_COUNT = 20_000
+
+
+@contextlib.contextmanager
+def open_path(poller):
+    """Yield a released path, the socket that feeds it, and the socket that it delivers to."""
+    sender, source = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    destination, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with sender, source, destination, receiver:
+        source.setblocking(False)
+        receiver.settimeout(30)
+        path = TunPath(poller, source.fileno(), destination.fileno())
+        path.release()
+        try:
+            yield path, sender, receiver
+        finally:
+            path.hold()
+
+
+@pytest.fixture
+async def poller():
+    with contextlib.closing(Poller()) as poller:
+        yield poller
+
+
+def is_readable(connection):
+    return bool(select.select([connection], [], [], 0.05)[0])
+
+
+async def test_packets_wait_while_the_poller_is_stopped_or_the_path_is_held(poller):
+    with open_path(poller) as (path, sender, receiver):
+        for pause, resume in (
+            (lambda: None, poller.start),
+            (poller.stop, poller.start),
+            (path.hold, path.release),
+        ):
+            pause()
+            sender.send(b"packet")
+            assert not is_readable(receiver)
+            resume()
+            assert receiver.recv(16) == b"packet"
+
+
+async def test_diverted_path_delivers_only_to_its_handler(poller):
+    poller.start()
+    with open_path(poller) as (path, sender, receiver):
+        packets = []
+        path.divert(packets.append)
+        sender.send(b"packet")
+        await wait_until(lambda: packets)
+        assert packets == [b"packet"] and not is_readable(receiver)
+
+
+async def test_packets_stay_in_order_while_both_threads_use_a_saturated_path(poller):
+    poller.start()
+    expected, received = [b"%d" % index for index in range(PACKET_COUNT)], []
+    with open_path(poller) as (path, sender, receiver):
+        producer = threading.Thread(target=lambda: [sender.send(packet) for packet in expected])
+        consumer = threading.Thread(
+            target=lambda: received.extend(receiver.recv(16) for _ in expected)
+        )
+        producer.start()
+        consumer.start()
+        while consumer.is_alive():
+            for operation in (path.drain, poller.stop, poller.start, path.hold, path.release):
+                operation()
+            consumer.join(0.0005)
+        producer.join()
+    assert received == expected
+
+
+async def test_close_ends_the_thread_and_closes_its_descriptors():
+    descriptors, threads = os.listdir("/proc/self/fd"), set(threading.enumerate())
+    poller = Poller()
+    (thread,) = set(threading.enumerate()) - threads
+    poller.start()
+    poller.close()
+    thread.join(30)
+    assert not thread.is_alive() and len(os.listdir("/proc/self/fd")) <= len(descriptors)
