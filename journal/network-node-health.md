@@ -23,8 +23,22 @@ pings for 0.2 to 0.9 s (one run).
 - **Reporting a drain once the address was withdrawn.** The reboot followed in 0.3 s, hosts needed
   up to 1 s, and all guests lost 0.8 s of pings. The report now waits 2 s, as it does after a return.
 
-## Left open
+## A node that is cut off from the conductors
 
-A node that is cut off from the conductors keeps its addresses. It cannot tell that from an outage of
-the control plane, in which withdrawing would leave hosts with no way to detect a dead node. Hosts
-could put their own conductor contact into the probes to tell the cases apart; this is not built.
+It kept its addresses and learned no routes, so a guest created meanwhile answered through the other
+nodes and stalled through this one. The checker exempted such guests, which the promises do not.
+
+| Option | Finding |
+|---|---|
+| Withdraw without a conductor | In an outage of the control plane every node withdraws, and hosts can no longer detect a dead one |
+| Pass unknown guests' traffic to a peer | Changes three rule layouts, needs loop prevention, and misses an address that was reused |
+| Hosts put their conductor contact into the probes | A withdrawn node no longer receives them, and all nodes could withdraw together |
+| Compare route revisions with the peers (chosen) | The healthy node with the highest revision cannot be superseded, and nothing moves while no route changes |
+
+Only the last was built. `network-node-partitioned.toml`, under the checker without the exemption,
+passed two runs of two. With the withdrawal disabled, three new connections took 6.1 to 11.2 s (one run).
+
+A peer's announcement is valid for 3 s, so if it dies the stale node is back within the 5 s recovery
+bound. Pinging its health address would also cover a peer whose agent is stopped, and was left out.
+When a peer returns from a reboot, the stale node withdraws at once only if it already knew that it
+lagged; otherwise new guests' flows through it stall for 4 s.

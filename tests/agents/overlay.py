@@ -181,7 +181,7 @@ class Overlay:
                 guest.attach(host)
                 routes.append(Route(guest.address, guest.floating_address, host.tunnel_address))
         for gateway in self.gateways:
-            gateway.conductor.state = RouteState(5, tuple(routes))
+            gateway.conductor.state = RouteState(5, tuple(routes), gateways=gateways)
         self.nodes = [*self.gateways, *self.hosts]
         for node in self.nodes:
             node.switch_agent(node.prepare_agent(release))

@@ -8,6 +8,7 @@ import pytest
 from hitless.cloud.messages import ReportPorts, ReportRoutes, Route, RouteState, SecurityRule
 from hitless.cloud.network import agent as network_agent
 from hitless.cloud.network import gateway as gateway_agent
+from hitless.cloud.network import peers
 from tests.agents.overlay import (
     ALLOW_ECHO,
     CLIENT_ADDRESS,
@@ -206,10 +207,12 @@ def test_traffic_leaves_a_draining_or_dead_network_node(overlay):
     both = [first.tunnel_address, second.tunnel_address]
     with assert_no_loss(*list_paths(overlay)):
         first.conductor.update_state(draining=True)
+        second.conductor.update_state()  # All network nodes share one route revision.
         block_until(lambda: ReportRoutes(6) in first.conductor.reports)
         assert all(list_uplinks(host) == both[1:] for host in overlay.hosts)
         assert "192.0.2.111" not in first.execute("ip", "address")
         first.conductor.update_state(draining=False)
+        second.conductor.update_state()
         block_until(lambda: ReportRoutes(7) in first.conductor.reports)
         assert all(list_uplinks(host) == both for host in overlay.hosts)
 
@@ -277,3 +280,45 @@ def test_traffic_leaves_a_network_node_that_learns_no_routes(overlay, fault, mon
             first.call(first.agent.link.fenced.set)
         block_until(lambda: list_uplinks(overlay.hosts[0]) == [second.tunnel_address])
     assert "192.0.2.111" not in first.execute("ip", "address")
+
+
+def test_network_node_with_older_routes_withdraws_while_a_peer_forwards(overlay, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ROUTE_LAG_S", 0.5)
+    monkeypatch.setattr(peers, "ANNOUNCEMENT_LIFETIME_S", 1)
+    first, second = overlay.gateways
+
+    def wait_for_uplinks(*gateways):
+        expected = [gateway.tunnel_address for gateway in gateways]
+        block_until(lambda: all(list_uplinks(host) == expected for host in overlay.hosts))
+
+    with assert_no_loss(*list_paths(overlay)):
+        second.conductor.update_state()
+        wait_for_uplinks(second)
+        assert "192.0.2.111" not in first.execute("ip", "address")
+        second.conductor.update_state(draining=True)
+        wait_for_uplinks(first)
+        second.conductor.update_state(draining=False)
+        wait_for_uplinks(second)
+        first.conductor.state = second.conductor.state
+        wait_for_uplinks(first, second)
+        second.conductor.update_state()
+        wait_for_uplinks(second)
+    second.configure("link set tunnel down")
+    wait_for_uplinks(first)
+
+
+def test_invalid_announcement_withdraws_no_network_node(overlay, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ROUTE_LAG_S", 0)
+    first, second = overlay.gateways
+    second.stop_agent()
+    valid = bytes.fromhex("01 0000000000000063 01")
+    destination = (first.tunnel_address, peers.PEER_PORT)
+    overlay.hosts[0].open_socket().sendto(valid, destination)  # Not a network node.
+    sender = second.open_socket()
+    for content in (b"", valid[:-1], valid + b"\0", b"\2" + valid[1:]):
+        sender.sendto(content, destination)
+    time.sleep(3 * peers.ANNOUNCEMENT_INTERVAL_S)
+    assert "192.0.2.111" in first.execute("ip", "address")
+
+    sender.sendto(valid, destination)
+    block_until(lambda: "192.0.2.111" not in first.execute("ip", "address"))

@@ -148,6 +148,7 @@ class RouteState(Strict, frozen=True):
     revision: int
     routes: tuple[Route, ...]
     draining: bool = False  # This network node must withdraw its health addresses.
+    gateways: tuple[Gateway, ...] = ()  # Every network node, at any revision.
 
 
 class WatchRoutes(Request[RouteState], frozen=True):

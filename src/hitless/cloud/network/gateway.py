@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import logging
 import socket
 import time
 from collections.abc import Mapping
@@ -18,6 +19,7 @@ from hitless.cloud.network.agent import (
 )
 from hitless.cloud.network.health import MAX_DETECTION_S
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
+from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange
 from hitless.cloud.network.ruleset import Ruleset
 from hitless.cloud.retry import repeat_forever
 from hitless.compat.codec import Codec
@@ -36,6 +38,7 @@ HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
 TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
+_log = logging.getLogger(__name__)
 
 
 def _is_local_address(address: str) -> bool:
@@ -49,7 +52,9 @@ def _is_local_address(address: str) -> bool:
 
 class GatewayNetworkAgent(NetworkAgent):
     own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
-    audit_delay_s = 5.0  # Reading back 9,000 guests blocks route changes for about 0.2 s.
+    # Reading back 9,000 guests blocks route changes for about 0.2 s. The audit also deletes the
+    # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
+    audit_delay_s = 3.0
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec, layout)
@@ -60,13 +65,20 @@ class GatewayNetworkAgent(NetworkAgent):
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
         self._draining = False
+        self._superseded = False  # A peer has routes that this node does not receive.
         self._announced_draining: bool | None = None
         self._reported_revision = -1
         self._traffic_settled_at = 0.0
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        self._peers = RevisionExchange(self.config.node.tunnel_address)
         await super().start(stored)
         self.tasks.spawn(repeat_forever(self._renew_health))
+        self.tasks.spawn(repeat_forever(self._compare_revisions))
+
+    async def stop(self) -> None:
+        await super().stop()
+        self._peers.close()
 
     def configure_role(self) -> None:
         network = self.config.network
@@ -85,6 +97,7 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchRoutes(self.revision))
+        self.gateways = state.gateways or self.gateways
         if state.revision <= self.revision:
             return
         rules_changed = False
@@ -119,10 +132,7 @@ class GatewayNetworkAgent(NetworkAgent):
             self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
         self._changed_destinations = set()
         if self._announced_draining != self._draining:
-            was_announced = _is_local_address(self.config.node.health_address)
-            self._announce_health()
-            if self._draining or not was_announced:
-                self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
+            self._move_traffic()
 
     def find_route_problems(self) -> list[str]:
         return compare_routes(self.guest_table.read(), self._routes)
@@ -142,12 +152,34 @@ class GatewayNetworkAgent(NetworkAgent):
         if not self.failure:
             self._announce_health()
 
+    async def _compare_revisions(self) -> None:
+        await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+        self._peers.exchange(
+            [gateway.tunnel_address for gateway in self.gateways],
+            self.applied_revision,
+            is_healthy=self._is_healthy() and not self.failure,
+        )
+        superseded = self._peers.is_superseded(self.applied_revision)
+        if superseded != self._superseded and not self.failure:
+            _log.warning("route revision %d: superseded=%s", self.applied_revision, superseded)
+            self._superseded = superseded
+            self._move_traffic()
+
+    def _is_healthy(self) -> bool:
+        return not (self._draining or self._superseded or self.link.fenced.is_set())
+
+    def _move_traffic(self) -> None:
+        was_announced = _is_local_address(self.config.node.health_address)
+        self._announce_health()
+        if self._draining or not was_announced:
+            self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
+
     def _announce_health(self) -> None:
         """The kernel answers the probes, so a restart of this agent moves no traffic.
 
         The addresses expire unless they are renewed: without its agent a node learns no routes.
         """
-        healthy = not self._draining and not self.link.fenced.is_set()
+        healthy = self._is_healthy()
         network = self.config.network
         for interface, address in (
             (network.tunnel_interface, self.config.node.health_address),

@@ -39,6 +39,11 @@ SELECT json_build_object(
         SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
 FROM node_state WHERE name = $1"""
 
+_GATEWAYS_JSON = """ARRAY(
+    SELECT json_build_object(
+        'node', name, 'tunnel_address', tunnel_address, 'health_address', health_address)
+    FROM nodes WHERE role = 'network' AND NOT removed ORDER BY name)"""
+
 _PORT_STATE_SQL = f"""
 SELECT json_build_object(
     'revision', desired_revision,
@@ -50,13 +55,10 @@ SELECT json_build_object(
                             ELSE g.host <> $1 AND m.phase IN ('completed', 'aborted') END,
             'incoming', (m.destination = $1 AND m.phase NOT IN ('completed', 'aborted')) IS TRUE)
         FROM {_HOST_GUESTS} ORDER BY g.key),
-    'gateways', ARRAY(
-        SELECT json_build_object(
-            'node', name, 'tunnel_address', tunnel_address, 'health_address', health_address)
-        FROM nodes WHERE role = 'network' AND NOT removed ORDER BY name))
+    'gateways', {_GATEWAYS_JSON})
 FROM node_state WHERE name = $1"""
 
-_ROUTE_STATE_SQL = """
+_ROUTE_STATE_SQL = f"""
 SELECT json_build_object(
     'revision', route_clock.revision,
     'routes', ARRAY(
@@ -64,7 +66,8 @@ SELECT json_build_object(
             'address', host(address), 'floating_address', host(floating_address),
             'tunnel_address', coalesce(tunnel_address, ''))
         FROM routes LEFT JOIN nodes ON nodes.name = routes.host WHERE routes.revision > $2),
-    'draining', EXISTS (SELECT FROM node_state WHERE name = $1 AND cordons <> '{}'))
+    'draining', EXISTS (SELECT FROM node_state WHERE name = $1 AND cordons <> '{{}}'),
+    'gateways', {_GATEWAYS_JSON})
 FROM route_clock"""
 
 _REVISIONS_SQL = """

@@ -2,7 +2,7 @@
 
 from hitless.cloud.store.ledger import LedgerChange
 
-# By then a network node whose agent has stopped has lost its health addresses, and its traffic.
+# By then a network node that learns no routes has lost its health addresses, and its traffic.
 FIRST_ROUTE_TIMEOUT_S = 8
 
 # A host starts a guest only once it is routed. Otherwise some of its connections would work, and

@@ -31,6 +31,7 @@ class RouteState(Strict, frozen=True):
     revision: int
     packed_routes: bytes
     draining: bool
+    gateways: tuple[neutral.Gateway, ...]
 
 
 class SecurityRule(Strict, frozen=True):
@@ -70,7 +71,7 @@ def _encode_routes(state: neutral.RouteState) -> RouteState:
         for route in state.routes
         for address in (route.address, route.floating_address, route.tunnel_address or _NO_TUNNEL)
     )
-    return RouteState(state.revision, packed_routes, state.draining)
+    return RouteState(state.revision, packed_routes, state.draining, state.gateways)
 
 
 def _decode_routes(state: RouteState) -> neutral.RouteState:
@@ -82,7 +83,7 @@ def _decode_routes(state: RouteState) -> neutral.RouteState:
         address, floating_address, tunnel_address = map(socket.inet_ntoa, fields)
         tunnel_address = "" if tunnel_address == _NO_TUNNEL else tunnel_address
         routes.append(neutral.Route(address, floating_address, tunnel_address))
-    return neutral.RouteState(state.revision, tuple(routes), state.draining)
+    return neutral.RouteState(state.revision, tuple(routes), state.draining, state.gateways)
 
 
 def _encode_rule(rule: neutral.SecurityRule) -> SecurityRule:

@@ -1,0 +1,78 @@
+"""Network nodes tell each other their route revisions over the tenant network.
+
+A node that hears no conductor cannot tell a partition from an outage of the control plane. A peer
+with newer routes proves the partition, and can take the traffic. The forwarding node with the
+highest revision is never superseded, so they cannot all withdraw (journal/network-node-health.md).
+"""
+
+import contextlib
+import socket
+import struct
+import time
+from collections.abc import Collection
+from typing import NamedTuple
+
+PEER_PORT = 4791
+ANNOUNCEMENT_INTERVAL_S = 0.25
+# With the hosts' probes, traffic leaves a node well within routes.FIRST_ROUTE_TIMEOUT_S.
+MAX_ROUTE_LAG_S = 3.0
+ANNOUNCEMENT_LIFETIME_S = 3.0  # Outlasts a restart of the sender.
+_FORMAT_VERSION = 1
+_ANNOUNCEMENT = struct.Struct("!Bq?")  # Format version, applied revision, holds health addresses.
+_MAX_DATAGRAMS_PER_EXCHANGE = 1024
+
+
+class _Announcement(NamedTuple):
+    revision: int
+    is_healthy: bool
+    received_at: float
+
+
+class RevisionExchange:
+    def __init__(self, tunnel_address: str) -> None:
+        self._address = tunnel_address
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._socket.bind((tunnel_address, PEER_PORT))
+        self._announcements: dict[str, _Announcement] = {}
+        self._first_unapplied: _Announcement | None = None
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def exchange(self, addresses: Collection[str], revision: int, *, is_healthy: bool) -> None:
+        """Announce this node's state to the tunnel `addresses`, and read their announcements."""
+        peers = set(addresses) - {self._address}
+        datagram = _ANNOUNCEMENT.pack(_FORMAT_VERSION, revision, is_healthy)
+        for address in peers:
+            with contextlib.suppress(OSError):  # The peer's copy expires.
+                self._socket.sendto(datagram, (address, PEER_PORT))
+        if self._first_unapplied and self._first_unapplied.revision <= revision:
+            self._first_unapplied = None
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(_MAX_DATAGRAMS_PER_EXCHANGE):
+                content, (address, _) = self._socket.recvfrom(_ANNOUNCEMENT.size + 1)
+                if address in peers and (announcement := _decode_announcement(content)):
+                    self._announcements[address] = announcement
+                    if announcement.revision > revision:
+                        self._first_unapplied = self._first_unapplied or announcement
+
+    def is_superseded(self, revision: int) -> bool:
+        """Return whether `revision` has lagged for MAX_ROUTE_LAG_S, and a healthy peer is ahead."""
+        now, unapplied = time.monotonic(), self._first_unapplied
+        if not unapplied or now - unapplied.received_at < MAX_ROUTE_LAG_S:
+            return False
+        return any(
+            item.is_healthy
+            and item.revision > revision
+            and now - item.received_at < ANNOUNCEMENT_LIFETIME_S
+            for item in self._announcements.values()
+        )
+
+
+def _decode_announcement(content: bytes) -> _Announcement | None:
+    if len(content) != _ANNOUNCEMENT.size or content[0] != _FORMAT_VERSION:
+        return None
+    _, revision, is_healthy = _ANNOUNCEMENT.unpack(content)
+    return _Announcement(revision, is_healthy, time.monotonic())
