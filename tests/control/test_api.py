@@ -256,3 +256,30 @@ async def test_cordoned_control_node_is_drained_once_requests_stop(cloud, monkey
     await wait_until(lambda: cloud.run_operation(operations.is_drained, node))
     await cloud.run_operation(operations.uncordon, node, "upgrade")
     await wait_until(lambda: has_health_status(200))
+
+
+@pytest.mark.parametrize("outage", ["planned", "unplanned", "planned_and_too_long"])
+async def test_requests_wait_only_for_a_planned_switchover(
+    cloud, postgres_server, monkeypatch, outage
+):
+    monkeypatch.setattr(
+        draining, "SWITCHOVER_TIMEOUT_S", 0.3 if outage == "planned_and_too_long" else 30
+    )
+    if outage != "unplanned":
+        await cloud.add_node("control-9", "control")
+        await cloud.run_operation(operations.cordon, "control-9", "upgrade")
+    await asyncio.sleep(2 * draining.POLL_INTERVAL_S)
+    assert (await cloud.client.get("/health")).status_code == 200
+
+    await asyncio.to_thread(postgres_server.stop)
+    try:
+        responses = asyncio.gather(
+            cloud.client.get("/v1/servers"), cloud.client.post("/v1/groups", json={})
+        )
+        assert (await cloud.client.get("/health/database")).status_code == 503
+        await asyncio.wait([responses], timeout=0.5 if outage == "planned" else 10)
+    finally:
+        await asyncio.to_thread(postgres_server.start)
+
+    statuses = [response.status_code for response in await responses]
+    assert statuses == ([200, 201] if outage == "planned" else [503, 503])

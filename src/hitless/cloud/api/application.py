@@ -138,7 +138,9 @@ class Application:
     async def _run_operation(self, operation: Operation, request: Request) -> str:
         tenant, is_admin = "", False
         if operation.access != "public":
-            tenant, is_admin = await self._access.identify_caller(request.headers)
+            tenant, is_admin = await self._drain.retry_during_switchover(
+                lambda: self._access.identify_caller(request.headers)
+            )
             if operation.access == "admin" and not is_admin:
                 raise ApiError("forbidden", f"{operation.path} needs the administrator's token")
             if operation.access == "tenant" and not tenant:
@@ -152,14 +154,20 @@ class Application:
         write: tuple[Any, str, bytes] = (None, "", b"")
         if operation.method != "GET":
             write = _parse_write(operation, request, await _read_body(request))
-        # Pinned only after the body arrived, so a slow client cannot delay an activation.
-        with self._membership.pin_version() as state:
-            if operation.gate is not None:
-                _check_gate(operation.gate, state)
-            call = Call(
-                self._database, state.cap, tenant, is_admin, path, resource_id, query, *write
-            )
-            return await operation.handler(call)
+
+        async def call_handler() -> str:
+            # Pinned only after the body arrived, so a slow client cannot delay an activation.
+            with self._membership.pin_version() as state:
+                if operation.gate is not None:
+                    _check_gate(operation.gate, state)
+                call = Call(
+                    self._database, state.cap, tenant, is_admin, path, resource_id, query, *write
+                )
+                return await operation.handler(call)
+
+        if operation.access == "public":  # A health check reports an outage at once.
+            return await call_handler()
+        return await self._drain.retry_during_switchover(call_handler)
 
 
 class _Endpoint:

@@ -63,7 +63,9 @@ class Patroni:
             if leader in others:
                 return ""
             if leader == node:
-                request = {"leader": node, "candidate": others[0]}
+                # With a candidate, the other standby sleeps for 2 s before it follows the new
+                # primary, which can commit nothing until then (journal/switchover.md).
+                request = {"leader": node}
                 url = f"{self._urls[node]}/switchover"
                 await self._http.post(url, json=request, timeout=SETTLE_TIMEOUT_S)
             return f"the database primary has not moved from {node}"

@@ -4,6 +4,7 @@ import json
 import os
 import pwd
 import shutil
+import signal
 import sys
 import sysconfig
 from pathlib import Path
@@ -260,4 +261,5 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
     Path(options["data-dir"]).mkdir(
         mode=0o700
     )  # Without it, the member counts as having lost data.
-    return Unit("etcd", ("sh", str(Path(__file__).with_name("start_etcd.sh"))), environment)
+    command = ("sh", str(Path(__file__).with_name("start_etcd.sh")))
+    return Unit("etcd", command, environment, drain_signal=signal.SIGTERM)

@@ -1,5 +1,6 @@
 #!/bin/sh
-# Usage: start_etcd.sh; the ETCD_* and ETCDCTL_* variables configure it.
+# Usage: start_etcd.sh; the ETCD_* and ETCDCTL_* variables configure it. To stop it, send SIGTERM to
+# this script alone.
 #
 # A member that has lost data must not vote under its old identity. With an empty disk, or after
 # etcd has found its log shorter than what it acknowledged (it then panics, with exit code 2), the
@@ -16,12 +17,25 @@ replace_member() {
     export ETCD_INITIAL_CLUSTER_STATE=existing
 }
 
+# During its own shutdown etcd answers with errors, and a Patroni primary that gets one demotes
+# itself. After a refused connection Patroni tries the next member. etcd syncs what it acknowledges.
+stop_member() {
+    peer=$(etcdctl --command-timeout=1s member list | grep -vF ", $ETCD_LISTEN_PEER_URLS," | head -n 1)
+    # Fails unless this member leads.
+    ETCDCTL_ENDPOINTS=$ETCD_ADVERTISE_CLIENT_URLS etcdctl --command-timeout=1s move-leader "${peer%%,*}"
+    kill -KILL $pid
+    exit 0
+}
+
 if [ ! -e "$data" ]; then
     replace_member || exit 1
 elif [ -e $panicked ]; then
     replace_member || [ -e "$data" ] || exit 1
 fi
-etcd
+etcd &
+pid=$!
+trap stop_member TERM
+wait $pid
 code=$?
 [ $code != 2 ] || touch $panicked
 exit $code
