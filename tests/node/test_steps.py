@@ -165,6 +165,29 @@ async def test_running_release_cannot_be_replaced_by_another_bundle(node):
         await node.client.stage(node.name, node.build_bundle("1", reboot=REBOOT))
 
 
+async def test_staging_deletes_only_releases_that_no_rollback_needs(node):
+    bundles = {n: node.build_bundle(str(n), upgrades_from=[str(n - 1)]) for n in (2, 3, 4)}
+
+    async def assert_staged(*expected):
+        assert sorted((await node.client.get_status(node.name)).staged) == list(expected)
+        for directory, count in (("state", 1), ("run", 2)):  # The second holds the extracted files.
+            names = [path.name[0] for path in (node.directory / directory / "releases").iterdir()]
+            assert sorted(names) == sorted(expected * count)
+
+    await node.switch_to(bundles[2], "up-2")
+    await node.switch_to(bundles[3], "up-3")
+    await assert_staged("1", "2", "3")
+    await node.client.stage(node.name, node.build_bundle("4", upgrades_from=["3"], reboot=REBOOT))
+    await node.client.stage(node.name, bundles[4])  # Replaces the other bundle of that name.
+    await assert_staged("2", "3", "4")
+
+    node.power_off()
+    await node.start()
+    await assert_staged("2", "3", "4")
+    assert (await node.switch_to(bundles[2], "down-2")).state == "succeeded"
+    await assert_staged("2", "3", "4")
+
+
 def test_state_survives_a_torn_append_at_every_offset(tmp_path):
     path = tmp_path / "state"
     state = NodeState(path)

@@ -156,8 +156,10 @@ async def test_switch_ignores_the_successor_of_another_release(node):
         "command": ["sleep", "99"],
         "readiness_command": ["true"],
     }
-    await node.client.stage(node.name, node.build_bundle("2"))
-    await node.client.stage(node.name, node.build_bundle("3", components=[plain]))
+    await node.client.stage(node.name, node.build_bundle("2", upgrades_from=["1"]))
+    await node.client.stage(
+        node.name, node.build_bundle("3", components=[plain], upgrades_from=["1"])
+    )
     await node.client.prepare(node.name, "2")
     assert (await node.client.switch(node.name, "up", "3")).state == "succeeded"
     assert get_releases(await node.wait_until_settled()) == {"restarted": "3"}

@@ -2,7 +2,7 @@
 
 The state directory holds each signed bundle as one file, so staging costs one synced write. The
 runtime directory holds a second copy and the extracted files, which are verified and extracted
-again after each reboot. Either copy restores the other.
+again after each reboot. Either copy restores the other. Staging deletes obsolete releases.
 """
 
 import dataclasses
@@ -75,6 +75,28 @@ class ReleaseStore:
                 f"release {name} is in use with digest {staged.digest}, not {bundle.digest}"
             )
         self._install(bundle)
+        try:
+            self._delete_obsolete({name, *releases_in_use})
+        except OSError as error:
+            _log.warning("cannot delete the obsolete releases: %s", error)
+
+    def _delete_obsolete(self, required: set[str]) -> None:
+        """Keep the `required` releases, and those one upgrade or rollback away from them."""
+        retained = set(required)
+        for name, release in self.staged.items():
+            if name in required:
+                retained.update(release.manifest.upgrades_from)
+            if required.intersection(release.manifest.upgrades_from):
+                retained.add(name)
+        self.staged = {name: item for name, item in self.staged.items() if name in retained}
+        for directory in (self._durable_directory, self._runtime_directory):
+            for path in directory.glob("*.bundle"):
+                if path.stem not in retained:
+                    path.unlink()
+        extracted = {release.variables["bundle"] for release in self.staged.values()}
+        for path in self._runtime_directory.iterdir():
+            if path.is_dir() and str(path) not in extracted:
+                shutil.rmtree(path)
 
     def _restore(self, path: Path) -> None:
         try:
