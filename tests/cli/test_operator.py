@@ -97,3 +97,23 @@ def test_saved_plan_straggler_rollback_and_finalize(lab, tmp_path):
         "finalize_requested",
     ]
     assert lab.list_guest_pids() == guest_pids
+
+
+@pytest.mark.lab
+def test_node_check_names_a_guest_that_went_silent_after_a_switch(lab):
+    assert "host-9" in lab.operate("node check host-9", exit_code=1)
+    guest = json.loads(lab.run("inventory", "--json"))["guests"][0]
+    host = guest["host"]
+    lab.operate(f"node stage {host} --to 2")
+    lab.operate(f"node switch {host} --to 2")
+
+    drop_table = (
+        "table ip test { chain deny { type filter hook forward priority 0; policy drop; }; }"
+    )
+    lab.run("exec", "--node", host, "--", "nft", drop_table)
+    output = lab.operate(f"node check {host}", exit_code=3)
+    assert "guest_probe_failed" in output
+    assert guest["id"] in output
+    lab.run("exec", "--node", host, "--", "nft", "delete table ip test")
+
+    assert lab.operate(f"node check {host}") == f"{host} passes its checks.\n"
