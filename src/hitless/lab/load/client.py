@@ -18,6 +18,7 @@ DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.
 # Spreads the retries of a long outage, and still leaves time to succeed after a 25 s failover.
 MAX_RETRY_JITTER_S = 2.0
 # A write with an unknown outcome is repeated through a long outage, until its key resolves it.
+# So is a delete, whose guest would otherwise keep its memory with no probe checking it.
 MAX_RESOLUTION_DURATION_S = 120.0
 
 
@@ -62,7 +63,8 @@ class RecordingClient:
             retryable = attempt.status in (0, 429, 502, 503, 504) and call.kind != "feature"
             self.refused_count += retryable
             is_unresolved = method != "GET" and not all(item.refused for item in call.attempts)
-            limit_s = MAX_RESOLUTION_DURATION_S if is_unresolved else MAX_RETRY_DURATION_S
+            must_finish = is_unresolved or call.kind == "delete"
+            limit_s = MAX_RESOLUTION_DURATION_S if must_finish else MAX_RETRY_DURATION_S
             if not retryable or attempt.finished - call.scheduled > limit_s:
                 self._history.calls.append(call)
                 return response.body if call.succeeded else None
