@@ -178,7 +178,7 @@ def create_history():
     }
     roles = {name: name.partition("-")[0] for name in (*hosts, "control-0", "network-0")}
     history = History(run=Run(convert_scenario(SCENARIO), roles, hosts, 0, END, "finalized"))
-    history.installed_rules = [InstalledRules(name, []) for name in (*hosts, "network-0")]
+    history.installed_rules = [InstalledRules(name, [], END) for name in (*hosts, "network-0")]
     _add_guest(history, "a", 1)
     _add_guest(history, "b", 2)
     _add_upgrade(history)

@@ -338,20 +338,59 @@ def test_only_a_fault_on_the_data_path_excuses_a_lost_ping(node, component, star
 
 
 @pytest.mark.parametrize(
-    ("action", "component", "started", "excused"),
-    [
-        ("partition_control_network", "", -13, True),
-        ("partition_control_network", "", -6, False),  # The guest did not wait for its route.
-        ("partition_control_network", "", -4, False),  # The guest started before the fault.
-        ("sigstop", "network_agent", -13, False),
-    ],
+    ("action", "component"), [("partition_control_network", ""), ("sigstop", "network_agent")]
 )
-def test_only_a_partitioned_network_node_excuses_a_new_guest(action, component, started, excused):
+def test_network_node_without_routes_excuses_no_new_guest(action, component):
     history = create_history()
-    history.faults.append(Fault("fault", action, ["network-0"], component, started, 16))
+    history.faults.append(Fault("fault", action, ["network-0"], component, -13, 16))
     lose_ping(history)
 
-    assert get_promises(history) == (set() if excused else {"G5"})
+    assert get_promises(history) == {"G5"}
+
+
+@pytest.mark.parametrize(
+    ("action", "nodes", "component", "ended", "excused"),
+    [
+        ("partition_control_network", ["host-0"], "", 21, True),
+        ("partition_control_network", ["host-0"], "", 19, False),  # 61 s before the last probe.
+        ("power_loss", ["control-0", "control-1"], "", 21, True),
+        ("power_loss", ["control-0"], "", 21, False),
+        ("sigstop", ["host-0"], "compute_agent", 21, False),
+        ("power_loss", ["network-0"], "", 21, False),
+        ("power_loss", ["storage-0"], "", 21, False),
+    ],
+)
+def test_only_an_isolated_host_delays_the_create_limit(action, nodes, component, ended, excused):
+    history = create_history()
+    history.run.roles |= {"control-1": "control", "storage-0": "storage"}
+    history.faults.append(Fault("fault", action, nodes, component, 12, ended))
+    never_start_guest(history)
+
+    details = [item.detail for item in build_report(history).violations]
+
+    assert any("did not answer" in detail for detail in details) != excused
+
+
+@pytest.mark.parametrize(
+    ("node", "expected"), [("host-0", set()), ("control-0", set()), ("network-0", {"G8"})]
+)
+def test_only_a_fault_on_its_path_excuses_a_late_rule_change(node, expected):
+    history = create_history()
+    history.faults.append(Fault("cut", "partition_control_network", [node], "", 16, 22))
+    history.rule_changes.append(RuleChange("a", False, 16, 21.1))
+
+    assert get_promises(history) == expected
+
+
+@pytest.mark.parametrize(("listed_at", "reported"), [(44.5, False), (45.5, True)])
+def test_deleted_guest_has_5_s_until_the_rules_are_listed(listed_at, reported):
+    history = create_history()
+    add_call(history, "delete", 39.9, 40, status=204)
+    get_process(history, "host-0", "guest", 0).exited = 40.1
+    for listing in history.installed_rules:
+        listing.listed_at = listed_at
+
+    assert ("G8" in get_promises(history)) == reported
 
 
 def test_no_fault_excuses_a_broken_connection_or_a_lost_write():

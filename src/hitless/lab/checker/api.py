@@ -134,11 +134,10 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
             *hosts_running,
             *([placement.host] if placement and placement.host else []),
         }
-        windows = faults.get_isolation_windows(involved_hosts)
         if (
             placement
             and guest
-            and overlaps_any(windows, end - MAX_CREATE_DURATION_S, end)
+            and overlaps_any(faults.get_delivery_windows(involved_hosts), end, end)
             and (placement.status != "running" or len(hosts_running) > 1)
         ):
             continue  # The fault still holds up its create, delete or migration.

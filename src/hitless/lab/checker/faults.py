@@ -11,8 +11,6 @@ from hitless.lab.checker.timeline import Interval, Timeline, get_fault_end, get_
 HYPERVISOR_WATCHDOG_S = 3.0
 HYPERVISOR_RECOVERY_S = 5.0
 NETWORK_NODE_RECOVERY_S = 5.0  # From the start of the fault: traffic must leave the node.
-# A new guest waits 8 s for its route. The rest allows for a route sent just before the fault.
-MIN_ROUTE_WAIT_S = 7.0
 LINK_RECOVERY_S = 5.0
 STORAGE_RECOVERY_S = 10.0
 AGENT_RECOVERY_S = 10.0
@@ -49,6 +47,7 @@ class FaultModel:
         self._gateway_windows: list[Interval] = []
         self._storage_windows: list[Interval] = []
         self._node_windows: dict[str, list[Interval]] = defaultdict(list)
+        self._isolation_windows: dict[str, list[Interval]] = defaultdict(list)
         self._control_windows: list[Interval] = []
         self._control_outages: list[tuple[str, Interval]] = []
         self.api_windows: list[Interval] = []  # The serving process or the database is hit.
@@ -60,7 +59,10 @@ class FaultModel:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
         if timeline.run.scenario.upgrade.defect == "drops_packets":
             self._add_defective_canary()
-        self.quorum_loss_windows = self._find_quorum_losses()
+        self._quorum_losses = self._find_quorum_losses()
+        self.quorum_loss_windows = [
+            Interval(start, end + MAX_FAILOVER_OUTAGE_S) for start, end in self._quorum_losses
+        ]
 
     def get_network_windows(self, guest_id: str) -> list[Interval]:
         """Return when the time and loss limits of G4 to G7 are suspended for the guest."""
@@ -70,11 +72,19 @@ class FaultModel:
         own_windows = self._disk_windows.get(guest_id, [])
         return self.get_network_windows(guest_id) + self._storage_windows + own_windows
 
-    def get_isolation_windows(self, hosts: set[str]) -> list[Interval]:
-        """Return when a change of desired state may not reach `hosts` or the network nodes."""
+    def get_delivery_windows(self, nodes: set[str]) -> list[Interval]:
+        """Return when a change of desired state may not reach `nodes`."""
         return self._control_windows + [
-            w for host in hosts for w in self._node_windows.get(host, [])
+            w for node in nodes for w in self._node_windows.get(node, [])
         ]
+
+    def get_isolation_windows(self, hosts: set[str]) -> list[Interval]:
+        """Return when one of `hosts` is stopped, off or partitioned, with no recovery time.
+
+        The loss of half of the control nodes isolates every host from the control plane.
+        """
+        own_windows = [w for host in hosts for w in self._isolation_windows.get(host, [])]
+        return self._quorum_losses + own_windows
 
     def _add_fault(self, fault: Fault, node: str, role: str) -> None:
         network = fault.network or ("management" if fault.action in _PARTITIONS else "")
@@ -82,22 +92,13 @@ class FaultModel:
         if role == "host":
             self._add_host_fault(fault, node, network)
         elif role == "network":
-            self._control_windows.append(_get_window(fault, AGENT_RECOVERY_S))
+            self._node_windows[node].append(_get_window(fault, AGENT_RECOVERY_S))
             if (stops and not fault.component) or network in ("tenant", "public"):
                 self._gateway_windows.append(_get_window(fault, NETWORK_NODE_RECOVERY_S, 0))
-            elif network == "management":
-                self._add_unrouted_guests(_get_window(fault, NETWORK_NODE_RECOVERY_S))
         elif role == "storage":
             self._storage_windows.append(_get_window(fault, STORAGE_RECOVERY_S))
-            self._control_windows.append(_get_window(fault, STORAGE_RECOVERY_S))
         elif role == "control" and fault.component not in ("orchestrator", "server"):
             self._add_control_fault(fault, node)
-
-    def _add_unrouted_guests(self, window: Interval) -> None:
-        """A network node that hears no conductor keeps forwarding, without new guests' routes."""
-        for guest_id, processes in self._timeline.guest_processes.items():
-            if window.start + MIN_ROUTE_WAIT_S <= processes[0].started <= window.end:
-                self._guest_windows[guest_id].append(window)
 
     def _add_control_fault(self, fault: Fault, node: str) -> None:
         if fault.component in _DATABASE_COMPONENTS:
@@ -117,6 +118,8 @@ class FaultModel:
         migration_only = network == "migration" or fault.action == "set_rack_uplink"
         if not migration_only:
             self._node_windows[node].append(_get_window(fault, AGENT_RECOVERY_S))
+            if network or (stops and not fault.component):
+                self._isolation_windows[node].append(_get_window(fault, 0))
         windows = self._guest_windows
         if stops and fault.component == "hypervisor":
             # The node agent replaces a stopped hypervisor, unless it is itself hit.
@@ -170,5 +173,5 @@ class FaultModel:
         for group in itertools.combinations(self._control_outages, required_count):
             start, end = max(w.start for _, w in group), min(w.end for _, w in group)
             if start < end and len({node for node, _ in group}) == required_count:
-                losses.append(Interval(start, end + MAX_FAILOVER_OUTAGE_S))
+                losses.append(Interval(start, end))
         return losses

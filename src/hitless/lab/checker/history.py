@@ -173,6 +173,7 @@ class InstalledRules(msgspec.Struct):
 
     node: str
     installed: list[str]  # A guest's address before `format_rule`, or `format_translation`.
+    listed_at: float
 
 
 def format_rule(

@@ -57,7 +57,9 @@ def _check_installed_rules(
     history, end = timeline.history, timeline.run.finished
     deleted_at = {call.server_id: call.finished for call in history.calls if call.kind == "delete"}
     translations, rules_by_host = set[str](), defaultdict[str, set[str]](set)
-    ignored_addresses, settled_before = set[str](), end - MAX_RULE_DELAY_S
+    # Not the end of the run, which follows the listing by as long as the messages take to decode.
+    listed_at = min((item.listed_at for item in history.installed_rules), default=end)
+    ignored_addresses, settled_before = set[str](), listed_at - MAX_RULE_DELAY_S
     for guest_id, guest in timeline.guests.items():
         processes = timeline.guest_processes.get(guest_id, [])
         hosts = [item.node for item in processes if item.exited is None]
@@ -74,8 +76,8 @@ def _check_installed_rules(
         is_host = item.node in timeline.run.hosts
         expected = rules_by_host[item.node] if is_host else translations
         installed = {rule for rule in item.installed if rule.split()[0] not in ignored_addresses}
-        windows = faults.get_isolation_windows({item.node})
-        if installed != expected and not overlaps_any(windows, end, end):
+        windows = faults.get_delivery_windows({item.node})
+        if installed != expected and not overlaps_any(windows, item.listed_at, item.listed_at):
             extra, missing = sorted(installed - expected)[:3], sorted(expected - installed)[:3]
             yield Finding("G8", end, f"{item.node} has the extra rules {extra} and lacks {missing}")
 
@@ -85,4 +87,4 @@ def _is_isolated(
 ) -> bool:
     processes = timeline.guest_processes.get(guest_id, [])
     hosts = {item.node for item in processes if get_lifetime(item).overlaps(start, end)}
-    return overlaps_any(faults.get_isolation_windows(hosts), start, end)
+    return overlaps_any(faults.get_delivery_windows(hosts), start, end)

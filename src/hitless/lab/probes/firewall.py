@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import time
 from collections.abc import Iterator, Sequence
 
 from hitless.lab.checker.history import InstalledRules, format_rule, format_translation
@@ -43,10 +44,11 @@ async def read_installed_rules(nodes: Sequence[LabNode]) -> list[InstalledRules]
 
     async def read_node(node: LabNode) -> InstalledRules:
         async with slots:
+            listed_at = time.time()
             process = await asyncio.create_subprocess_exec(
                 *node.command_prefix, "nft", "-n", "list", "ruleset", stdout=asyncio.subprocess.PIPE
             )
             listing, _ = await process.communicate()
-        return InstalledRules(node.name, sorted(set(parse_listing(listing.decode()))))
+        return InstalledRules(node.name, sorted(set(parse_listing(listing.decode()))), listed_at)
 
     return await asyncio.gather(*(read_node(n) for n in nodes if n.network_namespace.exists()))

@@ -158,6 +158,8 @@ class RemoteMachine:
         for process in part.processes:
             process.started += offset_s
             process.exited = process.exited and process.exited + offset_s
+        for listing in part.installed_rules:
+            listing.listed_at += offset_s
         part.power_events = [replace(e, time=e.time + offset_s) for e in part.power_events]
         part.messages = [replace(m, time=m.time + offset_s) for m in part.messages]
         part.watcher_delays_s = [delay_s + round_trip_s for delay_s in part.watcher_delays_s]
