@@ -37,6 +37,8 @@ async def test_switch_follows_method_and_dependency_order(node):
         "restarted 2 start",
     ]
     assert [event for event in node.read_events() if event in expected_events] == expected_events
+    processes = (await node.client.get_status(node.name)).processes  # Waits for the cleanup.
+    assert [process.release for process in processes] == ["2"] * 3
     assert f"passed 2 retire {predecessor.incarnation}" in node.read_events()
 
 

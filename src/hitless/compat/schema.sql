@@ -14,10 +14,17 @@ CREATE TABLE leader_fence (
 INSERT INTO leader_fence (epoch) VALUES (0);
 
 -- Volatile, so the epoch is read with a snapshot from after the lock is granted.
-CREATE FUNCTION hold_leader_fence(lock_key bigint) RETURNS bigint LANGUAGE plpgsql VOLATILE AS $$
+CREATE FUNCTION hold_leader_fence(lock_key bigint, own_epoch bigint) RETURNS void
+LANGUAGE plpgsql VOLATILE AS $$
+DECLARE
+    newest_epoch bigint;
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(lock_key);
-    RETURN (SELECT epoch FROM leader_fence);
+    SELECT epoch INTO STRICT newest_epoch FROM leader_fence;
+    IF own_epoch <> newest_epoch THEN
+        RAISE assert_failure USING MESSAGE = format(
+            'epoch %s is not the cloud''s current epoch %s', own_epoch, newest_epoch);
+    END IF;
 END $$;
 
 -- Written from NodeDescription when a member registers.

@@ -1,7 +1,6 @@
 """Clients of a lab's two APIs. They work in the client's network namespace."""
 
 import os
-import ssl
 import sys
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import httpx
 
 from hitless.lab.description import LabDescription, LabError
 from hitless.protocol.configuration import load_toml
+from hitless.rpc.tls import create_anonymous_context
 from hitless.server.client import OperatorClient
 from hitless.server.config import OperatorConfig
 
@@ -18,7 +18,7 @@ def create_api_client(description: LabDescription) -> httpx.AsyncClient:
     return httpx.AsyncClient(
         base_url=description.api_url,
         headers={"Authorization": f"Bearer {description.admin_token}"},
-        verify=ssl.create_default_context(cafile=description.authority),
+        verify=create_anonymous_context(description.authority),
         timeout=10,
         trust_env=False,
     )

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import fcntl
+import gc
 import hashlib
 import logging
 import os
@@ -38,6 +39,7 @@ _log = logging.getLogger(__name__)
 def serve_node(config: NodeConfig) -> NoReturn:
     """Run until killed. Services and guests keep running, and the next node agent adopts them."""
     configure_process("node")
+    gc.freeze()  # A full collection would delay a switch or a recovery.
     _lock_directories(config)
     asyncio.run(NodeAgent(config).run())
     raise SystemExit(1)

@@ -47,6 +47,9 @@ async def hand_off(predecessor: ServiceProcess, successor: ServiceProcess) -> Ha
     if exported.done() and not predecessor.exited.is_set() and not import_reply.serving:
         await successor.kill()
         return HandoffResult(predecessor, export_reply.serving, duration_ms, detail)
+    if import_reply.serving:  # It has the token, so the predecessor does no more I/O.
+        predecessor.send_kill()
+        return HandoffResult(successor, True, duration_ms, detail)
     await predecessor.kill()
     # A successor that is still waiting now reads EOF, or completes with what it has received.
     await asyncio.wait([imported], timeout=HANDOFF_TIMEOUT_S)

@@ -186,9 +186,27 @@ class ServiceProcess:
         if not await wait_for_event(self.exited, self.record.component.stop_timeout_s):
             await self.kill()
 
-    async def kill(self) -> None:
+    async def halt(self) -> None:
+        """Like `stop`, but return once the service confirms that it has stopped, and is killed.
+
+        The kernel then needs 10 to 20 ms more to release the process.
+        """
+        if not self.is_supervised:
+            await self.stop()
+            return
+        self.phase = "stopping"
+        reply = self.send_command("stop")
+        await asyncio.wait([reply], timeout=self.record.component.stop_timeout_s)
+        self.send_kill()
+        if reply.cancel() or reply.result().error:
+            await self.exited.wait()
+
+    def send_kill(self) -> None:
         self.phase = "stopping"
         self._send_signal(signal.SIGKILL)
+
+    async def kill(self) -> None:
+        self.send_kill()
         await self.exited.wait()
 
     def describe_exit(self) -> str:

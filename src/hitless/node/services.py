@@ -42,8 +42,8 @@ class Services:
         return {name: supervisor.release.name for name, supervisor in self.supervisors.items()}
 
     async def get_statuses(self) -> tuple[ProcessStatus, ...]:
-        supervisors = list(self.supervisors.values())
-        return tuple([status for item in supervisors for status in await item.get_statuses()])
+        groups = await asyncio.gather(*(item.get_statuses() for item in self.supervisors.values()))
+        return tuple(status for group in groups for status in group)
 
     async def start(self, selection: Mapping[str, str]) -> None:
         """Adopt the processes that run, and start the others on the releases in `selection`.

@@ -23,6 +23,7 @@ QUERY_TIMEOUT_S = 15.0
 _WATCHDOG_PING_COUNT = 4
 _MAX_RESTART_DELAY_S = 5.0
 _READINESS_INTERVAL_S = 0.1
+_CLEANUP_WAIT_S = 2.0
 # A tenth of the normal CPU share: guests and requests come first, and a busy node still gets ready.
 _WARM_UP_NICE = 10
 _log = logging.getLogger(__name__)
@@ -87,6 +88,7 @@ class ProcessSupervisor:
         self._name = name
         self._successor: ServiceProcess | None = None
         self._retirements = PendingRetirements(config, name)
+        self._cleanup: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._tasks = TaskSet()
@@ -110,6 +112,8 @@ class ProcessSupervisor:
         return next((item for item in reversed(self.processes) if item.phase == "serving"), None)
 
     async def get_statuses(self) -> list[ProcessStatus]:
+        if self._cleanup is not None and not self._cleanup.done():
+            await asyncio.wait([self._cleanup], timeout=_CLEANUP_WAIT_S)
         return [process.get_status() for process in self.processes]
 
     def is_serving(self, release: StagedRelease) -> bool:
@@ -186,8 +190,7 @@ class ProcessSupervisor:
         if predecessor is None or successor is None or method == "restart":
             if predecessor is not None:
                 await run_pre_stop_command(self.release, self._name)
-                await predecessor.stop()
-                self._retirements.discard(predecessor.record.incarnation)  # register_sole does it.
+                await predecessor.halt()
             successor = successor or await self._launch(release)
             await self._activate(successor, release, sole=True)
         elif method == "socket_pass":
@@ -196,8 +199,16 @@ class ProcessSupervisor:
         else:
             duration_ms = await self._hand_off(predecessor, successor)
         self.release = release
-        await self._retire_exited()
+        if predecessor is not None:
+            self._cleanup = self._tasks.spawn(self._clean_up(predecessor, method == "restart"))
         return duration_ms
+
+    async def _clean_up(self, predecessor: ServiceProcess, is_deregistered: bool) -> None:
+        """Runs beside the checks that follow a switch. A status waits for it."""
+        await predecessor.exited.wait()
+        if is_deregistered:
+            self._retirements.discard(predecessor.record.incarnation)
+        await self._retire_exited()
 
     async def _hand_off(self, predecessor: ServiceProcess, successor: ServiceProcess) -> float:
         timeout_s = successor.record.component.start_timeout_s
@@ -297,7 +308,8 @@ class ProcessSupervisor:
                 continue
             async with self._lock:
                 pass  # A running switch retires its own predecessor.
-            self._tasks.spawn(self._retire_exited())
+            if self._cleanup is None or self._cleanup.done():
+                self._tasks.spawn(self._retire_exited())
             if not await wait_for_event(self._changed, _MAX_RESTART_DELAY_S):
                 restart_delay_s = 0.0
 

@@ -13,6 +13,7 @@ from typing import Literal
 
 from hitless.orchestrator import gates, records
 from hitless.orchestrator.actions import NodeActions
+from hitless.orchestrator.calls import run_concurrently
 from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker
@@ -87,11 +88,16 @@ class NodeMaintenance:
 
     async def _change(self, *, is_adopted: bool) -> None:
         context, target = self._context, self._context.transition.target
-        cordoned_host = await self._cordon(is_adopted=is_adopted)
-        if self._start.runs_guests and not await self.actions.has_any_started():
-            await self._evacuate(cordoned_host)
-        if self.actions.is_first_action_unsent:
-            await self._require_reachable()
+        blockers: tuple[Blocker, ...] | None
+        if self._scope or context.environment.hooks:  # A drain or a hook can take long.
+            await self._isolate(is_adopted=is_adopted)
+            blockers = await self._check_reachable()
+        else:
+            _, blockers = await run_concurrently(
+                self._isolate(is_adopted=is_adopted), self._check_reachable()
+            )
+        if blockers:
+            raise _AbandonedError(*blockers)
         if self._start.strategy == "reboot":
             if not self._maintenance.has_actions:
                 await self.actions.prepare_reboot()
@@ -100,6 +106,11 @@ class NodeMaintenance:
         else:
             await self._apply("switch", target)
         await self._pass_gate(target)
+
+    async def _isolate(self, *, is_adopted: bool) -> None:
+        cordoned_host = await self._cordon(is_adopted=is_adopted)
+        if self._start.runs_guests and not await self.actions.has_any_started():
+            await self._evacuate(cordoned_host)
 
     async def _cordon(self, *, is_adopted: bool) -> Host | None:
         context, scope = self._context, self._scope
@@ -137,12 +148,14 @@ class NodeMaintenance:
             raise _AbandonedError
         await context.drain_support.wait_until_running()
 
-    async def _require_reachable(self) -> None:
+    async def _check_reachable(self) -> tuple[Blocker, ...]:
         """Once an action is sent, a silent node has to stay in maintenance and hold its slot."""
         try:
-            await self.actions.call(lambda: self._context.nodes.get_status(self._node))
+            if self.actions.is_first_action_unsent:
+                await self.actions.call(lambda: self._context.nodes.get_status(self._node))
         except BlockedError as error:
-            raise _AbandonedError(*error.blockers) from None
+            return error.blockers
+        return ()
 
     async def _install(self, bundle: Bundle, *, needs_reboot: bool) -> None:
         is_new = bundle is self._context.transition.new

@@ -1,7 +1,7 @@
 """What a supervised service implements. `hitless.protocol.supervised.run_service` drives it.
 
     first start   prepare, register(sole), start
-    restart       successor: prepare ... predecessor: stop, exit. successor: register(sole), start
+    restart       successor: prepare ... predecessor: stop, killed. successor: register(sole), start
     socket_pass   successor: prepare ... register, start. predecessor: stop, exit
     handoff       successor: prepare ... register. Then, concurrently:
                     predecessor: export_state, then release_state, or resume after an abort
@@ -54,7 +54,7 @@ class Service(Protocol):
         """Warm up beside a running predecessor, with no effect that anyone can notice."""
 
     async def register(self, *, sole: bool) -> None:
-        """Join the member registry. `sole`: every earlier process of this component has exited.
+        """Join the member registry. `sole`: every earlier process of this component has ended.
 
         With `sole`, a service that guests depend on may return at once and register later.
         """
@@ -63,7 +63,10 @@ class Service(Protocol):
         """Adopt whatever is running and begin to serve. Returning means ready."""
 
     async def stop(self) -> None:
-        """Finish the work in flight and leave everything running. The process then exits."""
+        """Finish the work in flight and leave everything running. The process then exits.
+
+        A successor may start as soon as this returns, so no thread may have an effect afterwards.
+        """
 
     async def retire_peer(self, incarnation: str) -> None:
         """Deregister another process of this component, whose exit the node agent confirmed."""

@@ -152,6 +152,8 @@ class _Runner:
                     await self._service.stop()
                 except Exception:
                     _log.exception("stop failed")
+                else:
+                    self._send(Reply(command.command_id, serving=False))
                 os._exit(0)  # Skips the interpreter's teardown, which a successor would wait for.
             case "quiesce":
                 self._quiesced = True

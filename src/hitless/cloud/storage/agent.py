@@ -59,8 +59,8 @@ class StorageAgent(AgentBase):
         )
 
     async def stop(self) -> None:
-        """Interrupting a save is safe: its request is unanswered, and is repeated."""
         self.listener.close()
+        await self._save_lock.acquire()  # Never released, so no save follows the successor's load.
         await self.tasks.cancel()
 
     async def answer_query(self, name: str, argument: bytes) -> bytes:

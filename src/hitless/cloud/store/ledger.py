@@ -29,7 +29,7 @@ GUEST_JSON = """json_build_object(
     'dirty_mib_per_s', g.dirty_mib_per_s, 'working_set_mib', g.working_set_mib)"""
 
 # For a planner, a guest stays on the source until its migration has finished.
-_HOSTS_SQL = f"""
+HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
     'claimed_mib', (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE host = n.name)
@@ -113,7 +113,7 @@ async def load_hosts(
 ) -> list[Host]:
     """Return the hosts in `names`, listing only the guests in `group_ids`. None means all."""
     arguments = [None if items is None else list(items) for items in (names, group_ids)]
-    return [_host_decoder.decode(row[0]) for row in await connection.fetch(_HOSTS_SQL, *arguments)]
+    return [_host_decoder.decode(row[0]) for row in await connection.fetch(HOSTS_SQL, *arguments)]
 
 
 class Capacity:

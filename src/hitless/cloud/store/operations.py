@@ -29,7 +29,12 @@ class Move(Protocol):
     def destination(self) -> str: ...
 
 
-_SET_CORDON_SQL = f"SELECT set_cordon({ledger.LEDGER_LOCK_KEY}, $1, $2, $3, $4)"
+SET_CORDON_SQL = f"SELECT set_cordon({ledger.LEDGER_LOCK_KEY}, $1, $2, $3, $4)"
+# Takes the parameters of HOSTS_SQL, and the cordon's owner. The statement's snapshot predates the
+# ledger's lock, so its description of the host holds only if the revision has not changed since.
+CORDON_AND_DESCRIBE_SQL = f"""
+SELECT json_build_array(
+    set_cordon({ledger.LEDGER_LOCK_KEY}, ($1::text[])[1], $3, true, NULL), ({ledger.HOSTS_SQL}))"""
 
 _MOVABLE_GUESTS_SQL = f"""
 SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
@@ -58,13 +63,21 @@ SELECT id FROM released"""
 
 
 async def cordon(connection: Connection, node: str, owner: str) -> None:
-    await connection.execute(_SET_CORDON_SQL, node, owner, True, None)
+    await connection.execute(SET_CORDON_SQL, node, owner, True, None)
 
 
 async def uncordon(
     connection: Connection, node: str, owner: str, *, preferred: bool | None = None
 ) -> None:
-    await connection.execute(_SET_CORDON_SQL, node, owner, False, preferred)
+    await connection.execute(SET_CORDON_SQL, node, owner, False, preferred)
+
+
+def decode_cordoned_host(content: str, owner: str) -> Host | None:
+    """Return the host after CORDON_AND_DESCRIBE_SQL, or None unless only that has changed it."""
+    revision, host = msgspec.json.decode(content, type=tuple[int | None, Host | None])
+    if host is None or owner in host.cordons or revision != host.revision + 1:
+        return None
+    return msgspec.structs.replace(host, cordons=(*host.cordons, owner), revision=revision)
 
 
 async def set_preferred(connection: Connection, hosts: Collection[str]) -> None:
@@ -120,7 +133,7 @@ async def reserve(
         for move in new_moves:
             change.changed_hosts |= {move.source, move.destination}
     if cordon is not None:
-        await connection.execute(_SET_CORDON_SQL, cordon, owner, True, None)
+        await connection.execute(SET_CORDON_SQL, cordon, owner, True, None)
     return True
 
 

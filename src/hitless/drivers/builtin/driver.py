@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
-import ssl
 import time
-from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
+from typing import Any
 
+import asyncpg
 import httpx
 
 from hitless.cloud.store import operations
 from hitless.compat import cap
 from hitless.compat.registry import STATE_SQL
-from hitless.database.client import Connection, Database
+from hitless.database.client import BARRIER_CALL, Connection, Database
 from hitless.drivers.builtin.checks import Checks
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.drivers.builtin.patroni import Patroni
@@ -33,7 +34,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
-from hitless.rpc.tls import TlsConfig
+from hitless.rpc.tls import TlsConfig, create_anonymous_context
 
 ACKNOWLEDGEMENT_TIMEOUT_S = 8.0
 DRAIN_TIMEOUT_S = 20.0
@@ -56,7 +57,7 @@ class BuiltinDriver:
     )
 
     def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
-        context = ssl.create_default_context(cafile=tls.authority)
+        context = create_anonymous_context(tls.authority)
         context.load_cert_chain(tls.certificate, tls.key)
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
         self._database = Database(config.database)
@@ -77,8 +78,8 @@ class BuiltinDriver:
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(f"SELECT pg_advisory_xact_lock({_FENCE_LOCK})")
-            sql = "UPDATE leader_fence SET epoch = greatest(epoch, $1) RETURNING epoch"
-            _check_epoch(epoch, await connection.fetchval(sql, epoch))
+            await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
+            await _hold_fence(connection, epoch)
         self._epoch = epoch
 
     async def list_nodes(self) -> list[Node]:
@@ -118,13 +119,11 @@ class BuiltinDriver:
         await self._schema.undo(bundle, step)
 
     async def cordon(self, node: str, owner: str) -> Host | None:
-        async with self._change() as connection:
-            await operations.cordon(connection, node, owner)
-            return await operations.get_host(connection, node)
+        content = await self._change_once(operations.CORDON_AND_DESCRIBE_SQL, [node], None, owner)
+        return operations.decode_cordoned_host(content, owner)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        async with self._change() as connection:
-            await operations.uncordon(connection, node, owner, preferred=preferred)
+        await self._change_once(operations.SET_CORDON_SQL, node, owner, False, preferred)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
         async with self._change() as connection:
@@ -206,9 +205,17 @@ class BuiltinDriver:
     async def _change(self) -> AsyncIterator[Connection]:
         """A transaction that cannot commit after a newer leader's `fence` has returned."""
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
-            sql = f"SELECT hold_leader_fence({_FENCE_LOCK})"
-            _check_epoch(self._epoch, await connection.fetchval(sql))
+            await _hold_fence(connection, self._epoch)
             yield connection
+
+    async def _change_once(self, sql: str, *arguments: object) -> Any:
+        """Like `_change`, in one round trip. Return the single value that `sql` selects."""
+        fence = f"hold_leader_fence({_FENCE_LOCK}, ${len(arguments) + 1})"
+        with _convert_stale_epoch():
+            [(value, _)] = await self._database.execute_with_barrier(
+                f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", *arguments, self._epoch
+            )
+        return value
 
     @contextlib.asynccontextmanager
     async def _change_version(self, member_reason: PauseReason) -> AsyncIterator[Connection]:
@@ -259,6 +266,14 @@ class BuiltinDriver:
         return self._roles.get(node, "")
 
 
-def _check_epoch(epoch: int, newest_epoch: int) -> None:
-    if epoch != newest_epoch:
-        raise StaleEpochError(f"epoch {epoch} is not the cloud's current epoch {newest_epoch}")
+@contextlib.contextmanager
+def _convert_stale_epoch() -> Iterator[None]:
+    try:
+        yield
+    except asyncpg.AssertError as error:
+        raise StaleEpochError(str(error)) from None
+
+
+async def _hold_fence(connection: Connection, epoch: int) -> None:
+    with _convert_stale_epoch():
+        await connection.execute(f"SELECT hold_leader_fence({_FENCE_LOCK}, $1)", epoch)

@@ -155,9 +155,10 @@ END $$;
 
 -- One round trip, since each host's maintenance waits for it twice. A network or control node learns
 -- of its drain through a new route revision, and reports that revision once its traffic has left.
+-- Returns the new ledger revision, or NULL if nothing was to change.
 CREATE FUNCTION set_cordon(
     ledger_lock_key bigint, node_name text, owner text, cordoned boolean, new_preferred boolean
-) RETURNS void LANGUAGE plpgsql AS $$
+) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     carries_traffic boolean;
     new_cordons text[];
@@ -176,12 +177,13 @@ BEGIN
             WHEN new_cordons <> '{}' THEN coalesce(drain_route_revision, route_revision) END
         WHERE name = node_name;
     ELSIF new_preferred IS NULL THEN
-        RETURN;
+        RETURN NULL;
     END IF;
     UPDATE node_state SET preferred = new_preferred
     WHERE name = node_name AND preferred <> new_preferred;
     PERFORM advance_revisions(
         CASE WHEN carries_traffic THEN ARRAY[node_name] END, ARRAY[node_name]);
+    RETURN (SELECT ledger_revision FROM node_state WHERE name = node_name);
 END $$;
 
 CREATE FUNCTION record_node_change() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -1,0 +1,69 @@
+import asyncio
+
+import pytest
+
+from hitless.cloud.store import operations
+from hitless.drivers.builtin.config import BuiltinConfig
+from hitless.drivers.builtin.driver import BuiltinDriver
+from hitless.protocol.node_api import StaleEpochError
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def create_driver(cloud, database_config):
+    drivers = []
+
+    async def create_fenced_driver(epoch):
+        config = BuiltinConfig("builtin", database_config, "https://127.0.0.1:1/unused")
+        drivers.append(BuiltinDriver(config, None, cloud.issue_certificate("a", "orchestrator")))
+        await drivers[-1].fence(epoch)
+        return drivers[-1]
+
+    await cloud.add_node("host-0")
+    yield create_fenced_driver
+    for driver in drivers:
+        await driver.close()
+
+
+async def test_cordon_returns_the_current_host(cloud, create_driver):
+    driver = await create_driver(1)
+    await cloud.create_server()
+    await cloud.schedule_guests()
+
+    host = await driver.cordon("host-0", "upgrade")
+
+    assert host == await driver.get_host("host-0")
+    assert (host.cordons, len(host.guests)) == (("upgrade",), 1)
+    await driver.uncordon("host-0", "upgrade", preferred=True)
+    host = await driver.get_host("host-0")
+    assert (host.cordons, host.preferred) == ((), True)
+    assert await driver.cordon("unknown", "upgrade") is None
+
+
+async def test_cordon_returns_no_host_that_changed_while_it_waited(cloud, create_driver):
+    driver = await create_driver(1)
+    async with cloud.database.transaction() as connection:
+        await operations.set_preferred(connection, ["host-0"])
+        cordon = asyncio.create_task(driver.cordon("host-0", "upgrade"))
+        await wait_until(lambda: cloud.database.fetch("SELECT FROM pg_locks WHERE NOT granted"))
+
+    assert await cordon is None
+    assert (await driver.get_host("host-0")).cordons == ("upgrade",)
+
+
+async def test_superseded_leader_has_no_effect(create_driver):
+    superseded = await create_driver(1)
+    await superseded.cordon("host-0", "upgrade")
+    leader = await create_driver(2)
+    expected_host = await leader.get_host("host-0")
+
+    for change in (
+        superseded.cordon("host-0", "operator"),
+        superseded.uncordon("host-0", "upgrade"),
+        superseded.set_preferred(["host-0"]),
+        superseded.fence(1),
+    ):
+        with pytest.raises(StaleEpochError, match="epoch 1 is not the cloud's current epoch 2"):
+            await change
+
+    assert await leader.get_host("host-0") == expected_host
