@@ -10,6 +10,7 @@ from hitless.linux import netlink
 from hitless.linux.netlink import U32, Message, Netlink, pack_attribute
 
 _TUNSETIFF = 0x400454CA
+_TUNSETPERSIST = 0x400454CB
 _TUNGETIFF = 0x800454D2
 _IFF_TUN_NO_PI = 0x1001
 _INTERFACE_REQUEST = struct.Struct("=16sH22x")
@@ -43,6 +44,11 @@ def create_tun(name: str, mtu: int, queue_length: int, device_directory: int) ->
             netlink.build_link_change(index, up=True),
         )
     return descriptor
+
+
+def bind_to_namespace(descriptor: int) -> None:
+    """Let the interface outlive its descriptors. The kernel removes namespaces in batches."""
+    fcntl.ioctl(descriptor, _TUNSETPERSIST, 1)
 
 
 def configure_default_interface(name: str, address: str) -> None:

@@ -145,6 +145,7 @@ def _create_devices(channel: socket.socket, device_directory: int, sandbox: Sand
     libc.unshare(libc.CLONE_NEWNET | libc.CLONE_NEWNS | libc.CLONE_NEWIPC)
     if sandbox.guest_mtu:
         devices.append(create_tun(GUEST_INTERFACE, sandbox.guest_mtu))
+        tun.bind_to_namespace(devices[-1])
         tun.configure_default_interface(GUEST_INTERFACE, sandbox.address)
     if sandbox.has_volume:
         devices.append(fuse.mount_file(VOLUME_PATH, get_user_id(sandbox.address), device_directory))

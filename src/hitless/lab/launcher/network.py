@@ -114,6 +114,14 @@ async def create_trunk(description: LabDescription, lab_pid: int) -> None:
     await run_program("ip", "-batch", "-", lines=[line])
 
 
+async def delete_interfaces(pid: int) -> None:
+    """Delete those of the namespace of `pid` together: each alone takes two RCU grace periods."""
+    rows = Path(f"/proc/{pid}/net/dev").read_text().splitlines()[2:]
+    names = {row.partition(":")[0].strip() for row in rows} - {"lo"}
+    lines = [*(f"link set {name} group 1" for name in names), "link delete group 1"]
+    await run_program("nsenter", f"--net=/proc/{pid}/ns/net", "ip", "-batch", "-", lines=lines)
+
+
 class Fabric:
     """The router and the rack switches. It is used from the router's network namespace."""
 

@@ -27,7 +27,7 @@ from hitless.lab.launcher.commands import (
     open_descriptor,
 )
 from hitless.lab.launcher.control import ControlRequest
-from hitless.lab.launcher.network import Fabric
+from hitless.lab.launcher.network import Fabric, delete_interfaces
 from hitless.linux import libc
 from hitless.rpc.tasks import TaskSet, wait_for_descriptor
 
@@ -65,6 +65,9 @@ class Supervisor:
         async def kill_node(node: LabNode) -> None:
             if boot := self._boots.get(node.name):
                 boot.powered = False
+                if node.host:
+                    with contextlib.suppress(LabError, OSError):  # Only saves time.
+                        await delete_interfaces(boot.process.pid)
                 boot.process.kill()
                 await boot.watcher
 
