@@ -20,7 +20,14 @@ _MODULES = (
     *("virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci"),
     *("virtio_blk", "failover", "net_failover", "virtio_net", "qemu_fw_cfg"),
 )
-_KERNEL_ARGUMENTS = "quiet panic=-1 ipv6.disable=1 cryptomgr.notests no_timer_check"
+_KERNEL_ARGUMENTS = (
+    "quiet panic=-1 ipv6.disable=1 cryptomgr.notests no_timer_check"
+    # A delayed watchdog would replace the TSC with the HPET, of which each read is device I/O.
+    " tsc=reliable nowatchdog"
+    # Less code for each packet and disk request, which a new QEMU process must translate again.
+    " mitigations=off audit=0 psi=0 cgroup_disable=memory,cpu,io lsm=capability preempt=none"
+    " init_on_alloc=0 randomize_kstack_offset=0 hardened_usercopy=off noautogroup"
+)
 _CPU_MODEL = "qemu64,+rdrand"  # Without a source of entropy, mke2fs waits for 4 s.
 _KVM_BOOT_TIMEOUT_S = 3
 
