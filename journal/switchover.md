@@ -23,7 +23,7 @@ All runs are of `reboot-all.toml` (30 requests/s, about 60 s) on virtual machine
    control node. Any other outage is still refused at once, as A1 requires. It was not run without
    change 1, whose outage would exceed both this time and the proxies' connections.
 3. **etcd is killed instead of shut down**, after it has handed over its leadership. With the first two
-   changes, one run of two still failed, at 98.9%. The rebooting node's etcd had answered a lease
+   changes, one run of three still failed, at 98.9%. The rebooting node's etcd had answered a lease
    renewal with `transport: missing content-type field`; Patroni takes an error reply for a lost lock,
    and demoted the new primary for 3 s. After a refused connection it tries the next member.
 
