@@ -11,7 +11,6 @@ import itertools
 import logging
 import socket
 import ssl
-import threading
 from collections.abc import Awaitable, Callable
 from typing import cast
 
@@ -54,17 +53,7 @@ Handler = Callable[["Peer", Frame], Awaitable[bytes]]
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
 
 
-class _ReceiveBuffer(threading.local):
-    """Shared by a thread's connections. Without it, each read maps and unmaps 256 KiB."""
-
-    def __init__(self) -> None:
-        self.view = memoryview(bytearray(64 << 10))
-
-
-_receive_buffer = _ReceiveBuffer()
-
-
-class Peer(asyncio.BufferedProtocol):
+class Peer(asyncio.Protocol):
     """One connection. Requests run concurrently, and continue if their caller disconnects."""
 
     def __init__(self, handler: Handler | None = None, peers: set["Peer"] | None = None) -> None:
@@ -122,12 +111,9 @@ class Peer(asyncio.BufferedProtocol):
             if not future.done():
                 future.set_result(None)
 
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return _receive_buffer.view
-
-    def buffer_updated(self, nbytes: int) -> None:
+    def data_received(self, data: bytes) -> None:
         buffer = self._buffer
-        buffer += _receive_buffer.view[:nbytes]
+        buffer += data
         while len(buffer) >= _HEADER_BYTES:
             end = _HEADER_BYTES + int.from_bytes(buffer[:_HEADER_BYTES])
             if end > MAX_FRAME_BYTES:
