@@ -23,7 +23,7 @@ from hitless.compat.membership import (
     VersionState,
 )
 from hitless.database.client import BARRIER_CALL, Connection, Database
-from hitless.rpc.tasks import Signal, TaskSet, wait_for_event
+from hitless.rpc.tasks import TaskSet, wait_for_event
 
 REGISTRY_LOCK = 0x6869_746C
 VERSION_CHANNEL = "version_state"
@@ -31,6 +31,7 @@ STATE_SQL = "SELECT epoch, cap, floor, contracted FROM version_state"
 _FLUSH_INTERVAL_S = 0.5
 _MIN_FLUSH_INTERVAL_S = 0.02
 _MAX_STATE_AGE_S = 3.0
+_REPLY_SLOT_S = 0.02  # Heartbeats that are due in one slot share a timer and a wake-up.
 
 _REGISTER_SQL = f"""
 SELECT *, {BARRIER_CALL} FROM register_member({REGISTRY_LOCK}, $1, $2::text::jsonb, $3, $4, $5)"""
@@ -97,7 +98,7 @@ class Registry:
         self._database = database
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()
-        self._state_changed = Signal()
+        self._reply_slots: dict[int, asyncio.Event] = {}
         self._received: dict[str, int] = {}
         self._unregistered: set[str] = set()
         self._fenced: set[str] = set()
@@ -134,7 +135,7 @@ class Registry:
             self._acknowledged_epochs[incarnation] = epoch
             self._flush_requested.set()
         if self._state is None or self._state.epoch <= heartbeat.known_epoch:
-            await self._state_changed.wait(HEARTBEAT_INTERVAL_S)
+            await self._get_reply_slot().wait()
         if self._state is None or time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S / 2)
             raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
@@ -144,6 +145,15 @@ class Registry:
             self._unregistered.discard(incarnation)
             return HeartbeatReply(self._state, "unregistered")
         return HeartbeatReply(self._state, "registered")
+
+    def _get_reply_slot(self) -> asyncio.Event:
+        """Return an event that is set within `HEARTBEAT_INTERVAL_S`, or by a new version state."""
+        loop = asyncio.get_running_loop()
+        index = int((loop.time() + HEARTBEAT_INTERVAL_S) / _REPLY_SLOT_S)
+        if index not in self._reply_slots:
+            self._reply_slots[index] = asyncio.Event()
+            loop.call_at(index * _REPLY_SLOT_S, lambda: self._reply_slots.pop(index).set())
+        return self._reply_slots[index]
 
     async def _flush_heartbeats(self) -> None:
         while True:
@@ -164,4 +174,6 @@ class Registry:
         self._fenced.update(fenced)
         if (state := VersionState(*fields)) != self._state:
             self._state = state
-            self._state_changed.notify()
+            for index, slot in self._reply_slots.items():
+                slot.set()
+                self._reply_slots[index] = asyncio.Event()
