@@ -15,6 +15,7 @@ from hitless.cloud.messages import (
     WatchRoutes,
 )
 from hitless.cloud.store import operations, probes
+from hitless.cloud.store.ledger import change_ledger
 from hitless.rpc.peer import RemoteError
 from tests.support.control_plane import get_guests, report_guest
 
@@ -66,6 +67,21 @@ async def test_rules_are_applied_once_the_host_reports_their_revision(cloud):
         await host.call(ReportPorts({guest_id: reported_revision}))
         expected = {"rules": [rule], "rules_revision": 2, "rules_applied": is_applied}
         assert (await cloud.client.get(path)).json() == expected
+
+
+async def test_only_a_report_that_changes_something_waits_for_the_ledger(cloud):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host)
+    for report in (
+        ReportPorts({guest_id: 1}),
+        ReportGuests((GuestReport(guest_id, "running", 1.5, 2.0),)),
+    ):
+        async with cloud.database.transaction() as connection, change_ledger(connection):
+            change = asyncio.create_task(host.call(report))
+            assert not (await asyncio.wait([change], timeout=0.2))[0]
+        await change
+        async with cloud.database.transaction() as connection, change_ledger(connection):
+            await host.call(report)
 
 
 async def test_node_sees_and_changes_only_its_own_guests(cloud):

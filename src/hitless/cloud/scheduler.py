@@ -25,11 +25,12 @@ async def schedule_guests(database: Database) -> None:
         return
     after_key: int | None = 0
     while after_key is not None:
-        async with database.transaction() as connection, change_ledger(connection) as change:
-            hosts = await scheduling.list_responsive_hosts(change)
-            after_key = await scheduling.place_pending_guests(change, hosts, after_key)
-            await scheduling.release_deleted_resources(change, hosts)
-            await routes.mark_routed_guests(change)
+        async with database.transaction() as connection:
+            hosts = await scheduling.list_responsive_hosts(connection)  # Needs no lock.
+            async with change_ledger(connection) as change:
+                after_key = await scheduling.place_pending_guests(change, hosts, after_key)
+                await scheduling.release_deleted_resources(change, hosts)
+                await routes.mark_routed_guests(change)
 
 
 class Scheduler(ControlBase):

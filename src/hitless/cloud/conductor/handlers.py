@@ -7,7 +7,7 @@ from hitless.cloud.conductor.revisions import RevisionTracker
 from hitless.cloud.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless.cloud.store import desired_state
 from hitless.cloud.store.ledger import change_ledger
-from hitless.cloud.store.reports import Report, ReportBatch, record_reports
+from hitless.cloud.store.reports import Report, ReportBatch, is_already_recorded, record_reports
 from hitless.compat.dispatch import RequestHandlers
 from hitless.database.client import Database
 from hitless.rpc.peer import Peer, RemoteError
@@ -62,11 +62,13 @@ class AgentRequests:
         """Reports that arrive during a commit share the next transaction."""
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
         node = _authorize_node(peer, role)
-        batch, commit = self._open_batch or (ReportBatch(), None)
         try:
-            batch.add_report(node, report)
+            if await is_already_recorded(self._database, node, report):
+                return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
+        batch, commit = self._open_batch or (ReportBatch(), None)
+        batch.add_report(node, report)
         if commit is None:
             commit = asyncio.create_task(self._commit_batch(batch))
             self._open_batch = (batch, commit)

@@ -9,6 +9,7 @@ import asyncpg
 from hitless.cloud.messages import GuestReport, ReportGuests, ReportPorts, ReportRoutes
 from hitless.cloud.store import ledger, migrations, routes
 from hitless.cloud.store.ledger import LedgerChange
+from hitless.database.client import Database
 
 _GUEST_STATES_SQL = """
 UPDATE guests g SET state = r.state
@@ -49,6 +50,17 @@ _APPLIED_ROUTES_SQL = """
 UPDATE node_state SET applied_route_revision = $2 FROM route_clock
 WHERE name = $1 AND applied_route_revision < $2 AND $2 <= route_clock.revision
 RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
+
+_CHANGES_GUESTS_SQL = """
+SELECT FROM guests g
+JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, rate, size) USING (id)
+WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
+    AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
+
+_CHANGES_RULES_SQL = """
+SELECT FROM guests JOIN unnest($2::uuid[], $3::bigint[]) r (id, revision) USING (id)
+WHERE (host = $1 AND revision > applied_rules_revision)
+   OR (spare_host = $1 AND revision > spare_applied_rules_revision) LIMIT 1"""
 
 Report = ReportGuests | ReportPorts | ReportRoutes
 
@@ -92,6 +104,31 @@ def _parse_guest_id(report: GuestReport) -> uuid.UUID:
     if migration is not None and "\0" in migration.migration_id:
         raise ValueError(f"migration_id {migration.migration_id!r} contains NUL")
     return uuid.UUID(report.guest_id)
+
+
+async def is_already_recorded(database: Database, node: str, report: Report) -> bool:
+    """Recognize a restarted agent's first report without the ledger's lock, which uncordons need.
+
+    Raises ValueError for an invalid `report`.
+    """
+    batch = ReportBatch()
+    batch.add_report(node, report)
+    rows: list[tuple[object, ...]]
+    if batch.applied_rules:
+        sql, rows = _CHANGES_RULES_SQL, [row[1:] for row in batch.applied_rules]
+    elif (
+        batch.guests
+        and not (batch.migrations or batch.erased_volumes)
+        and all(guest.state == "running" for guest in batch.guests.values())
+    ):
+        sql = _CHANGES_GUESTS_SQL
+        rows = [
+            (guest_id, guest.state, guest.dirty_mib_per_s, guest.working_set_mib)
+            for (_, guest_id), guest in batch.guests.items()
+        ]
+    else:
+        return False
+    return not await database.fetch(sql, node, *map(list, zip(*rows, strict=True)))
 
 
 async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:

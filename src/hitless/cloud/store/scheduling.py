@@ -4,6 +4,7 @@ import msgspec
 
 from hitless.cloud.store import ledger, routes
 from hitless.cloud.store.ledger import LedgerChange
+from hitless.database.client import Connection
 from hitless.placement.model import Guest
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
@@ -42,8 +43,8 @@ WHERE id IN (SELECT id FROM {_UNASSIGNED_VOLUMES} LIMIT {BATCH_SIZE}) RETURNING 
 _guest_decoder = msgspec.json.Decoder(Guest)
 
 
-async def list_responsive_hosts(change: LedgerChange) -> list[str]:
-    return [row["name"] for row in await change.connection.fetch(_RESPONSIVE_HOSTS_SQL)]
+async def list_responsive_hosts(connection: Connection) -> list[str]:
+    return [row["name"] for row in await connection.fetch(_RESPONSIVE_HOSTS_SQL)]
 
 
 async def place_pending_guests(
