@@ -9,6 +9,7 @@ from hitless.cloud.api import access, draining, resources
 from hitless.cloud.store import operations
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
 from hitless.rpc.peer import split_address
+from tests.support.control_plane import get_tenant_token
 from tests.support.waiting import wait_until
 
 
@@ -197,12 +198,12 @@ async def test_only_database_failures_are_retryable(cloud, monkeypatch, error, e
         raise error
 
     with monkeypatch.context() as patch:
-        patch.setattr(cloud.api.database, "execute", fail_statement)
+        patch.setattr(cloud.api.database, "execute_with_barrier", fail_statement)
         assert get_error(await cloud.client.post("/v1/groups", json={})) == expected
 
 
 async def test_write_with_an_unconfirmed_commit_is_resolved_by_its_key(cloud, monkeypatch):
-    execute = cloud.api.database.execute
+    execute = cloud.api.database.execute_with_barrier
 
     async def lose_confirmation(sql, *arguments):
         rows = await execute(sql, *arguments)
@@ -210,7 +211,7 @@ async def test_write_with_an_unconfirmed_commit_is_resolved_by_its_key(cloud, mo
             raise OutcomeUnknownError("the primary was demoted")
         return rows
 
-    monkeypatch.setattr(cloud.api.database, "execute", lose_confirmation)
+    monkeypatch.setattr(cloud.api.database, "execute_with_barrier", lose_confirmation)
     assert (await cloud.client.post("/v1/groups", json={})).status_code == 201
     assert (await cloud.database.fetch("SELECT count(*) FROM groups"))[0][0] == 1
 
@@ -283,3 +284,14 @@ async def test_requests_wait_only_for_a_planned_switchover(
 
     statuses = [response.status_code for response in await responses]
     assert statuses == ([200, 201] if outage == "planned" else [503, 503])
+
+
+async def test_replaced_token_expires_although_tokens_are_reloaded(cloud, monkeypatch):
+    monkeypatch.setattr(access, "TOKEN_CACHE_S", 0.2)
+    api = await cloud.start_api(1)
+    previous, current = (cloud.create_client(api, t) for t in (get_tenant_token("alice"), "n" * 20))
+    assert (await previous.get("/v1/servers")).status_code == 200
+    (await cloud.admin.put("/admin/tenants/alice", json={"token": "n" * 20})).raise_for_status()
+    assert (await current.get("/v1/servers")).status_code == 200
+    await asyncio.sleep(0.2)
+    assert (await previous.get("/v1/servers")).status_code == 401

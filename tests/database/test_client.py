@@ -42,6 +42,30 @@ async def test_read_without_a_quorum_is_refused(server, database):
         await database.fetch("TABLE items")
 
 
+@pytest.mark.parametrize("key", [1, 2])
+async def test_single_value_needs_a_quorum_with_its_own_or_a_shared_barrier(server, database, key):
+    await database.execute("INSERT INTO items VALUES (1)")
+
+    def read_concurrently():
+        sql = "SELECT key FROM items WHERE key = $1"
+        reads = (database.fetch_value(sql, key) for _ in range(8))
+        return asyncio.gather(*reads, return_exceptions=True)
+
+    await database.warm_up(8)
+    assert await read_concurrently() == [1 if key == 1 else None] * 8
+    await remove_quorum(server)
+    assert all(isinstance(item, DatabaseUnavailableError) for item in await read_concurrently())
+
+
+async def test_warm_up_prepares_a_statement_on_every_connection(database):
+    await database.warm_up(6)
+    await database.warm_up_statement("SELECT key FROM items WHERE key = $1", 0)
+    await database.warm_up_statement("SELECT absent_column FROM items")
+    sql = "SELECT pg_backend_pid(), count(*) FROM pg_prepared_statements WHERE statement LIKE $1"
+    results = await asyncio.gather(*(database.fetch(sql, "SELECT key %") for _ in range(6)))
+    assert list(dict(tuple(row) for [row] in results).values()) == [1] * 6
+
+
 async def test_callers_do_not_wait_for_each_discovery_of_an_outage(server, database):
     await remove_quorum(server)
     for _ in range(2):  # The first call loses the primary, and the second finds no other.

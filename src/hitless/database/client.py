@@ -33,6 +33,8 @@ BARRIER_TIMEOUT_S = 2.0
 DISCOVERY_TIMEOUT_S = 1.5
 _OUTAGE_WAIT_S = 0.1  # From the start of a discovery that follows a failed one.
 _KEEPALIVE_INTERVAL_S = 0.5
+_WARM_CONNECTION_COUNT = 4
+_MAX_OWN_BARRIER_COUNT = 4
 BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction wait for a quorum.
 _BARRIER_SQL = f"SELECT {BARRIER_CALL}"
 _SESSION_SETTINGS = {
@@ -58,6 +60,11 @@ _SERVER_FAILURES = (
     asyncpg.IdleInTransactionSessionTimeoutError,
 )
 _LOCK_FAILURES = (asyncpg.LockNotAvailableError, asyncpg.TransactionRollbackError)
+
+
+def add_barrier(query: str) -> str:
+    """Append a column to `query` that makes it wait for a quorum, if it returns a row."""
+    return f"SELECT *, {BARRIER_CALL} FROM ({query}) result"
 
 
 def _is_failure(connection: Connection, error: Exception) -> bool:
@@ -158,6 +165,24 @@ class Database:
         """Run a read-only statement, linearizably."""
         return await self._run(sql, arguments, timeout_s, DatabaseUnavailableError)
 
+    async def fetch_value(self, sql: str, *arguments: object) -> Any:
+        """Like `fetch`, and return the first row's first column, or None without a row.
+
+        While the pool is nearly idle, the statement commits a barrier of its own, which saves a
+        round trip and the wait for a running barrier. Under load, sharing one costs less.
+        """
+        is_idle = self._primary is not None and len(self._primary.busy) < _MAX_OWN_BARRIER_COUNT
+        if is_idle:
+            sql = add_barrier(sql)
+        rows = await self._run(
+            sql,
+            arguments,
+            OPERATION_TIMEOUT_S,
+            DatabaseUnavailableError,
+            rows_are_confirmed=is_idle,
+        )
+        return rows[0][0] if rows else None
+
     async def execute(
         self, sql: str, *arguments: object, timeout_s: float = OPERATION_TIMEOUT_S
     ) -> list[asyncpg.Record]:
@@ -170,11 +195,32 @@ class Database:
             sql, arguments, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
         )
 
-    async def warm_up(self, connection_count: int | None = None) -> None:
+    async def warm_up(self, connection_count: int = _WARM_CONNECTION_COUNT) -> None:
         """Open connections ahead, so that the first requests do not wait for handshakes."""
         primary = await self._get_primary()
-        while len(primary.idle) + len(primary.busy) < (connection_count or self._config.pool_size):
+        target_count = min(connection_count, self._config.pool_size)
+
+        async def add_connection() -> None:
             primary.idle.append(await self._connect(primary.address))
+
+        while (missing_count := target_count - len(primary.idle) - len(primary.busy)) > 0:
+            # More at once could all time out on a busy machine.
+            attempts = [add_connection() for _ in range(min(missing_count, _WARM_CONNECTION_COUNT))]
+            for error in await asyncio.gather(*attempts, return_exceptions=True):
+                if error is not None:
+                    raise error
+
+    async def warm_up_statement(self, sql: str, *arguments: object) -> None:
+        """Have each idle connection prepare `sql`, which must change nothing with `arguments`."""
+        primary = await self._get_primary()
+        for connection in list(primary.idle):
+            if connection in primary.idle:
+                primary.idle.remove(connection)
+                primary.idle.append(connection)  # The pool lends its last connection.
+                async with self._acquire(OPERATION_TIMEOUT_S) as (_, acquired):
+                    # A failure costs only the time of a later preparation.
+                    with contextlib.suppress(asyncpg.PostgresError, asyncpg.InterfaceError):
+                        await acquired.fetch(sql, *arguments)
 
     def listen(self, channel: str, callback: Callable[[str], None]) -> None:
         """Call `callback` with each payload, and with "" whenever some may have been missed."""

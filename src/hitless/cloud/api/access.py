@@ -1,5 +1,7 @@
 """Authentication, and each tenant's rate limit."""
 
+import asyncio
+import contextlib
 import hashlib
 import hmac
 import time
@@ -10,6 +12,7 @@ from hitless.database.client import Database
 from hitless.rpc.rate_limit import RateLimiter
 
 TOKEN_CACHE_S = 10.0
+MAX_PRELOADED_TOKENS = 2000  # The others are read when a request needs them.
 REQUESTS_PER_S = 2000.0  # For one tenant on one process; also the size of a burst.
 
 
@@ -24,6 +27,16 @@ class AccessControl:
         self._tenants_by_token_hash: dict[bytes, tuple[str, float]] = {}  # With the expiry time.
         self._known_tenants: set[str] = set()
         self._rate_limiter = RateLimiter(REQUESTS_PER_S)
+
+    async def refresh_tokens(self) -> None:
+        """Reload tokens before they expire, since a miss doubles a request's latency."""
+        sql = "SELECT token_hash, name FROM tenants LIMIT $1"
+        while True:
+            expiry_time = time.monotonic() + TOKEN_CACHE_S
+            with contextlib.suppress(ConnectionError):
+                for token_hash, tenant in await self._database.fetch(sql, MAX_PRELOADED_TOKENS):
+                    self._tenants_by_token_hash[token_hash] = (tenant, expiry_time)
+            await asyncio.sleep(TOKEN_CACHE_S / 2)
 
     async def identify_caller(self, headers: Mapping[str, str]) -> tuple[str, bool]:
         """Return the tenant, which is empty for the administrator alone, and `is_admin`."""

@@ -27,7 +27,7 @@ _GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
 
 async def get_database_health(call: Call) -> str:
     """Check that this process reaches a database primary that has a quorum."""
-    await call.database.fetch("SELECT 1")
+    await call.database.fetch_value("SELECT 1")
     return _HEALTHY
 
 

@@ -95,7 +95,7 @@ class Application:
     ) -> None:
         self._database = database
         self._membership = membership
-        self._access = AccessControl(database, admin_token)
+        self.access = AccessControl(database, admin_token)
         self._drain = drain
         operations_by_path: dict[str, dict[str, Operation]] = collections.defaultdict(dict)
         for operation in operations:
@@ -139,7 +139,7 @@ class Application:
         tenant, is_admin = "", False
         if operation.access != "public":
             tenant, is_admin = await self._drain.retry_during_switchover(
-                lambda: self._access.identify_caller(request.headers)
+                lambda: self.access.identify_caller(request.headers)
             )
             if operation.access == "admin" and not is_admin:
                 raise ApiError("forbidden", f"{operation.path} needs the administrator's token")

@@ -14,7 +14,7 @@ import asyncpg
 
 from hitless.cloud.api.resources import NoParameters, PageQuery
 from hitless.compat.member import retry_until_answered
-from hitless.database.client import Database
+from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import OutcomeUnknownError
 
 ERROR_STATUSES = {
@@ -39,10 +39,10 @@ _RESOLUTION_TIMEOUT_S = 3.5  # Of a write with an unknown outcome; the proxy wai
 
 # The response is stored by the statement that has the effect. A repeated key violates the primary
 # key, which rolls the second effect back.
-_IDEMPOTENT_WRITE_SQL = """
-WITH {expressions}
+_IDEMPOTENT_WRITE_SQL = f"""
+WITH {{expressions}}
 INSERT INTO idempotency_keys (tenant, key, request_hash, body)
-SELECT $1::text, ${key_index}, ${hash_index}, body FROM result RETURNING body"""
+SELECT $1::text, ${{key_index}}, ${{hash_index}}, body FROM result RETURNING body, {BARRIER_CALL}"""
 _STORED_RESPONSE_SQL = (
     "SELECT request_hash, body FROM idempotency_keys WHERE tenant = $1 AND key = $2"
 )
@@ -57,6 +57,13 @@ class ApiError(Exception):
 def render_json(columns: str) -> str:
     """Return an SQL expression for the JSON object of the select list `columns`."""
     return f"(SELECT to_json(object)::text FROM (SELECT {columns}) object)"
+
+
+def render_write(expressions: str, argument_count: int) -> str:
+    """Return a statement that takes the tenant, the arguments, the key and the request's hash."""
+    return _IDEMPOTENT_WRITE_SQL.format(
+        expressions=expressions, key_index=argument_count + 2, hash_index=argument_count + 3
+    )
 
 
 @dataclasses.dataclass(slots=True)
@@ -76,10 +83,9 @@ class Call:
 
     async def read(self, sql: str, *arguments: object) -> str:
         """Return the first column of the first row."""
-        rows = await self.database.fetch(sql, self.tenant, *arguments)
-        if not rows:
+        body: str | None = await self.database.fetch_value(sql, self.tenant, *arguments)
+        if body is None:
             raise self.build_not_found_error()
-        body: str = rows[0][0]
         return body
 
     async def read_page(self, sql: str) -> str:
@@ -96,9 +102,7 @@ class Call:
         The last one is named `result`. It has the column `body`, and a row exactly if the write
         took effect; without one, the error is `not_found`.
         """
-        sql = _IDEMPOTENT_WRITE_SQL.format(
-            expressions=expressions, key_index=len(arguments) + 2, hash_index=len(arguments) + 3
-        )
+        sql = render_write(expressions, len(arguments))
         deadline = asyncio.get_running_loop().time() + _RESOLUTION_TIMEOUT_S
         try:
             return await self._write_once(sql, arguments)
@@ -112,7 +116,7 @@ class Call:
     async def _write_once(self, sql: str, arguments: tuple[object, ...]) -> str:
         refusal = self.build_not_found_error()
         try:
-            rows = await self.database.execute(
+            rows = await self.database.execute_with_barrier(
                 sql, self.tenant, *arguments, self.idempotency_key, self.request_hash
             )
         except asyncpg.UniqueViolationError:  # Of the key, or two creates drew the last address.

@@ -9,11 +9,11 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from hitless.cloud.api import resources
-from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
+from hitless.cloud.api.operation import ApiError, Call, Operation, render_json, render_write
 from hitless.cloud.api.rows import RowFormat
 from hitless.cloud.config import NetworkConfig
 from hitless.cloud.store.ledger import SCHEDULER_CHANNEL
-from hitless.database.client import Database
+from hitless.database.client import Database, add_barrier
 
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
@@ -124,6 +124,17 @@ class Servers:
             Operation("GET", f"{path}/rules", get_rules, rule_set),
             Operation("PUT", f"{path}/rules", replace_rules, rule_set, 200, resources.RulesUpdate),
         ]
+
+    async def warm_up(self, database: Database, cap: int) -> None:
+        """Prepare the frequent statements. They match no row, as no tenant has an empty name."""
+        if (statements := self._statements.get(cap)) is None:
+            return  # This release will be refused registration.
+        server_id = uuid.UUID(int=0)
+        await database.warm_up_statement(add_barrier(statements.get), "", server_id)
+        await database.warm_up_statement(statements.list, "", server_id, 1)
+        arguments = (server_id, None, None, None)
+        update_sql = render_write(statements.update, len(arguments))
+        await database.warm_up_statement(update_sql, "", *arguments, "", b"")
 
     async def notify_schedulers(self, database: Database) -> None:
         """Transactions with a NOTIFY commit one at a time, so creates share a separate one."""

@@ -1,5 +1,6 @@
 """The API process."""
 
+import contextlib
 import gc
 import ssl
 from collections.abc import Mapping, Sequence
@@ -41,10 +42,19 @@ class Api(ControlBase):
         application = Application(
             operations, self.database, self.membership, admin_token, self._drain
         )
+        self._access = application.access
         tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls_context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
         tls_context.load_cert_chain(self.config.tls.certificate, self.config.tls.key)
         self._server = HttpServer(application.router, tls_context)
+
+    async def prepare(self) -> None:
+        await super().prepare()
+        self.tasks.spawn(self._access.refresh_tokens())
+        await self.membership.state_known.wait()
+        with contextlib.suppress(ConnectionError):
+            await self.database.warm_up(self.control.database.pool_size)
+            await self._servers.warm_up(self.database, self.membership.state.cap)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.

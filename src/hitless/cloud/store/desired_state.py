@@ -83,11 +83,11 @@ async def load_revisions(database: Database) -> dict[str, int]:
 
 
 async def load_host_state(database: Database, host: str) -> HostState:
-    return msgspec.json.decode((await database.fetch(_HOST_STATE_SQL, host))[0][0], type=HostState)
+    return msgspec.json.decode(await database.fetch_value(_HOST_STATE_SQL, host), type=HostState)
 
 
 async def load_port_state(database: Database, host: str) -> PortState:
-    return msgspec.json.decode((await database.fetch(_PORT_STATE_SQL, host))[0][0], type=PortState)
+    return msgspec.json.decode(await database.fetch_value(_PORT_STATE_SQL, host), type=PortState)
 
 
 async def load_route_state(database: Database, node: str, after_revision: int) -> RouteState:

@@ -49,6 +49,9 @@ class RecordingClient:
         self._tokens[""] = description.admin_token
         self._state_indexes: dict[ServerState, int] = {}
 
+    async def open_connections(self, connection_count: int) -> None:
+        await self._http.open_connections(connection_count)
+
     async def send(
         self, call: ApiCall, method: str, path: str, body: object = None, key: str = ""
     ) -> bytes | None:

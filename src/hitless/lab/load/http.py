@@ -105,6 +105,12 @@ class HttpClient:
             self._busy_count -= 1
             self._release_connection(connection)
 
+    async def open_connections(self, connection_count: int) -> None:
+        """Connect ahead, so that the first requests do not wait for handshakes."""
+        for _ in range(min(connection_count, MAX_CONNECTION_COUNT)):
+            self._handshake_count += 1
+            await self._open_connection()
+
     def _take_idle_connection(self) -> _Connection | None:
         while self._idle:
             connection = self._idle.popleft()  # In rotation, so that no key sticks to one server.

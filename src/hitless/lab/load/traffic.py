@@ -36,6 +36,7 @@ FOLLOW_UP_RATIO = 0.2  # Of requests that go to the key written last, for concur
 REPLAY_RATIO = 0.02  # Of updates that are sent again with their key after they have succeeded.
 DELETED_KEY_RETENTION_S = 2  # A deleted server keeps receiving requests for this long.
 FEATURE_PROBE_INTERVAL_S = 0.1
+EXPECTED_MAX_LATENCY_S = 0.1  # Sizes the initial pool of connections, which grows on demand.
 MAX_OUTSTANDING_COUNT = 100_000
 
 
@@ -83,6 +84,7 @@ class ApiTraffic:
             self._history.initial_states += states
             for state in states:
                 self._add_key(tenant, state.id)
+        await self._client.open_connections(round(self._requests_per_s * EXPECTED_MAX_LATENCY_S))
         self._generators = [
             self._tasks.spawn(self._generate_requests()),
             self._tasks.spawn(self._generate_feature_probes()),
