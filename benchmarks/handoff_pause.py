@@ -82,7 +82,10 @@ async def measure(arguments):
                 Pinger(addresses[:FAST_PROBE_GUEST_COUNT], 0.001),
                 Pinger(addresses[FAST_PROBE_GUEST_COUNT : arguments.probed], 0.01),
             ]
+            started_at = time.monotonic()
             intervals = [await interrupt_host(host, arguments.crash) for _ in range(arguments.runs)]
+            sent_count = sum(pinger.sent_count for pinger in pingers)
+            sent_per_s = round(sent_count / (time.monotonic() - started_at))
             lost_count = sum([await pinger.finish() for pinger in pingers])
             writers.cancel()
             with contextlib.suppress(asyncio.CancelledError):
@@ -96,7 +99,7 @@ async def measure(arguments):
         "pause_ms": summarize(find_longest(start, end) for start, end in intervals),
         "baseline_ms": summarize(find_longest(2 * a - b - 0.05, a - 0.05) for a, b in intervals),
         "switch_ms": summarize(end - start for start, end in intervals),
-        "pings": {"sent": sum(pinger.sent_count for pinger in pingers), "lost": lost_count},
+        "pings": {"sent": sent_count, "sent_per_s": sent_per_s, "lost": lost_count},
     }
 
 

@@ -35,12 +35,15 @@ class Pinger:
         return self.sent_count - len(self.samples)
 
     async def _send(self, addresses, interval_s):
+        due_at = time.monotonic()
         for _ in range(int(MAX_DURATION_S / interval_s)):
             for address in addresses:
                 payload = PING.pack(self.sent_count, time.monotonic())
                 self.socket.sendto(payload, (address, self.port))
                 self.sent_count += 1
-            await asyncio.sleep(interval_s)
+            # The time to send a round is part of the interval. A late round is not repeated.
+            due_at = max(due_at + interval_s, time.monotonic())
+            await asyncio.sleep(due_at - time.monotonic())
 
     def _receive(self):
         with contextlib.suppress(BlockingIOError):
