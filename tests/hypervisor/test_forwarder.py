@@ -8,6 +8,7 @@ import threading
 
 import pytest
 
+from hitless.cloud.hypervisor import forwarder
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.relay import TunPath
 from tests.support.waiting import wait_until
@@ -91,3 +92,19 @@ async def test_close_ends_the_thread_and_closes_its_descriptors():
     poller.close()
     thread.join(30)
     assert not thread.is_alive() and len(os.listdir("/proc/self/fd")) <= len(descriptors)
+
+
+async def test_further_threads_start_with_more_paths_and_stop_with_the_poller(poller, monkeypatch):
+    monkeypatch.setattr(forwarder, "PATHS_PER_THREAD", 1)
+    threads = set(threading.enumerate())
+    with contextlib.ExitStack() as stack:
+        paths = [stack.enter_context(open_path(poller)) for _ in range(2)]
+        poller.start()
+        paths.append(stack.enter_context(open_path(poller)))
+        assert len(set(threading.enumerate()) - threads) == 2
+        poller.stop()
+        for _, sender, receiver in paths:
+            sender.send(b"packet")
+            assert not is_readable(receiver)
+        poller.start()
+        assert [receiver.recv(16) for _, _, receiver in paths] == [b"packet"] * 3
