@@ -8,7 +8,6 @@ import threading
 
 import pytest
 
-from hitless.cloud.hypervisor import forwarder
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.relay import TunPath
 from tests.support.waiting import wait_until
@@ -94,17 +93,13 @@ async def test_close_ends_the_thread_and_closes_its_descriptors():
     assert not thread.is_alive() and len(os.listdir("/proc/self/fd")) <= len(descriptors)
 
 
-async def test_further_threads_start_with_more_paths_and_stop_with_the_poller(poller, monkeypatch):
-    monkeypatch.setattr(forwarder, "PATHS_PER_THREAD", 1)
-    threads = set(threading.enumerate())
+async def test_backlog_of_many_paths_is_delivered_in_order(poller):
+    expected = [b"%d" % index for index in range(100)]
     with contextlib.ExitStack() as stack:
-        paths = [stack.enter_context(open_path(poller)) for _ in range(2)]
+        paths = [stack.enter_context(open_path(poller)) for _ in range(40)]
+        for _, sender, _ in paths:
+            for packet in expected:
+                sender.send(packet)
         poller.start()
-        paths.append(stack.enter_context(open_path(poller)))
-        assert len(set(threading.enumerate()) - threads) == 2
-        poller.stop()
-        for _, sender, receiver in paths:
-            sender.send(b"packet")
-            assert not is_readable(receiver)
-        poller.start()
-        assert [receiver.recv(16) for _, _, receiver in paths] == [b"packet"] * 3
+        for _, _, receiver in paths:
+            assert [receiver.recv(16) for _ in expected] == expected

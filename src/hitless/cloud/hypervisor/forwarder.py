@@ -1,9 +1,11 @@
-"""The threads that copy packets between TUN devices.
+"""The thread that copies packets between TUN devices.
 
 A wake-up finds the processor's caches cold, so its cost is proportional to the code and data that
-it touches. Each thread blocks in its own epoll set, with no timer, lock or event loop around it.
-Its time is mostly the kernel's, outside the GIL, so several threads carry more packets than one
+it touches. This thread blocks in its own epoll set, with no timer, lock or event loop around it
 (journal/data-path-cost.md).
+
+It sets `_copying` and then reads `_stop_count`; `stop` does the reverse. The GIL orders these
+accesses, so at least one of the two threads sees the other's write.
 """
 
 import contextlib
@@ -17,23 +19,17 @@ from collections.abc import Iterator
 from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY, raise_priority
 
 MAX_PACKET_BYTES = 2048
-PATHS_PER_THREAD = 100  # Two for each guest. With more, another thread starts.
-_MAX_THREAD_COUNT = 4
-_MAX_EVENTS = 32  # Few enough for the array to come from Python's small-object allocator.
+_MAX_EVENTS = 32  # A poll that returns this many indicates a backlog.
 _MAX_BURST_LENGTH = 64
 _log = logging.getLogger(__name__)
 
 
-class _ForwarderThread:
-    """Copies packets while `stop_count` is 0.
+class PacketForwarder:
+    """Starts stopped. Only the event loop's thread may call its methods."""
 
-    The thread sets `_copying` and then reads `stop_count`; the event loop does the reverse. The
-    GIL orders these accesses, so at least one of the two sees the other's write.
-    """
-
-    def __init__(self, stop_count: int) -> None:
-        self.destinations: dict[int, int] = {}  # By source descriptor.
-        self.stop_count = stop_count
+    def __init__(self) -> None:
+        self._destinations: dict[int, int] = {}  # By source descriptor.
+        self._stop_count = 1
         self._copying = self._closed = False
         self._changed = threading.Condition(threading.Lock())
         self._close_event = os.eventfd(0)
@@ -43,40 +39,59 @@ class _ForwarderThread:
         thread.start()
         raise_priority(thread.native_id or 0, FORWARDER_PRIORITY)
 
-    def wait_until_idle(self) -> None:
-        with self._changed:
-            self._changed.wait_for(lambda: not self._copying)
-
     def start(self) -> None:
         with self._changed:
-            self.stop_count -= 1
+            self._stop_count -= 1
             self._changed.notify()
 
+    def stop(self) -> None:
+        """Return once no packet is between its read and its write. Each call needs a `start`."""
+        with self._changed:
+            self._stop_count += 1
+            self._changed.wait_for(lambda: not self._copying)
+
+    @contextlib.contextmanager
+    def suspend(self) -> Iterator[None]:
+        self.stop()
+        try:
+            yield
+        finally:
+            self.start()
+
     def add_path(self, source: int, destination: int) -> None:
-        self.destinations[source] = destination
+        """`source` must not have a path."""
+        self._destinations[source] = destination
         self._epoll.register(source, select.EPOLLIN)
 
     def remove_path(self, source: int) -> None:
-        if source in self.destinations:
-            self._epoll.unregister(source)
-            del self.destinations[source]  # Last: its absence permits closing `source`.
+        """After this call the thread uses neither `source` nor its destination."""
+        if source in self._destinations:
+            with self.suspend():
+                self._forget_path(source)
 
     def close(self) -> None:
+        """End the thread, which must be stopped. It closes the epoll set."""
+        self._destinations.clear()
         with self._changed:
             self._closed = True
             os.eventfd_write(self._close_event, 1)
             self._changed.notify()
 
+    def _forget_path(self, source: int) -> None:
+        if source in self._destinations:
+            self._epoll.unregister(source)
+            del self._destinations[source]  # Last: without it, the event loop may close `source`.
+
     def _forward_packets(self) -> None:
-        poll, read, write, destinations = self._epoll.poll, os.readv, os.write, self.destinations
+        poll, read, write, destinations = self._epoll.poll, os.readv, os.write, self._destinations
         buffer = memoryview(bytearray(MAX_PACKET_BYTES))
         buffers = (buffer,)
-        while not self.stop_count or self._wait_for_start():
+        while not self._stop_count or self._wait_for_start():
             events = poll(None, _MAX_EVENTS)
             self._copying = True
             is_backlogged = len(events) == _MAX_EVENTS
             for source, mask in events:
-                if self.stop_count:
+                if self._stop_count:
                     break
                 try:
                     destination = destinations[source]
@@ -90,7 +105,7 @@ class _ForwarderThread:
                     pass
                 except OSError as error:
                     if mask & select.EPOLLERR and error.errno == errno.EBADFD:
-                        self.remove_path(source)  # The interface of `source` was deleted.
+                        self._forget_path(source)  # The interface of `source` was deleted.
                     _log.debug("no packet was forwarded from descriptor %d: %s", source, error)
             self._copying = False
         self._epoll.close()
@@ -100,58 +115,5 @@ class _ForwarderThread:
         """Return False after `close`."""
         with self._changed:
             self._changed.notify()
-            self._changed.wait_for(lambda: self._closed or not self.stop_count)
+            self._changed.wait_for(lambda: self._closed or not self._stop_count)
             return not self._closed
-
-
-class PacketForwarder:
-    """Starts stopped. Only the event loop's thread may call its methods."""
-
-    def __init__(self) -> None:
-        self._threads = [_ForwarderThread(stop_count=1)]
-
-    def start(self) -> None:
-        for thread in self._threads:
-            thread.start()
-
-    def stop(self) -> None:
-        """Return once no packet is between its read and its write."""
-        for thread in self._threads:
-            thread.stop_count += 1
-        for thread in self._threads:
-            thread.wait_until_idle()
-
-    @contextlib.contextmanager
-    def suspend_path(self, source: int) -> Iterator[None]:
-        """Stop the thread that serves `source`, if any, during the block."""
-        if (thread := self._find_thread(source)) is None:
-            yield
-            return
-        thread.stop_count += 1
-        try:
-            thread.wait_until_idle()
-            yield
-        finally:
-            thread.start()
-
-    def add_path(self, source: int, destination: int) -> None:
-        """`source` must not have a path."""
-        thread = min(self._threads, key=lambda item: len(item.destinations))
-        if len(thread.destinations) >= PATHS_PER_THREAD and len(self._threads) < _MAX_THREAD_COUNT:
-            thread = _ForwarderThread(thread.stop_count)
-            self._threads.append(thread)
-        thread.add_path(source, destination)
-
-    def remove_path(self, source: int) -> None:
-        """After this call no thread uses `source` or its destination."""
-        if (thread := self._find_thread(source)) is not None:
-            with self.suspend_path(source):
-                thread.remove_path(source)
-
-    def close(self) -> None:
-        """End the threads, which must be stopped. Each closes its epoll set."""
-        while self._threads:
-            self._threads.pop().close()
-
-    def _find_thread(self, source: int) -> _ForwarderThread | None:
-        return next((thread for thread in self._threads if source in thread.destinations), None)

@@ -1,4 +1,4 @@
-"""All guest I/O: an epoll set nested in the event loop, and the packet forwarder's threads.
+"""All guest I/O: an epoll set nested in the event loop, and the packet forwarder's thread.
 
 A handoff stops or starts the I/O of every guest with one call, and a successor fills its set while
 the predecessor still serves.

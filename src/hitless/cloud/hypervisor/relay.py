@@ -69,7 +69,7 @@ class PacketPath:
 
 
 class TunPath(PacketPath):
-    """A path between two TUN devices. While it is released, a forwarder thread serves it."""
+    """A path between two TUN devices. While it is released, the forwarder's thread serves it."""
 
     def release(self) -> None:
         self._handler = self.inject
@@ -77,5 +77,5 @@ class TunPath(PacketPath):
         self._poller.forwarder.add_path(self._source, self._destination)
 
     def drain(self) -> None:
-        with self._poller.forwarder.suspend_path(self._source):
+        with self._poller.forwarder.suspend():
             super().drain()
