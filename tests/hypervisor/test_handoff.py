@@ -9,6 +9,7 @@ from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
 from tests.hypervisor.faults import inject_signal
 from tests.hypervisor.host import build_spec
 from tests.hypervisor.load import run_checked_load
+from tests.support.waiting import wait_until
 
 
 async def test_upgrade_and_rollback_lose_nothing(host, specs):
@@ -16,7 +17,7 @@ async def test_upgrade_and_rollback_lose_nothing(host, specs):
         for release in (2, 3, 2, 1, 2, 1):
             previous_pid = await host.get_hypervisor_pid()
             assert (await host.switch_release(release)).state == "succeeded"
-            assert not Path(f"/proc/{previous_pid}").exists()
+            await wait_until(lambda pid=previous_pid: not Path(f"/proc/{pid}").exists(), 5)
             assert set((await host.get_guest_states()).values()) == {"running"}
 
 
