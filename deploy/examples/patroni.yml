@@ -70,6 +70,9 @@ postgresql:
     ssl_cert_file: /etc/patroni/node.crt
     ssl_key_file: /etc/patroni/node.key
     jit: "off"
+    # A backfill needs new segments, and filling one with zeros stalls every commit.
+    wal_init_zero: "off"
+    wal_compression: lz4
     wal_retrieve_retry_interval: 200ms
     # A client that vanishes must release its locks soon.
     tcp_keepalives_idle: 5
