@@ -21,9 +21,9 @@ from hitless.cloud.hypervisor.qemu.machines import (
     VirtualMachine,
 )
 from hitless.cloud.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
-from hitless.cloud.hypervisor.qemu.priority import boost_process
 
 _DRAIN_TIMEOUT_S = 0.01
+_DISK_IDLE_TIMEOUT_S = 0.5
 _RECEIVING_TIMEOUT_S = 8.0
 _RECEIVING_INTERVAL_S = 0.2
 _QUEUE_INDEX_MODULUS = 1 << 16
@@ -98,7 +98,12 @@ class Sender:
         }
         await monitor.execute("migrate-set-parameters", limits)
         await self._start_logging()
-        boost_process(self._machine.pid, self._machine.pidfd)  # Its set-up blocks the guest's I/O.
+        if local:
+            # QEMU stops the guest within milliseconds, and then waits for its disk requests.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._machine.volume.wait_until_idle(), _DISK_IDLE_TIMEOUT_S)
+        # The migration's set-up blocks the guest's I/O.
+        self._table.booster.boost_process(self._machine.pid, self._machine.pidfd)
         try:
             async with self._timeout:
                 with monitor.subscribe(self._handle_event):
