@@ -36,6 +36,13 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 10, `1c2a4e2` | 201–230, which had never been run | |
 | 11, `257caa0` | 1–10, 12–21, 23–29; `hold-rollback`, `hold-finalize`, `old-disk`, `reboot-all`, `failover`, `rollback`, `crash`, `straggler`, `network-agent-stopped`, the three `pause-*` | 30 (S12); 11 and 22 invalid (U4); `majority-loss` (U5) |
 | 12, `3fe1163` | 1–30; the scenarios of batch 11, `majority-loss` included; `leader-stopped` | |
+| 13, `07eaedc` | | `reboot-all` (S13); `majority-loss` (U5) |
+| 14, work in progress | 301, 302; `network-node-partitioned` twice, `network-agent-stopped`, `majority-loss` twice, `reboot-all` ten times | `reboot-all` once (S14) |
+| 15, `952a2a4` | 303–309, 311, 312, 314; `failover`, `old-disk`, both `hold-*`, `crash`, `straggler`, `leader-stopped`, `rollback`, `defective-release` | 313 failed and 310 was invalid (U6) |
+| 16, `a4cd0f6` | 315–326; the 17 named scenarios | |
+
+The named scenarios are those in `docs/guarantees.md` but for `chaos` and `machines`, with `rollback` and
+the three `pause-*`.
 
 ## Defects of the system
 
@@ -80,6 +87,10 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
   The logs show only the blocked locks; a client that stalls after a prepare reproduces them. Any
   service could stall there. After a lock timeout, a client now terminates the sessions of its user
   that have waited 1.5 s for their client inside a statement. Test: `test_stalled_clients.py`.
+- **S13. A planned move of the primary left a write's outcome unknown**, and refused requests for 3.5 s.
+  **S14. A rebooting node's etcd demoted the primary.** Both are in `switchover.md`.
+- **S15. New guests' flows stalled in a network node that was cut from the management network**, which
+  C7 had exempted. See `network-node-health.md`.
 
 ## Changes to the checks
 
@@ -99,10 +110,23 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
   chooses the same rows by key.
 - **C7.** A guest created while a network node was cut from the management network answered pings
   through the other node, and a connection through the first stalled for 11 s. Its time limits are now
-  suspended until 5 s after that fault. **This is a new exemption**, and a documented limit. The
+  suspended until 5 s after that fault. **This was a new exemption**, until C9. The
   alternative, a node that withdraws when it hears no conductor, would withdraw every network node in
   a database outage.
 - **C8.** A fault found its target powered off and never fired. Random faults now wait for it.
+- **C9. Four allowances are removed.** C7's exemption is gone. A create's 60 s start late only when its
+  host is stopped, off or partitioned, or half of the control nodes are down, and then at the fault's
+  end. A fault of a network or storage node no longer excuses a late rule change. An unfinished create
+  or migration at the end is excused only within a fault's recovery bound, not for 60 s more.
+  `reboot-all` requires 99% again.
+- **C10. G8 counted a deleted guest's 5 s until the end of the run**, which is 0.2 to 0.6 s after the
+  rules are listed, and longer under load. They now end at the listing, so this check is more lenient
+  by that time. One lab test had failed with the NAT entries of just-deleted guests. In eight short
+  upgrades of eight, the network nodes still listed such entries, up to 2.1 s after the delete; in
+  eight slow ones, none. That fits the predecessor's inactive generation, which stayed for up to 5 s
+  and now stays for 3 s. **The failure itself was not reproduced**, with either delay.
+- **C11. `majority-loss` has hosts of 64 instead of 48 MiB**, and the client repeats a refused delete for
+  120 s. See U5. The guests, load, faults and limits are the same, and a capacity pause still fails it.
 
 The checker had no check of the 5 s takeover, and now has. Random faults had no full disk, clock skew,
 storage power loss or one-way cut of a control node, rarely hit a control node, and never started
@@ -123,9 +147,9 @@ scenarios since the tag `baseline`, and the earlier ones for QEMU.
 | C4 | The pause is still required. `finalize` within a heartbeat's lifetime of a stop is no longer tested |
 | C5 | As strict. A1 still measures 30 s from the scheduled time, and A2 now knows the guest |
 | C6 | As strict. The same rows are summed, and a lost or undeleted one changes the count |
-| C7 | Too wide: it also covered a killed or stopped network agent, which the list above did not say, and faults of agents suspend nothing. That part is removed, and the defect behind it fixed (S11). **The rest is a loss of strictness that stays**, now only for guests that start 7 s or more into the partition. The docs also claimed that such a guest stays `starting`; it is `running` after 8 s |
+| C7 | Too wide: it also covered a killed or stopped network agent, which the list above did not say, and faults of agents suspend nothing. That part is removed, and the defect behind it fixed (S11). **The rest was a loss of strictness**, for guests that start 7 s or more into the partition. The docs also claimed that such a guest stays `starting`; it is `running` after 8 s |
 | C8 | As strict. A fault that never fires still makes the run invalid |
-| U1 | **Less strict**: a failing scenario was relaxed and then removed. The miss is now among the limits in `docs/guarantees.md` |
+| U1 | **Less strict**: a failing scenario was relaxed and then removed. The miss was then listed in `docs/guarantees.md` |
 | `morrow-mixed.toml` | **Lighter than first written**, with the same limits: 2 hosts in maintenance instead of 4, reboots of 1 s instead of 3 s, and its two faults moved apart |
 | `example.toml` | Hosts of 320 instead of 256 MiB. It is an example, and with 256 MiB it correctly paused for capacity |
 | The demo | **Lighter after two failures on 2 cores**: half the guests and load, and probes every 20 ms instead of 10 ms. Its limits are the same. It is no evidence for the promises; `smoke.toml` keeps the old load |
@@ -135,21 +159,13 @@ scenarios since the tag `baseline`, and the earlier ones for QEMU.
 | The Nova test also waits for `BUILD` and `DELETED` to end | As strict: the same assertions and timeout, and a server stuck in either state fails the wait |
 | The takeover check, the evidence of other machines, declared faults | Only add checks or evidence |
 
-Why C7 stays: a conductor cannot tell a partitioned network node, which forwards, from a dead one.
-Waiting without a timeout would stop every create while any network node is dead, which breaks A2 for
-a far more common fault. A real fix lets a network node pass traffic for unknown guests to a peer. It
-touches all three rule layouts, and was not tried.
+C7, U1 and the late start of A2's 60 s have since been undone (C9).
 
-One allowance older than the tag is wider than the promise. A2's 60 s should start late only when a
-fault isolates the guest's host; the checker also starts them late after a fault of a control, network
-or storage node. `docs/checker.md` lists it.
-
-## Not fixed
+## Not fixed at the time
 
 - **U1.** `reboot-control`, a copy of `reboot-all` with more load, first required 99% first-attempt
   success and then 95%, and reached 93.6%: a move of the primary refuses for up to 3.4 s, and it can
-  move twice. The copy was removed; `reboot-all` requires 75%. Rebooting the primary's node last would
-  save one move, and was not tried.
+  move twice. The copy was removed, and `reboot-all` required 75% until S13 was fixed.
 - **U2.** In seed 47 two rule changes took over 5 s, while two switches took 2.6 and 4.2 s instead of
   0.5 s. CPU starvation is likely, but was not recorded. The seed passed later, with no fix for this.
 - **U3.** See below.
@@ -159,7 +175,12 @@ or storage node. `docs/checker.md` lists it.
 - **U5.** `majority-loss` paused for 12 s with `insufficient_capacity`, which it does not list. In the
   outage the client gave up five refused deletes, and ten retried creates then arrived together: guests
   held 232 MiB, and the five other hosts have 240, less the reserve. The pause was right, and nothing
-  else was violated. The scenario has too little room for its own churn, and is unchanged.
+  else was violated. The scenario had too little room for its own churn. It recurred in batch 13, again
+  with five abandoned deletes, and led to C11.
+- **U6.** In seed 313 two guests' pings took 275 and 332 ms while their host was in maintenance. No
+  handoff was in progress: its node agent was stopped, and the switch was never sent. Seed 310 lacked
+  fast probes. The machine had 42% and 31% of its CPU time stolen by its own host during those runs,
+  against 2% idle at times. Neither seed was repeated.
 
 ## On ten machines
 

@@ -28,7 +28,8 @@ All runs are of `reboot-all.toml` (30 requests/s, about 60 s) on virtual machine
    and demoted the new primary for 3 s. After a refused connection it tries the next member.
 
 With all three, six runs of six refused none of 11,841 requests; their p99 was 1.3 to 1.5 s. That is weak
-evidence for change 3, whose defect was seen once.
+evidence for change 3, whose defect was seen once. At 200 requests/s, three runs of three met the 99%,
+with 48, 54 and 82 refusals among about 11,000 requests each.
 
 ## Not done
 
