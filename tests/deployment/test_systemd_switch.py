@@ -10,10 +10,11 @@ from hitless.linux.namespaces import enter_network_namespace
 from tests.deployment.machines import boot_machine
 from tests.node.conftest import NodeHarness
 
+# `env -i` erases /proc/PID/environ, as a service that sets its process title does.
 UNIT = """
 [Service]
 EnvironmentFile=/var/lib/hitless/units/web.env
-ExecStart=/bin/sh -c 'printf %%s "$$TEXT" >/run/web/text; exec sleep 600'
+ExecStart=/bin/sh -c 'printf %%s "$$TEXT" >/run/web/text; exec env -i sleep 600'
 RuntimeDirectory=web
 Restart=always
 """
@@ -75,6 +76,26 @@ async def test_unit_switches_both_ways_and_outlives_the_node_agent(machine, node
     assert await get_unit_process(node) == ("2", pid)
     assert (await node.client.switch(node.name, "down", "1")).state == "succeeded"
     assert machine.run_script("cat /run/web/text /run/stopped") == "first1\n2"
+
+
+async def test_unit_on_another_release_is_restarted_after_its_pre_stop_command(machine, node):
+    """The node agent dies after the unit's restart, and before it records the new selection."""
+    machine.run_script("cp /var/lib/hitless/node-state.jsonl /run/")
+    bundle = build_bundle(node, "2", "second")
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    machine.run_script(
+        "systemctl stop hitless-node; cp /run/node-state.jsonl /var/lib/hitless/\n"
+        "systemctl start hitless-node"
+    )
+    machine.wait_until_succeeds("grep first /run/web/text", 30)
+    assert (await get_unit_process(node))[0] == "1"
+    assert machine.run_script("cat /run/stopped") == "1\n1"
+
+
+async def test_node_reports_its_status_while_systemctl_fails(machine, node):
+    machine.run_script("mount --bind /bin/false /bin/systemctl")
+    status = await node.client.get_status(node.name)
+    assert (status.selected, status.processes) == ({"web": "1"}, ())
 
 
 async def test_unit_that_does_not_become_ready_is_restored(machine, node):

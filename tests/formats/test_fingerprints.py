@@ -24,6 +24,7 @@ from hitless.drivers.openstack import state as openstack_state
 from hitless.node import state as node_state
 from hitless.node.commands import CommandRecord
 from hitless.node.process import ProcessRecord
+from hitless.node.systemd import EnvironmentHeader
 from hitless.orchestrator import records
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
 from hitless.protocol.manifest import Manifest
@@ -61,6 +62,7 @@ PRODUCT_TYPES = {
     "node state 1": node_state.Header | node_state.Selection | node_state.StepRecord,
     "openstack state 1": openstack_state.State,
     "process record 1": ProcessRecord,
+    "unit environment 1": EnvironmentHeader,
     "supervision 1": tuple[
         supervision.Launch, supervision.ServiceMessage, supervision.AgentMessage
     ],

@@ -8,6 +8,9 @@ import asyncio
 import contextlib
 import logging
 from pathlib import Path
+from typing import Literal
+
+import msgspec
 
 from hitless.linux.files import write_file
 from hitless.node.commands import run_command
@@ -18,8 +21,20 @@ from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.tasks import TaskSet
 
-_RELEASE_VARIABLE = "HITLESS_RELEASE"
 _log = logging.getLogger(__name__)
+
+
+class EnvironmentHeader(msgspec.Struct, frozen=True):
+    """A comment in the environment file's first line, which tells what release the unit runs.
+
+    /proc/PID/environ cannot: a service that sets its process title, as gunicorn does, erases it.
+    """
+
+    format_version: Literal[1]
+    release: str
+    # The unit's invocation that predates this file. Every later one has read it.
+    previous_invocation_id: str
+    previous_release: str
 
 
 def _quote(value: str) -> str:
@@ -40,15 +55,12 @@ class SystemdSupervisor:
         self._tasks.spawn(self._start_selected())
 
     async def get_statuses(self) -> list[ProcessStatus]:
-        """The release comes from the running process, which an interrupted switch may predate."""
-        pid = int(await self._run_systemctl(self.release, "show", "--value", "--property=MainPID"))
+        """systemctl fails during a shutdown, when the orchestrator polls for the new boot ID."""
         try:
-            entries = Path(f"/proc/{pid}/environ").read_text(errors="replace").split("\0")
-        except OSError:
+            return await self._query_statuses()
+        except ServiceError as error:
+            _log.warning("reporting no process of %s: %s", self._name, error)
             return []
-        release = dict(entry.partition("=")[::2] for entry in entries).get(_RELEASE_VARIABLE, "")
-        phase: Phase = "serving" if self._ready else "activating"
-        return [ProcessStatus(self._name, release, f"pid-{pid}", pid, phase)]
 
     def is_serving(self, release: StagedRelease) -> bool:
         return self._ready and self.release.name == release.name
@@ -64,8 +76,7 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
-            if self._ready:
-                await run_pre_stop_command(self.release, self._name)
+            await self._run_pre_stop_command()
             try:
                 await self._run_release(release, "restart")
             except ServiceError:
@@ -80,23 +91,61 @@ class SystemdSupervisor:
     async def query(self, name: str, argument: bytes) -> bytes:
         raise ServiceError(f"{self._name} is a systemd unit and answers no query")
 
+    async def _query_statuses(self) -> list[ProcessStatus]:
+        output = await self._run_systemctl(self.release, "show", "--property=MainPID,InvocationID")
+        properties = dict(line.partition("=")[::2] for line in output.splitlines())
+        if not (pid := int(properties["MainPID"])):
+            return []
+        invocation_id = properties["InvocationID"]
+        phase: Phase = "serving" if self._ready else "activating"
+        release = self._find_release(invocation_id)
+        return [ProcessStatus(self._name, release, invocation_id, pid, phase)]
+
     async def _start_selected(self) -> None:
         async with self._lock:
             try:
-                running = {status.release for status in await self.get_statuses()}
-                verb = "start" if running <= {self.release.name} else "restart"
-                await self._run_release(self.release, verb)
+                running = {status.release for status in await self._query_statuses()}
+                if running <= {self.release.name}:
+                    await self._run_release(self.release, "start")
+                else:
+                    await self._run_pre_stop_command()
+                    await self._run_release(self.release, "restart")
             except ServiceError as error:
                 _log.error("%s", error)
 
+    async def _run_pre_stop_command(self) -> None:
+        """A unit that is not known to be ready may have traffic, but must remain replaceable."""
+        try:
+            if await self._query_statuses():
+                await run_pre_stop_command(self.release, self._name)
+        except ServiceError as error:
+            if self._ready:
+                raise
+            _log.warning("%s", error)
+
+    def _find_release(self, invocation_id: str) -> str:
+        """Return "" if the environment file is lost, or was not written by the node agent."""
+        try:
+            line = self._environment_path.read_bytes().partition(b"\n")[0]
+            header = msgspec.json.decode(line.removeprefix(b"#"), type=EnvironmentHeader)
+        except (OSError, msgspec.DecodeError):
+            return ""
+        is_previous = invocation_id == header.previous_invocation_id
+        return header.previous_release if is_previous else header.release
+
     async def _run_release(self, release: StagedRelease, verb: str) -> None:
         component = release.components[self._name]
-        environment = release.build_environment(component) | {_RELEASE_VARIABLE: release.name}
+        environment = release.build_environment(component)
         lines = "".join(f"{name}={_quote(value)}\n" for name, value in environment.items())
+        header = EnvironmentHeader(1, release.name, "", "")
+        for status in await self._query_statuses():
+            header = EnvironmentHeader(1, release.name, status.incarnation, status.release)
         self._ready = False
         try:
             self._environment_path.parent.mkdir(exist_ok=True)
-            write_file(self._environment_path, lines.encode())
+            write_file(
+                self._environment_path, b"#%b\n%b" % (msgspec.json.encode(header), lines.encode())
+            )
         except OSError as error:
             raise ServiceError(f"cannot write {self._environment_path}: {error}") from None
         # After a release that crashes at its start, the unit's start limit would refuse this.

@@ -83,7 +83,10 @@ class Move(msgspec.Struct, frozen=True):
 
 
 class Migration(msgspec.Struct, frozen=True):
-    """In the last two states both hosts have cleaned up and the spare claim is released."""
+    """In the last two states both hosts have cleaned up and the spare claim is released.
+
+    Until then the source's `Host` lists the guest.
+    """
 
     move: Move
     state: Literal["reserved", "running", "completed", "aborted"]
@@ -91,6 +94,8 @@ class Migration(msgspec.Struct, frozen=True):
     link_mib_per_s: float = 0
     reason: Literal["", "not_converging", "not_migratable", "cancelled", "failed"] = ""
     detail: str = ""
+    # The cloud is queueing or preparing it under its own timeouts, so it cannot show progress.
+    is_waiting: bool = False
 
 
 class Driver(Protocol):

@@ -91,7 +91,7 @@ class Migrations:
                     finished.append(migration)
                 elif migration.move.migration_id not in self.transfers:
                     await self._adopt(migration)
-                elif migration.copied_mib:
+                elif migration.copied_mib or migration.is_waiting:
                     self._observe_progress(migration)
             finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
             for migration in finished:
@@ -181,7 +181,8 @@ class Migrations:
 
     def _observe_progress(self, migration: Migration) -> None:
         transfer = self.transfers[migration.move.migration_id]
-        if transfer.state == "running" and migration.copied_mib > transfer.copied_mib:
+        has_progressed = migration.is_waiting or migration.copied_mib > transfer.copied_mib
+        if transfer.state == "running" and has_progressed:
             transfer.copied_mib = migration.copied_mib
             self._mark_running(transfer)
 
