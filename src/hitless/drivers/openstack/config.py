@@ -1,6 +1,8 @@
 """The `[server.driver]` table of an OpenStack cloud."""
 
-from typing import Literal
+from typing import Annotated, Literal
+
+from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
 
@@ -21,3 +23,5 @@ class OpenStackConfig(Strict, frozen=True):
     initial_release: str  # What the cloud runs when hitless first manages it.
     nodes: tuple[OpenStackNode, ...]
     migration_mib_per_s: float = 1100
+    # Computes that are disabled and restarted together to lift the pin. Their guests keep running.
+    max_unpinning_hosts: Annotated[int, Meta(ge=1)] = 1

@@ -5,6 +5,7 @@ lifts the pin on one node and restarts the services there, since Nova reads the 
 """
 
 import asyncio
+import collections
 import contextlib
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -54,7 +55,7 @@ class OpenStackDriver:
         self._nova = Nova(config)
         self._hosts = Hosts(config, self._nova, self._store)
         self._migrations = Migrations(self._nova, self._store, self._hosts)
-        self._unpinning_node: str | None = None  # Its services are down on purpose.
+        self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
 
     async def close(self) -> None:
         await self._database.close()
@@ -71,10 +72,10 @@ class OpenStackDriver:
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""
-        unpinning_node = self._unpinning_node
+        exempt_nodes = set(self._unpinning_nodes)
         services = await self._nova.list_services()
         if unreachable_only:
-            exempt_nodes = (unpinning_node, self._unpinning_node)
+            exempt_nodes |= self._unpinning_nodes
             services = [s for s in services if s.state != "up" and s.host not in exempt_nodes]
         return list(await asyncio.gather(*map(self._describe_member, services)))
 
@@ -92,9 +93,11 @@ class OpenStackDriver:
             raise BlockedError(*blockers)
         async with self._store.edit() as state:
             state.version = CloudVersion(release, release, version.contracted)
-        for node in await self.list_nodes():
-            if self._store.state.unpinned.get(node.name) != release:
-                await self._unpin_node(node.name, release)
+        names = [node.name for node in await self.list_nodes()]
+        pinned = [name for name in names if self._store.state.unpinned.get(name) != release]
+        hosts = [name for name in pinned if self._hosts.is_host(name)]
+        await self._unpin_nodes([name for name in pinned if name not in hosts], release, 1)
+        await self._unpin_nodes(hosts, release, self._config.max_unpinning_hosts)
 
     async def commit_contract(self, release: str) -> None:
         async with self._store.edit() as state:
@@ -131,8 +134,9 @@ class OpenStackDriver:
             state.preferred = set(hosts)
 
     async def prepare_reboot(self, node: str) -> None:
-        if servers := await self._nova.list_servers(host=node):
-            raise BlockedError(Blocker("step_failed", node, f"still has server {servers[0].id}"))
+        if (host := await self.get_host(node)) and host.guests:
+            detail = f"still has server {host.guests[0].guest_id}"
+            raise BlockedError(Blocker("step_failed", node, detail))
 
     async def record_baseline(self, node: str) -> bytes:
         servers = await self._nova.list_servers(host=node, status="ACTIVE")
@@ -174,7 +178,7 @@ class OpenStackDriver:
         return (await self._hosts.load_hosts(name)).get(name) if self._hosts.is_host(name) else None
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
-        if cordon is not None and self._migrations.has_incoming(cordon):
+        if cordon is not None and self._hosts.list_incoming_moves(cordon):
             return False
         if not await self._migrations.reserve(moves):
             return False
@@ -226,15 +230,31 @@ class OpenStackDriver:
         is_up = service.state == "up"
         return Member(service.host, service.binary, service.id, release, is_up, acknowledged)
 
+    async def _unpin_nodes(self, nodes: list[str], release: str, concurrency: int) -> None:
+        """After a failure no node starts, and those that have started run to their end."""
+        pending = collections.deque(nodes)
+
+        async def unpin_pending() -> None:
+            try:
+                while pending:
+                    await self._unpin_node(pending.popleft(), release)
+            finally:
+                pending.clear()
+
+        workers = (unpin_pending() for _ in range(concurrency))
+        for error in await asyncio.gather(*workers, return_exceptions=True):
+            if error is not None:
+                raise error
+
     async def _unpin_node(self, node: str, release: str) -> None:
         await self.cordon(node, _UNPIN_OWNER)
-        self._unpinning_node = node
+        self._unpinning_nodes.add(node)
         try:
             await self._run_command(node, release, UNPIN_COMMAND)
             if blockers := await self.check_node(node, baseline=b""):
                 raise BlockedError(*blockers)
         finally:
-            self._unpinning_node = None
+            self._unpinning_nodes.discard(node)
         await self.uncordon(node, _UNPIN_OWNER)
         async with self._store.edit() as state:
             state.unpinned[node] = release

@@ -9,7 +9,7 @@ import msgspec
 from hitless.drivers.openstack.config import COMPUTE_ROLE, OpenStackConfig
 from hitless.drivers.openstack.nova import Nova, Server, Service
 from hitless.drivers.openstack.state import StateStore
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, Move
 from hitless.placement.model import Guest, Host
 
 COMPUTE_BINARY = "nova-compute"
@@ -31,6 +31,13 @@ class Hosts:
     def is_host(self, node: str) -> bool:
         return node in self._racks and node not in self._store.state.removed
 
+    def list_incoming_moves(self, host: str) -> list[Move]:
+        return [
+            migration.move
+            for migration in self._store.state.migrations.values()
+            if migration.state in ("reserved", "running") and migration.move.destination == host
+        ]
+
     async def get_provider_id(self, host: str) -> str:
         await self._load_providers()
         return self._providers[host][0]
@@ -40,7 +47,7 @@ class Hosts:
         revision = next(self._revisions)
         services, servers, groups = await asyncio.gather(
             self._nova.list_services(only),
-            self._nova.list_servers(),
+            self._list_servers(only),
             self._nova.list_server_groups(),
         )
         group_ids = {m: g.id for g in groups if g.policy == "anti-affinity" for m in g.members}
@@ -54,6 +61,8 @@ class Hosts:
                 server.flavor.ram,
                 group_id=group_ids.get(server.id, ""),
                 migratable=is_transient or (is_live and server.id not in pinned_ids),
+                # A restart of its source breaks a migration, whoever has started it.
+                handoff=server.status != "MIGRATING",
                 running=not is_transient,
             )
         return {
@@ -82,6 +91,14 @@ class Hosts:
         for service in await self._list_compute_services(host):
             if not owners and service.disabled_reason == DISABLED_REASON:
                 await self._nova.update_service(service, {"status": "enabled"})
+
+    async def _list_servers(self, only: str) -> list[Server]:
+        """With `only`, that host's servers and those of the sources of its incoming migrations."""
+        if not only:
+            return await self._nova.list_servers()
+        hosts = {only, *(move.source for move in self.list_incoming_moves(only))}
+        listings = await asyncio.gather(*(self._nova.list_servers(host=host) for host in hosts))
+        return list(itertools.chain(*listings))
 
     async def _wait_for_tasks(self, host: str) -> None:
         # The scheduler may have chosen this host for a server that does not name it yet.
@@ -117,13 +134,18 @@ class Hosts:
         self, service: Service, guests: dict[str | None, dict[str, Guest]], revision: int
     ) -> Host:
         name, state = service.host, self._store.state
-        resident = tuple(guests.get(name, {}).values())
+        # Nova moves a server's host before the source has cleaned up, which a restart would cut
+        # short. The source keeps the guest until the migration has finished.
+        departing = {
+            migration.move.guest_id: Guest(migration.move.guest_id, 0, handoff=False, running=False)
+            for migration in state.migrations.values()
+            if migration.state == "running" and migration.move.source == name
+        }
+        resident = tuple((departing | guests.get(name, {})).values())
         incoming = tuple(
             guests[move.source][move.guest_id]
-            for migration in state.migrations.values()
-            if migration.state in ("reserved", "running")
-            and (move := migration.move).destination == name
-            and move.guest_id in guests.get(move.source, ())
+            for move in self.list_incoming_moves(name)
+            if move.guest_id in guests.get(move.source, ())
         )
         cordons = list(state.cordons.get(name, ()))
         if service.state != "up" or (

@@ -5,6 +5,7 @@ released just before the request; a create that wins that gap makes the migratio
 """
 
 import asyncio
+import contextlib
 import time
 import uuid
 from collections.abc import Collection, Sequence
@@ -37,10 +38,9 @@ class Migrations:
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
         # The deadline and the source's consumer IDs, by migration ID.
         self._cleanups: dict[str, tuple[float, list[str]]] = {}
-
-    def has_incoming(self, host: str) -> bool:
-        migrations = filter(_is_unfinished, self._store.state.migrations.values())
-        return any(migration.move.destination == host for migration in migrations)
+        self._progress: dict[str, Migration] = {}  # Of running migrations; not worth a write.
+        # Whether Nova has accepted the abort, by migration ID. A new leader cancels again.
+        self._cancellations: dict[str, bool] = {}
 
     async def reserve(self, moves: Sequence[Move]) -> bool:
         claims = {}
@@ -78,19 +78,21 @@ class Migrations:
                 await self._update(migration, state="aborted", reason=reason, detail=str(error))
 
     async def cancel(self, migration_id: str) -> None:
-        """A running migration is left to Nova's own completion timeout."""
         async with self._lock:
             migration = self._store.state.migrations.get(migration_id)
             if migration is not None and migration.state == "reserved":
                 await self._nova.delete_allocations(_get_consumer_id(migration.move))
                 await self._update(migration, state="aborted", reason="cancelled")
+            elif migration is not None and migration.state == "running":
+                self._cancellations.setdefault(migration_id, False)
+                await self._observe(migration)
 
     async def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         async with self._lock:
             for migration in self._store.state.migrations.values():
                 if migration.state == "running":
                     await self._observe(migration)
-        migrations = self._store.state.migrations.items()
+        migrations = (self._store.state.migrations | self._progress).items()
         return [item for key, item in migrations if _is_unfinished(item) or key in migration_ids]
 
     async def _observe(self, migration: Migration) -> None:
@@ -99,13 +101,29 @@ class Migrations:
             if await self._has_cleanup_ended(migration.move):
                 await self._update(migration, state="aborted", reason="cancelled")
         elif server.task_state is not None:
-            return
+            await self._follow_copy(migration)
         elif server.host == migration.move.destination and server.status != "ERROR":
             if await self._has_cleanup_ended(migration.move):
                 await self._update(migration, state="completed", copied_mib=server.flavor.ram)
         else:
             detail = f"the server is {server.status} on {server.host}"
-            await self._update(migration, state="aborted", reason="failed", detail=detail)
+            is_cancelled = self._cancellations.get(migration.move.migration_id)
+            reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
+            await self._update(migration, state="aborted", reason=reason, detail=detail)
+
+    async def _follow_copy(self, migration: Migration) -> None:
+        """Record the progress, and send a pending abort as soon as Nova can accept one."""
+        key, server_id = migration.move.migration_id, migration.move.guest_id
+        record = await self._nova.find_live_migration(server_id)
+        self._progress[key] = msgspec.structs.replace(
+            migration,
+            copied_mib=record.copied_mib if record else 0,
+            is_waiting=record is not None and record.status in ("queued", "preparing"),
+        )
+        if record is not None and self._cancellations.get(key) is False:
+            with contextlib.suppress(RequestRefusedError):  # It has just ended.
+                await self._nova.abort_live_migration(server_id, record)
+                self._cancellations[key] = True
 
     async def _has_cleanup_ended(self, move: Move) -> bool:
         """The server changes host first; the source releases its allocation as its last step."""
@@ -140,9 +158,10 @@ class Migrations:
     async def _update(self, migration: Migration, **changes: Any) -> None:
         async with self._store.edit() as state:
             key = migration.move.migration_id
-            self._cleanups.pop(key, None)
             del state.migrations[key]  # Moves it to the end, among the retained.
             state.migrations[key] = msgspec.structs.replace(migration, **changes)
             finished = [key for key, item in state.migrations.items() if not _is_unfinished(item)]
-            for key in finished[:-_RETAINED_COUNT]:
-                del state.migrations[key]
+            for expired_key in finished[:-_RETAINED_COUNT]:
+                del state.migrations[expired_key]
+        for by_migration_id in (self._cleanups, self._progress, self._cancellations):
+            by_migration_id.pop(key, None)

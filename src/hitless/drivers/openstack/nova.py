@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import keystoneauth1.exceptions
@@ -61,6 +62,17 @@ class _MigrationRecord(msgspec.Struct):
     uuid: str
 
 
+class LiveMigration(msgspec.Struct):
+    id: int
+    status: str  # "queued", "preparing" or "running", while it can be aborted.
+    memory_processed_bytes: int | None
+    disk_processed_bytes: int | None
+
+    @property
+    def copied_mib(self) -> float:
+        return ((self.memory_processed_bytes or 0) + (self.disk_processed_bytes or 0)) / 2**20
+
+
 class _ServiceHost(msgspec.Struct):
     host: str
 
@@ -114,6 +126,19 @@ class Nova:
         """Nova's scheduler checks `host` with its own filters, and may refuse it."""
         action = {"os-migrateLive": {"host": host, "block_migration": "auto"}}
         await self._request("compute", "POST", f"/servers/{server_id}/action", json=action)
+
+    async def find_live_migration(self, server_id: str) -> LiveMigration | None:
+        """Return None until the source has received the request, and after the migration."""
+        try:
+            path = f"/servers/{server_id}/migrations"
+            return next(iter(await self._list(path, "migrations", LiveMigration, {})), None)
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.NOT_FOUND:  # The server was deleted.
+                raise
+            return None
+
+    async def abort_live_migration(self, server_id: str, migration: LiveMigration) -> None:
+        await self._request("compute", "DELETE", f"/servers/{server_id}/migrations/{migration.id}")
 
     async def list_migration_ids(self, server_id: str, source: str) -> list[str]:
         """Each is also the consumer that holds the server's allocation on `source` meanwhile."""
