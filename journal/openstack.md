@@ -72,3 +72,41 @@ says that revisions increase.
 A run that killed the orchestrator in the first control node's switch found a bug in `orchestrator/`
 itself: the new leader counted the adopted node as the one kept for rollback, and switched all the
 others before the hold. It now always keeps one of the nodes that have not started.
+
+## The leak that came back
+With both fixes above, the next complete run leaked three allocations. Four migrations left one
+source together, and the tenant deleted one of the servers. Its cancellation made the planner look at
+the source, which Nova showed as empty: a server changes host about 10 s before its source has cleaned
+up. The reboot then interrupted the other three. Waiting inside each migration's state was the wrong
+layer for the rule, since the planner also reads hosts. The source now lists a departing guest, with
+`handoff = false`, until its migration has finished, so neither a reboot nor a restart in place can
+begin. A full run hits that window only by chance (the run beside it passed without the fix), so a
+test now stops in it on purpose.
+
+## Aborting a migration
+Nova accepts an abort only once the source has the request (`queued`, `preparing` or `running`), so
+the driver remembers the cancellation and sends it at the first poll that can. A working abort made
+the planner's stall timeout dangerous: Nova runs one migration per source by default and queues the
+others, and the driver reported no progress, so healthy migrations would have been aborted.
+
+| Option | Verdict |
+|---|---|
+| Report invented progress while queued | Rejected: `copied_mib` goes into the journal. |
+| Ignore cancellations of queued migrations | Rejected: a rollback must be able to cancel them. |
+| `Migration.is_waiting`, and Nova's byte counters as progress | Chosen. |
+
+## Nova under systemd
+The node agent read a unit's release from `/proc/PID/environ`. gunicorn sets its process title, which
+overwrites that memory, so the API would have had no release, and a restarted node agent would have
+restarted it without taking it out of HAProxy. The environment file now has a header with its release
+and the unit's invocation ID that predates it. A unit that runs but is not known to be ready now gets
+its `pre_stop_command` too.
+
+One run paused in a reboot: the orchestrator polled the node's status while systemd was going down,
+`systemctl` failed, and the node refused the whole request. The status now omits that unit's process.
+
+## The test's duration
+From 13:08 to 10:48 with one more test (one run each, overlapping on one 8-core machine). Two computes
+in maintenance instead of one cut their phase from 4:37 to 2:58, and three computes in the unpin
+instead of one cut the rest from 5:07 to 3:48. What remains is mostly oslo.messaging's sleep of 0.5 s
+in each call from a compute, which is Nova as shipped.

@@ -1,8 +1,9 @@
 #!/bin/sh
-# Usage: boot.sh ROOT_DIRECTORY REPOSITORY SITE_PACKAGES HOSTNAME
+# Usage: boot.sh ROOT_DIRECTORY REPOSITORY SITE_PACKAGES HOSTNAME [SOURCE:TARGET...]
 #
 # Runs as PID 1 of new namespaces, and becomes systemd on a copy-on-write view of this machine's
 # root. It has no unit but those below, no device of the machine, and read-only kernel settings.
+# Each SOURCE is a directory of this machine, which the new one can write at TARGET.
 set -eu
 [ $$ = 1 ]
 hostname "$4"
@@ -37,6 +38,12 @@ mkdir etc/systemd/system $units/service.d
 cp /$units/etcd.service /$units/haproxy.service $units/
 for target in sysinit basic multi-user; do echo '[Unit]' >$units/$target.target; done
 printf '[Service]\nStandardOutput=append:/var/log/%%N.log\n' >$units/service.d/log.conf
+
+shift 4
+for pair; do
+    mkdir -p ".${pair#*:}"
+    mount --bind "${pair%%:*}" ".${pair#*:}"
+done
 
 pivot_root . .
 umount -l .

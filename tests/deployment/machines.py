@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[2]
-NAMESPACE_OPTIONS = ("--pid", "--mount", "--net", "--uts", "--ipc", "--cgroup")
+NAMESPACE_OPTIONS = ("--pid", "--mount", "--uts", "--ipc", "--cgroup")
 # What pip would leave, with the dependencies of the tests' own environment.
 INSTALL_SCRIPT = """
 python3 -m venv --without-pip $prefix
@@ -80,18 +80,24 @@ def create_control_group():
             os.rmdir(directory)
 
 
+def build_boot_command(group, root_directory, hostname, *, unshare_options=(), mounts=()):
+    """Return a command that runs until the machine halts. `mounts` has (source, target) pairs."""
+    return [
+        *("sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs"),
+        *("setpriv", "--pdeathsig=KILL", "unshare", *NAMESPACE_OPTIONS, *unshare_options),
+        *("--kill-child", "sh", Path(__file__).with_name("boot.sh")),
+        *(root_directory, REPOSITORY, sysconfig.get_path("purelib"), hostname),
+        *(f"{source}:{target}" for source, target in mounts),
+    ]
+
+
 @contextlib.contextmanager
 def boot_machine(name, directory):
     """Yield a machine with hitless installed, and with no link but its loopback."""
     root_directory = directory / name
     root_directory.mkdir()
     with create_control_group() as group:
-        command = [
-            *("sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs"),
-            *("setpriv", "--pdeathsig=KILL", "unshare", *NAMESPACE_OPTIONS, "--kill-child"),
-            *("sh", Path(__file__).with_name("boot.sh")),
-            *(root_directory, REPOSITORY, sysconfig.get_path("purelib"), name),
-        ]
+        command = build_boot_command(group, root_directory, name, unshare_options=["--net"])
         with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
             try:
                 machine = Machine(name, wait_for_systemd(process))

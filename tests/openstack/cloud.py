@@ -19,10 +19,11 @@ import openstack.config
 
 from hitless.node import certificates
 from hitless.protocol.bundle import pack_bundle
+from tests.deployment.machines import REPOSITORY, create_control_group
+from tests.openstack.nodes import prepare_boot_loop
 from tests.support.postgres import PostgresServer
 
-REPOSITORY = Path(__file__).parents[2]
-NOVA_ROOT = REPOSITORY / ".openstack"
+NOVA_ROOT = (REPOSITORY / ".openstack").resolve()
 HITLESS = Path(sys.executable).with_name("hitless")
 OLD_RELEASE, NEW_RELEASE = "32", "33"
 OLD_RPC_VERSION = "6.4"
@@ -41,17 +42,13 @@ CREDENTIALS = {
     "project_domain_name": "Default",
 }
 AUTHENTICATION = {"auth_type": "password", "region_name": "RegionOne", **CREDENTIALS}
-# The node agent is the init of its PID namespace, so its exit ends every process of the node.
-# A shell's background job inherits an ignored SIGINT, which is the reboot command here.
-BOOT_SCRIPT = """while true; do
-    rm -rf run; cat /proc/sys/kernel/random/uuid >boot_id
-    unshare --pid --fork --mount-proc env --default-signal=INT "$0" node serve --config node.toml
-done"""
+# The scheduler and the conductor are children of the node agent, so that one run covers both kinds.
+UNIT_OPTIONS = ("--unit=nova-api", "--unit=nova-compute")
 REBOOT_TABLE = f"""
 [reboot]
 nodes = {json.dumps(REBOOTING_NODES)}
 install = ["touch", "{{state_directory}}/kernel"]
-reboot = ["sh", "-c", "kill -INT $PPID"]
+reboot = ["systemctl", "--force", "--force", "reboot"]
 verify = ["test", "-e", "{{state_directory}}/kernel"]
 undo = ["rm", "{{state_directory}}/kernel"]
 expected_duration_s = 20
@@ -104,6 +101,8 @@ class Cloud:
         self.keys = certificates.create_release_keys()
         self.postgres = PostgresServer()
         self.server = None
+        self.cleanups = contextlib.ExitStack()
+        self.cleanups.callback(self.postgres.remove)
         (directory / "release.pub").write_bytes(self.keys.public)
         clouds = {"clouds": {"lab": {"auth": CREDENTIALS, "region_name": "RegionOne"}}}
         (directory / "clouds.yaml").write_text(json.dumps(clouds))
@@ -119,8 +118,11 @@ class Cloud:
         self.spawn("tap", NOVA_ROOT / f"nova-{OLD_RELEASE}/bin/python", tap, "amqp://127.0.0.1")
         self._start_proxy()
         for name in (*CONTROL_NODES, *COMPUTE_NODES):
-            self.spawn(name, "sh", "-c", BOOT_SCRIPT, HITLESS, cwd=self.directory / name)
-        wait_until(self._has_every_hypervisor)
+            group = self.cleanups.enter_context(create_control_group())
+            command = prepare_boot_loop(self.directory / name, group, [self.directory, NOVA_ROOT])
+            self.cleanups.callback(self.spawn(name, *command, cwd=self.directory / name).kill)
+        self._wait_for_computes(*COMPUTE_NODES)
+        wait_until(self._is_api_ready)
         self._configure_server()
         self.start_server()
 
@@ -145,6 +147,15 @@ class Cloud:
         self.server = self.spawn(
             "server", HITLESS, "server", "--config", self.directory / "hitless.toml"
         )
+
+    def start_slow_compute(self, name, release):
+        """Start an unmanaged compute whose migrations run for 5 s, and can be aborted."""
+        sections = self._build_nova_settings(name)
+        sections["DEFAULT"]["compute_driver"] = "fake.FakeLiveMigrateDriver"
+        write_ini(self.directory / name / "nova.conf", sections)
+        program = NOVA_ROOT / f"nova-{release}/bin/nova-compute"
+        self.spawn(name, program, f"--config-dir={self.directory / name}")
+        self._wait_for_computes(name)
 
     def run_hitless(self, *arguments, expected_code=0):
         command = [HITLESS, "--config", self.directory / "hitless.toml", *arguments]
@@ -282,7 +293,7 @@ class Cloud:
         (self.directory / "bundles").mkdir()
         for release in (OLD_RELEASE, NEW_RELEASE):
             directory = self.directory / f"release-{release}"
-            arguments = (release, int(release) - 1, OLD_RPC_VERSION, directory)
+            arguments = (release, int(release) - 1, OLD_RPC_VERSION, directory, *UNIT_OPTIONS)
             self.run("build", sys.executable, REPOSITORY / "deploy/openstack/build.py", *arguments)
             files = {path.name: path.read_bytes() for path in directory.iterdir()}
             files["manifest.toml"] += REBOOT_TABLE.encode()
@@ -311,8 +322,6 @@ class Cloud:
             "tls": self._issue_certificate(name, node["role"]),
             "release_key": str(self.directory / "release.pub"),
             "initial_bundle": str(self.directory / f"bundles/{OLD_RELEASE}.bundle"),
-            "state_directory": str(directory / "state"),
-            "runtime_directory": str(directory / "run"),
             "boot_id_file": str(directory / "boot_id"),
             "variables": {
                 "nova_root": str(NOVA_ROOT),
@@ -334,6 +343,7 @@ class Cloud:
                 "compute_driver": "fake.FakeDriverWithoutFakeNodes",
                 "rpc_ping_enabled": True,
                 "max_concurrent_live_migrations": 8,
+                "periodic_fuzzy_delay": 1,  # The default delays host discovery by up to 60 s.
                 "report_interval": 3,
                 "service_down_time": 30,
                 "manager_shutdown_timeout": 2,
@@ -356,12 +366,17 @@ class Cloud:
             sections["api_database"] = {"connection": get_database_url("nova_api")}
         return sections
 
-    def _has_every_hypervisor(self):
-        [[count]] = self.query_database("SELECT count(*) FROM nova_api.host_mappings")
+    def _is_api_ready(self):
         with contextlib.suppress(Exception):
-            hypervisors = list(self.connect().compute.hypervisors())
-            return int(count) == len(hypervisors) == len(COMPUTE_NODES)
+            return list(self.connect().compute.hypervisors())
         return False
+
+    def _wait_for_computes(self, *names):
+        """A compute reports its traits last, and the scheduler also needs its host mapping."""
+        sql = """SELECT host FROM nova_api.host_mappings
+            JOIN placement.resource_providers AS providers ON name = host
+            JOIN placement.resource_provider_traits ON resource_provider_id = providers.id"""
+        wait_until(lambda: {host for [host] in self.query_database(sql)} >= set(names))
 
     def _configure_server(self):
         token, url = secrets.token_hex(16), f"https://127.0.0.1:{SERVER_PORT}"
@@ -382,6 +397,7 @@ class Cloud:
                 "clouds_file": str(self.directory / "clouds.yaml"),
                 "cloud": "lab",
                 "initial_release": OLD_RELEASE,
+                "max_unpinning_hosts": 3,
                 "nodes": [self._describe_node(name) for name in (*CONTROL_NODES, *COMPUTE_NODES)],
             },
         }

@@ -1,7 +1,9 @@
 """One cloud and one tenant load, through a rollback and then a whole upgrade with faults."""
 
+import asyncio
 import collections
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -9,10 +11,14 @@ import tempfile
 import threading
 import time
 import tomllib
+import types
 from pathlib import Path
 
 import pytest
 
+from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
+from hitless.drivers.openstack.driver import OpenStackDriver
+from hitless.orchestrator.driver import BlockedError, Move
 from tests.openstack.cloud import (
     COMPUTE_NODES,
     CONTROL_NODES,
@@ -24,13 +30,15 @@ from tests.openstack.cloud import (
     Cloud,
     wait_until,
 )
+from tests.openstack.nodes import find_units
 from tests.openstack.stubs import IMAGE
 
 pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:::openstack.*")]
 DISABLED_NODE, STRAGGLER = "compute-4", "compute-5"
 MAX_LOAD_S = 2400
 LIVE_SERVER_COUNT = 10
-APPLY = ("apply", "--to", NEW_RELEASE, "--soak", "0s", "--yes")
+EXPAND_COMMANDS = ["api_db_sync", "db_sync", "upgrade_check"]
+APPLY = ("apply", "--to", NEW_RELEASE, "--soak=0s", "--max-hosts-in-maintenance=2", "--yes")
 
 
 class Tenant(threading.Thread):
@@ -39,7 +47,7 @@ class Tenant(threading.Thread):
     def __init__(self, cloud):
         super().__init__(daemon=True)
         self.compute = cloud.connect().compute
-        self.flavor = self.compute.create_flavor(name="small", ram=512, vcpus=1, disk=1)
+        self.flavor = self.compute.create_flavor(name=self.name, ram=512, vcpus=1, disk=1)
         self.live_ids, self.deleted_ids = collections.deque(), set()
         self.errors, self.request_count = [], 0
         self.avoided_host = None  # Nova would queue the delete of a stopped compute's server.
@@ -87,11 +95,9 @@ def cloud(request):
     directory = Path(tempfile.mkdtemp(prefix="hitless-openstack-"))
     print(f"\nLogs are in {directory}, which is kept if the test fails.")
     cloud = Cloud(directory)
-    try:
+    with cloud.cleanups:
         cloud.start()
         yield cloud
-    finally:
-        cloud.postgres.remove()
     if not request.session.testsfailed:
         shutil.rmtree(directory, ignore_errors=True)
 
@@ -102,6 +108,12 @@ def get_releases(cloud, nodes, program):
 
 def get_service(compute, node):
     return next(compute.services(host=node, binary="nova-compute"))
+
+
+def list_commands(cloud):
+    """Return the manifest's commands that the first control node ran, in order."""
+    state = (cloud.directory / CONTROL_NODES[0] / "state/node-state.jsonl").read_text()
+    return list(dict.fromkeys(re.findall(rf'"{NEW_RELEASE}/(\w+)/\d+"', state)))
 
 
 def wait_for_blocker(cloud, text):
@@ -115,6 +127,30 @@ def wait_for_blocker(cloud, text):
 
 def log_phase(text):
     print(time.strftime("%X"), text)
+
+
+async def create_driver(cloud, names):
+    """Return a driver with a database of its own, which can only read the node agents."""
+
+    async def get_status(node):
+        return types.SimpleNamespace(**cloud.query_hitless("node", "status", node))
+
+    nodes = tuple(OpenStackNode(name, name.split("-")[0], "") for name in names)
+    clouds_file = str(cloud.directory / "clouds.yaml")
+    config = OpenStackConfig("openstack", clouds_file, "lab", OLD_RELEASE, nodes)
+    node_api = types.SimpleNamespace(get_status=get_status)
+    driver = OpenStackDriver(config, node_api, cloud.postgres.create_database())
+    await driver.fence(1)
+    return driver
+
+
+async def list_pin_holders(cloud):
+    """The orchestrator stops before it asks, so this reaches the driver's own refusal."""
+    driver = await create_driver(cloud, (*CONTROL_NODES, *COMPUTE_NODES))
+    with pytest.raises(BlockedError) as refusal:
+        await driver.set_cap(NEW_RELEASE)
+    await driver.close()
+    return [blocker.subject for blocker in refusal.value.blockers]
 
 
 def check_rollback(cloud):
@@ -159,6 +195,8 @@ def check_straggler(cloud, tenant, compute):
     status = wait_for_blocker(cloud, STRAGGLER)
     assert (status["version"]["cap"], status["completed_host_count"]) == (OLD_RELEASE, 5)
     assert not list(cloud.directory.glob("*/state/unpinned-*"))
+    assert list_commands(cloud) == EXPAND_COMMANDS
+    assert asyncio.run(list_pin_holders(cloud)) == [f"{STRAGGLER}/nova-compute"]
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
 
@@ -186,6 +224,16 @@ def check_pin(cloud, unpinned_at):
     assert "compute-alt" in {topic for _, topic, _, _ in requests}
 
 
+def check_units(cloud):
+    node = CONTROL_NODES[0]
+    for name in COMPUTE_NODES:
+        assert find_units(cloud.find_processes(name, "nova-compute")) == {"nova@nova-compute"}
+    assert find_units(cloud.find_processes(node, "nova-conductor")) == {"hitless-node"}
+    processes = cloud.query_hitless("node", "status", node)["processes"]
+    assert {item["release"] for item in processes} == {NEW_RELEASE}
+    assert len(processes) == 3
+
+
 def count_lost_requests(cloud, release, environment):
     python = NOVA_ROOT / f"nova-{release}/bin/python"
     script = Path(__file__).with_name("rpc_stop.py")
@@ -198,6 +246,7 @@ def test_manifest_keeps_requests_that_reach_a_stopping_service(cloud, release):
     manifest = tomllib.loads((cloud.directory / f"release-{release}/manifest.toml").read_text())
     environments = {item["name"]: item["environment"] for item in manifest["components"]}
     environment = environments["nova-conductor"]
+    del environments["nova-compute"]["NOVA_COMMAND"]
     assert environment == environments["nova-scheduler"] == environments["nova-compute"]
     assert count_lost_requests(cloud, release, {}) > 0
     assert count_lost_requests(cloud, release, environment) == 0
@@ -239,8 +288,69 @@ def test_upgrade_loses_no_accepted_request(cloud):
     assert len(cloud.query_database("SELECT DISTINCT version FROM nova.services")) == 1
     disabled = {s.host: s.disabled_reason for s in compute.services() if s.status != "enabled"}
     assert disabled == {DISABLED_NODE: "failing fan"}
+    check_units(cloud)
+    assert list_commands(cloud) == [*EXPAND_COMMANDS, "unpin", "online_data_migrations"]
     check_pin(cloud, unpinned_at)
     consumers = cloud.query_database("SELECT DISTINCT consumer_id FROM placement.allocations")
     assert {consumer_id for [consumer_id] in consumers} == servers.keys()
     log_phase(f"{tenant.request_count} requests, {len(tenant.deleted_ids)} deletes, no error")
     print(cloud.run_hitless("report"))
+
+
+async def wait_for_migration(driver, move, condition):
+    async with asyncio.timeout(120):
+        while True:
+            [migration] = await driver.list_migrations([move.migration_id])
+            if condition(migration):
+                return migration
+            assert migration.state == "running", migration
+            await asyncio.sleep(0.1)
+
+
+async def check_source_cleanup(driver, tenant, move):
+    """The source is neither empty nor restartable between the server's arrival and its cleanup."""
+    assert await driver.reserve([move], cordon=None, owner="test")
+    await driver.start_migration(move.migration_id, 1100, 0)
+    wait_until(lambda: tenant.compute.get_server(move.guest_id).compute_host == move.destination)
+    [guest] = (await driver.get_host(move.source)).guests
+    assert (guest.guest_id, guest.handoff) == (move.guest_id, False)
+    with pytest.raises(BlockedError, match=move.guest_id):
+        await driver.prepare_reboot(move.source)
+    await wait_for_migration(driver, move, lambda item: item.state == "completed")
+    await driver.prepare_reboot(move.source)
+
+
+async def test_driver_aborts_a_requested_or_running_migration(cloud):
+    source, destination = "compute-slow", COMPUTE_NODES[3]
+    [[release]] = get_releases(cloud, CONTROL_NODES[:1], "nova-conductor")
+    cloud.start_slow_compute(source, release)
+    tenant = Tenant(cloud)
+    server_id = tenant.create_server(availability_zone=f"nova:{source}")
+    tenant.compute.wait_for_server(tenant.compute.get_server(server_id), interval=0.5)
+    driver = await create_driver(cloud, (source, destination))
+    allocations_sql = "SELECT resource_provider_id, consumer_id, used FROM placement.allocations"
+    allocations = sorted(cloud.query_database(allocations_sql))
+
+    for phase in ("requested", "running"):
+        move = Move(phase, server_id, source, destination)
+        assert await driver.reserve([move], cordon=None, owner="test")
+        [incoming] = (await driver.get_host(destination)).incoming
+        assert incoming.guest_id == server_id
+        await driver.start_migration(phase, 1100, 0)
+        if phase == "running":
+            await wait_for_migration(driver, move, lambda item: item.is_waiting)
+            await wait_for_migration(driver, move, lambda item: not item.is_waiting)
+            # The fake driver copies nothing, so write the counter as libvirt's monitor would.
+            cloud.query_database(
+                f"UPDATE nova.migrations SET memory_processed = 3 << 20"
+                f" WHERE instance_uuid = '{server_id}' AND status = 'running'"
+            )
+            await wait_for_migration(driver, move, lambda item: item.copied_mib == 3)
+        await driver.cancel_migration(phase)
+        migration = await wait_for_migration(driver, move, lambda item: item.state != "running")
+        assert (migration.state, migration.reason) == ("aborted", "cancelled")
+        server = tenant.compute.get_server(server_id)
+        assert (server.status, server.compute_host) == ("ACTIVE", source)
+        assert sorted(cloud.query_database(allocations_sql)) == allocations
+    await check_source_cleanup(driver, tenant, Move("last", server_id, source, destination))
+    await driver.close()
