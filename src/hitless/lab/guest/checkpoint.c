@@ -65,7 +65,6 @@ static uint64_t get_real_time_ns(void) {
 }
 
 void park(void) {
-    join_disk_thread();
     state->parked_clock_ns = get_clock_ns();
     state->parked_real_ns = get_real_time_ns();
     wait_for_resume();

@@ -1,18 +1,25 @@
-/* Volume requests, one at a time, each in a short-lived thread: a stalled disk stops no network
+/* Volume requests, one at a time, in a short-lived thread: a stalled disk stops no network
  * probe, and an idle guest is one task. (With AIO or io_uring the kernel keeps a thread for each
  * guest.) The guest parks only between requests, so nothing here migrates. */
 #include "guest.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <semaphore.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <time.h>
 #include <unistd.h>
+
+#define THREAD_IDLE_TIMEOUT_S 1
 
 static pthread_t thread;
 static pthread_attr_t thread_attributes;
-static bool is_thread_joinable;
+static sem_t request_ready;
+static bool are_requests_frequent; /* The third within THREAD_IDLE_TIMEOUT_S keeps the thread. */
+static _Atomic bool is_thread_idle;
 static _Atomic int thread_error;
 /* With its own stack, glibc would free the pages at each exit and fault them in again. */
 static char thread_stack[128 << 10] __attribute__((aligned(PAGE_BYTES)));
@@ -22,6 +29,7 @@ static uint64_t block[PAGE_WORDS] __attribute__((aligned(PAGE_BYTES)));
 
 void initialize_disk(void) {
     if (fcntl(VOLUME_FD, F_SETFL, O_DIRECT)) exit_with_error("O_DIRECT on the volume");
+    sem_init(&request_ready, 0, 0);
     pthread_attr_init(&thread_attributes);
     pthread_attr_setstack(&thread_attributes, thread_stack, sizeof thread_stack);
     move_descriptor(eventfd(0, 0), DISK_EVENT_FD, "eventfd");
@@ -42,24 +50,52 @@ static void finish_request(int error) {
     send_reply(connection);
 }
 
-/* Sets thread_error to 0 or an errno value. */
-static void *run_request(void *unused) {
-    (void)unused;
+/* Returns 0 or an errno value. */
+static int perform_transfer(void) {
     bool is_write = active->request.operation == WRITE_BLOCK;
     off_t offset = active->request.first * PAGE_BYTES;
     ssize_t size = is_write ? pwrite(VOLUME_FD, block, PAGE_BYTES, offset)
                             : pread(VOLUME_FD, block, PAGE_BYTES, offset);
     int error = size < 0 ? errno : size != PAGE_BYTES ? EIO : 0;
-    if (!error && is_write && fdatasync(VOLUME_FD)) error = errno;
-    thread_error = error;
-    eventfd_write(DISK_EVENT_FD, 1);
-    return NULL;
+    return !error && is_write && fdatasync(VOLUME_FD) ? errno : error;
 }
 
-/* Not called at the completion event, when the thread is still exiting and the join would sleep. */
-void join_disk_thread(void) {
+/* Returns false if the thread should exit. Whichever thread clears is_thread_idle decides. */
+static bool wait_for_request(void) {
+    struct timespec deadline;
+    clock_gettime(CLOCK_MONOTONIC, &deadline);
+    deadline.tv_sec += THREAD_IDLE_TIMEOUT_S;
+    if (!sem_clockwait(&request_ready, CLOCK_MONOTONIC, &deadline)) return true;
+    if (atomic_exchange(&is_thread_idle, false)) return false;
+    while (sem_wait(&request_ready)) continue;
+    return true;
+}
+
+static void *run_requests(void *unused) {
+    (void)unused;
+    for (;;) {
+        thread_error = perform_transfer();
+        bool stays = are_requests_frequent;
+        is_thread_idle = stays;
+        eventfd_write(DISK_EVENT_FD, 1);
+        if (!stays || !wait_for_request()) return NULL;
+    }
+}
+
+/* Returns 0 or an errno value. */
+static int submit_request(void) {
+    static uint64_t previous_ns[2];
+    static bool is_thread_joinable;
+    uint64_t now_ns = get_clock_ns();
+    are_requests_frequent = now_ns - previous_ns[1] < THREAD_IDLE_TIMEOUT_S * SECOND_NS;
+    previous_ns[1] = previous_ns[0];
+    previous_ns[0] = now_ns;
+    if (atomic_exchange(&is_thread_idle, false)) return sem_post(&request_ready) ? errno : 0;
+    /* At the completion event the thread was still exiting, and a join would have slept. */
     if (is_thread_joinable) pthread_join(thread, NULL);
-    is_thread_joinable = false;
+    int error = pthread_create(&thread, &thread_attributes, run_requests, NULL);
+    is_thread_joinable = !error;
+    return error;
 }
 
 void start_disk_request(void) {
@@ -71,9 +107,7 @@ void start_disk_request(void) {
         active = next;
         fill_content(block, DOMAIN_BLOCK, next->request.first, next->request.second);
         block[0] = next->request.second;
-        join_disk_thread();
-        int error = pthread_create(&thread, &thread_attributes, run_request, NULL);
-        is_thread_joinable = !error;
+        int error = submit_request();
         if (error) finish_request(error);
     }
 }

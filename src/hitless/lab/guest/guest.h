@@ -72,7 +72,7 @@ struct state {
     struct status status;
     uint64_t dirty_kib_per_s, idle_kib_per_s, busy_ms, idle_ms, working_set_ppm;
     uint64_t dirty_cursor, dirty_credit, dirtied_ns, overwritten_mismatch_count;
-    uint64_t sampling_interval_ns, sampled_ns;
+    uint64_t sampling_interval_ns, sampled_ns, work_credit_ns;
     uint64_t probe_address, probe_interval_ns, probe_due_ns, probe_settled_count;
     uint64_t probe_sent_ns[PROBE_SLOT_COUNT]; /* 0 once answered. */
     uint64_t checking_count, disk_waiting_count, disk_cursor;
@@ -102,11 +102,11 @@ void initialize_disk(void);
 bool is_disk_busy(void);
 void start_disk_request(void);
 void handle_disk_event(void);
-void join_disk_thread(void);
 
 /* probes.c */
 void set_sampling(uint64_t interval_us);
-uint64_t sample_clock(uint64_t now_ns);
+void sample_clock(uint64_t now_ns);
+uint64_t get_sample_due_ns(bool after_request);
 uint64_t send_probes(uint64_t now_ns);
 void record_probe_reply(const struct reply *);
 

@@ -16,6 +16,7 @@
 
 struct state *state;
 static const char *user_data = "";
+static bool was_timer_last; /* Whether the timer caused the latest wake-up. */
 
 void exit_with_error(const char *operation) {
     perror(operation);
@@ -53,6 +54,7 @@ void watch_descriptor(int operation, int descriptor, uint32_t events, enum sourc
 
 static void dispatch_event(uint64_t tag) {
     uint32_t index = tag;
+    was_timer_last = tag >> 32 == SOURCE_TIMER;
     switch (tag >> 32) {
     case SOURCE_CONTROL: read_control_message(); break;
     case SOURCE_DISK: handle_disk_event(); break;
@@ -64,7 +66,8 @@ static void dispatch_event(uint64_t tag) {
 /* Runs what is due, and returns the time at which there is more. */
 static uint64_t run_background_work(void) {
     uint64_t now_ns = get_clock_ns();
-    uint64_t due_ns[] = {sample_clock(now_ns), send_probes(now_ns), dirty_pages(now_ns)};
+    sample_clock(now_ns);
+    uint64_t due_ns[] = {get_sample_due_ns(!was_timer_last), send_probes(now_ns), dirty_pages(now_ns)};
     uint64_t earliest_ns = NEVER;
     for (size_t index = 0; index < 3; index++)
         if (due_ns[index] < earliest_ns) earliest_ns = due_ns[index];
@@ -83,9 +86,10 @@ static uint64_t run_background_work(void) {
 static void set_timer(uint64_t now_ns, uint64_t due_ns) {
     static uint64_t expiry_ns = NEVER;
     if (expiry_ns <= due_ns && expiry_ns > now_ns + (due_ns - now_ns) / 2) return;
-    uint64_t wait_ns = due_ns == NEVER ? 0 : due_ns - now_ns; /* 0 disarms. */
-    struct itimerspec setting = {.it_value = {wait_ns / SECOND_NS, wait_ns % SECOND_NS}};
-    if (timerfd_settime(TIMER_FD, 0, &setting, NULL)) exit_with_error("timerfd_settime");
+    uint64_t host_ns = due_ns == NEVER ? 0 : due_ns - state->clock_offset_ns; /* 0 disarms. */
+    struct itimerspec setting = {.it_value = {host_ns / SECOND_NS, host_ns % SECOND_NS}};
+    if (timerfd_settime(TIMER_FD, TFD_TIMER_ABSTIME, &setting, NULL))
+        exit_with_error("timerfd_settime");
     expiry_ns = due_ns;
 }
 

@@ -10,18 +10,31 @@ void set_sampling(uint64_t interval_us) {
     state->sampling_interval_ns = interval_us * 1000;
 }
 
-/* Counts one unit of work in each interval in which the guest ran. Returns the next due time. */
-uint64_t sample_clock(uint64_t now_ns) {
+/* Timers on this grid expire together with those of other guests, in one interrupt. */
+static uint64_t get_next_multiple(uint64_t now_ns, uint64_t interval_ns) {
+    return (now_ns / interval_ns + 1) * interval_ns;
+}
+
+/* Takes a sample at every wake-up. The time since the previous one counts as work, up to one
+ * interval. */
+void sample_clock(uint64_t now_ns) {
     uint64_t interval_ns = state->sampling_interval_ns, gap_ns = now_ns - state->sampled_ns;
+    if (!interval_ns) return;
+    struct status *status = &state->status;
+    state->work_credit_ns += gap_ns < interval_ns ? gap_ns : interval_ns;
+    status->work_count += state->work_credit_ns / interval_ns;
+    state->work_credit_ns %= interval_ns;
+    if (gap_ns > status->max_gap_ns) status->max_gap_ns = gap_ns;
+    if (gap_ns > interval_ns + STALL_THRESHOLD_NS) status->stall_total_ns += gap_ns - interval_ns;
+    state->sampled_ns = now_ns;
+}
+
+/* Pings at the sampling interval provide the samples, if the timer allows for their jitter. */
+uint64_t get_sample_due_ns(bool after_request) {
+    uint64_t interval_ns = state->sampling_interval_ns;
     if (!interval_ns) return NEVER;
-    if (gap_ns >= interval_ns) {
-        struct status *status = &state->status;
-        status->work_count++;
-        if (gap_ns > status->max_gap_ns) status->max_gap_ns = gap_ns;
-        if (gap_ns > interval_ns + STALL_THRESHOLD_NS) status->stall_total_ns += gap_ns - interval_ns;
-        state->sampled_ns = now_ns;
-    }
-    return state->sampled_ns + interval_ns;
+    if (after_request) return state->sampled_ns + interval_ns + interval_ns / 4;
+    return get_next_multiple(state->sampled_ns, interval_ns);
 }
 
 /* Counts the probes without a reply after a second. Returns when the next one expires. */
@@ -43,7 +56,7 @@ uint64_t send_probes(uint64_t now_ns) {
         state->probe_sent_ns[request.request_id % PROBE_SLOT_COUNT] = now_ns;
         /* From the service port, so that the rule that admits requests admits the reply. */
         sendto(state->listeners[0].descriptor, &request, sizeof request, 0, &peer, sizeof peer);
-        state->probe_due_ns = now_ns + state->probe_interval_ns;
+        state->probe_due_ns = get_next_multiple(now_ns, state->probe_interval_ns);
     }
     return state->probe_due_ns;
 }

@@ -32,7 +32,7 @@ class Operation(enum.IntEnum):
     WRITE_BLOCK = 6  # TCP only. Block index, sequence above 0 -> sent after the sync.
     READ_BLOCK = 7  # TCP only. Block index -> payload: the block, read with O_DIRECT.
     SET_DIRTY_RATE = 8  # KiB/s, working set in millionths of the pages (0 keeps it).
-    SET_SAMPLING = 9  # Interval of the clock samples in microseconds; 0 stops them.
+    SET_SAMPLING = 9  # Interval of the clock samples in µs (each wake-up adds one); 0 stops them.
     PROBE_PEER = 10  # IPv4 address as an integer, interval of at least 2,000 µs (0 stops).
     STREAM = 11  # TCP only. Size, `StreamEnding` -> the reply, then `compute_stream(size)`.
 
@@ -59,7 +59,7 @@ class Status(NamedTuple):
     clock_ns: int  # Monotonic.
     page_count: int  # The RAM without the program's own state.
     dirtied_page_count: int
-    work_count: int  # Sampling intervals in which the guest ran.
+    work_count: int  # Sampling intervals; the time between two samples adds at most one.
     max_gap_ns: int  # Between two samples.
     stall_total_ns: int  # The sum of the delays of samples that were over 5 ms late.
     disk_error_count: int
