@@ -81,6 +81,7 @@ struct state {
 };
 
 extern struct state *state;
+extern bool standalone;
 
 /* main.c */
 _Noreturn void exit_with_error(const char *operation);

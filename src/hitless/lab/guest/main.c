@@ -15,6 +15,7 @@
 #include <unistd.h>
 
 struct state *state;
+bool standalone;
 static const char *user_data = "";
 static bool was_timer_last; /* Whether the timer caused the latest wake-up. */
 
@@ -115,7 +116,7 @@ static void open_standalone_descriptors(const char *memory_mib, const char *volu
 }
 
 int main(int argc, char **argv) {
-    bool standalone = argc == 5 && !strcmp(argv[1], "--standalone");
+    standalone = argc == 5 && !strcmp(argv[1], "--standalone");
     if (argc > 1) user_data = argv[argc - 1];
     if (standalone) open_standalone_descriptors(argv[2], argv[3]);
     signal(SIGPIPE, SIG_IGN);

@@ -109,14 +109,14 @@ static int perform_request(const struct request *request, struct message *output
     return EOPNOTSUPP;
 }
 
-/* One for each event: a second read would nearly always fail, and epoll reports the rest. */
-static void serve_datagram(struct listener *listener) {
+/* Returns false if no datagram was waiting. */
+static bool serve_datagram(struct listener *listener) {
     union { struct request request; struct reply reply; char bytes[65536]; } input;
     struct message output;
     struct sockaddr_in peer;
     socklen_t peer_size = sizeof peer;
     ssize_t size = recvfrom(listener->descriptor, &input, sizeof input, 0, &peer, &peer_size);
-    if (size < 0) return;
+    if (size < 0) return false;
     if (listener->port == RAW_ECHO_PORT) {
         sendto(listener->descriptor, &input, size, 0, &peer, peer_size);
     } else if (size == sizeof(struct reply)) {
@@ -127,6 +127,14 @@ static void serve_datagram(struct listener *listener) {
         size = sizeof output.reply + output.reply.payload_size;
         sendto(listener->descriptor, &output, size, 0, &peer, peer_size);
     }
+    return true;
+}
+
+/* A process serves one for each event: a second read would nearly always fail. A virtual machine
+ * serves its backlog first, since after a pause each other event waits for QEMU's translation. */
+static void serve_datagrams(struct listener *listener) {
+    int step_limit = standalone ? MAX_STEPS_PER_EVENT : 1;
+    for (int step = 0; step < step_limit && serve_datagram(listener); step++) {}
 }
 
 static void accept_connections(struct listener *listener) {
@@ -150,7 +158,7 @@ static void accept_connections(struct listener *listener) {
 }
 
 void handle_listener(struct listener *listener) {
-    if (listener->type == SOCK_DGRAM) serve_datagram(listener);
+    if (listener->type == SOCK_DGRAM) serve_datagrams(listener);
     else accept_connections(listener);
 }
 
