@@ -5,6 +5,7 @@ import asyncpg
 import msgspec
 import pytest
 
+from hitless.database import client
 from hitless.database.client import BARRIER_CALL, DISCOVERY_TIMEOUT_S, Database
 from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
 from tests.support.postgres import PostgresServer, find_free_port
@@ -167,3 +168,20 @@ async def test_cancelled_wait_of_a_statement_with_a_barrier_is_not_a_success(ser
     await wait_until(lambda: commit.done() or server.run_sql(cancel))
     with pytest.raises(OutcomeUnknownError):
         await commit
+
+
+async def test_discovery_notices_a_promotion_while_another_server_is_silent(server, monkeypatch):
+    monkeypatch.setattr(client, "DISCOVERY_TIMEOUT_S", 60)
+    config = server.create_database()
+    server.stop()
+    (server.data_directory / "standby.signal").touch()
+    server.start()
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        addresses = (f"127.0.0.1:{silent_server.getsockname()[1]}", *config.addresses)
+        database = Database(msgspec.structs.replace(config, addresses=addresses))
+        read = asyncio.create_task(database.fetch_value("SELECT 1"))
+        await asyncio.sleep(1)
+        assert not read.done()
+        await asyncio.to_thread(server.run_sql, "SELECT pg_promote()")
+        assert await read == 1
+    await database.close()

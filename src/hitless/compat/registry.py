@@ -134,10 +134,9 @@ class Registry:
         if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
             self._acknowledged_epochs[incarnation] = epoch
             self._flush_requested.set()
-        if self._state is None or self._state.epoch <= heartbeat.known_epoch:
+        if self._state is None or self._state.epoch <= heartbeat.known_epoch or self._is_isolated():
             await self._get_reply_slot().wait()
-        if self._state is None or time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S / 2)
+        if self._state is None or self._is_isolated():
             raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
         if incarnation in self._fenced:
             return HeartbeatReply(self._state, "fenced")
@@ -145,6 +144,9 @@ class Registry:
             self._unregistered.discard(incarnation)
             return HeartbeatReply(self._state, "unregistered")
         return HeartbeatReply(self._state, "registered")
+
+    def _is_isolated(self) -> bool:
+        return time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S
 
     def _get_reply_slot(self) -> asyncio.Event:
         """Return an event that is set within `HEARTBEAT_INTERVAL_S`, or by a new version state."""

@@ -33,6 +33,7 @@ BARRIER_TIMEOUT_S = 2.0
 DISCOVERY_TIMEOUT_S = 1.5
 _OUTAGE_WAIT_S = 0.1  # From the start of a discovery that follows a failed one.
 _KEEPALIVE_INTERVAL_S = 0.5
+_PROMOTION_POLL_INTERVAL_S = 0.1
 _WARM_CONNECTION_COUNT = 4
 _MAX_OWN_BARRIER_COUNT = 4
 BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction wait for a quorum.
@@ -348,7 +349,8 @@ class Database:
 
     async def _discover_primary(self) -> _Primary | str:
         """Return the first server that passes the barrier, or why none did."""
-        attempts = [asyncio.create_task(self._try_server(item)) for item in self._config.addresses]
+        silent = set(self._config.addresses)
+        attempts = [asyncio.create_task(self._try_server(item, silent)) for item in silent]
         errors = []
         try:
             for attempt in asyncio.as_completed(attempts, timeout=DISCOVERY_TIMEOUT_S):
@@ -367,12 +369,19 @@ class Database:
         self._outage_expires_at = asyncio.get_running_loop().time() + 2 * DISCOVERY_TIMEOUT_S
         return self._discovery_failure
 
-    async def _try_server(self, address: str) -> _Primary | str:
+    async def _try_server(self, address: str, silent: set[str]) -> _Primary | str:
+        """`silent` holds the addresses that have not answered this discovery."""
         try:
             primary = _Primary(address, await self._connect(address), self._config.pool_size)
         except DatabaseUnavailableError as error:
             return str(error)
+        finally:
+            silent.discard(address)
         try:
+            # A dead server's timeout must not delay the notice of a standby's promotion.
+            with contextlib.suppress(Exception):
+                while await primary.control.fetchval("SELECT pg_is_in_recovery()") and silent:
+                    await asyncio.sleep(_PROMOTION_POLL_INTERVAL_S)
             return primary if await primary.pass_barrier() else f"{address} is not the primary"
         except asyncio.CancelledError:
             primary.close()
