@@ -148,7 +148,12 @@ def _check_values(record: _Record) -> Iterator[tuple[str, float, str]]:
             yield "A2", call.finished, f"two acknowledged writes made revision {state.revision}"
     previous: ServerState | None = None
     unexplained_count = 0  # Revisions that only a write with an unknown outcome can have made.
-    applied: set[int] = set()  # The IDs of the unresolved writes whose values were seen.
+    applied: dict[int, int] = {}  # The revision that first showed each unresolved write, by its ID.
+    unresolved_starts = sorted(map(_get_effect_start, record.unresolved_writes))
+    unresolved_by_value: dict[tuple[str, object], list[ApiCall]] = defaultdict(list)
+    for call in record.unresolved_writes:
+        for field in _FIELDS:
+            unresolved_by_value[field, getattr(call, field)].append(call)
     for state in sorted(
         record.first_seen, key=lambda item: (item.revision, record.first_seen[item])
     ):
@@ -156,21 +161,26 @@ def _check_values(record: _Record) -> Iterator[tuple[str, float, str]]:
         if previous is not None and state.revision == previous.revision:
             yield "A3", seen_at, f"revision {state.revision} was read as {previous} and as {state}"
             continue
-        candidates = [c for c in record.unresolved_writes if _get_effect_start(c) < seen_at]
         gap_count = state.revision - previous.revision - (write is not None) if previous else 0
         unexplained_count += gap_count
-        if gap_count and unexplained_count > len(candidates):
+        if gap_count and unexplained_count > bisect.bisect_left(unresolved_starts, seen_at):
             refused = any(_shows_write(state, call) for call in record.refused_writes)
             cause = "shows a refused write" if refused else "follows a write that was applied twice"
             yield "A1", seen_at, f"revision {state.revision} {cause}"
             return
-        earlier = [c for c in candidates if id(c) not in applied] if gap_count else []
         for field in _FIELDS:
             value, expected = getattr(state, field), getattr(write, field, None)
             if expected is None and previous is not None:
-                source = next((c for c in earlier if getattr(c, field) == value), None)
+                sources = (
+                    call
+                    for call in unresolved_by_value.get((field, value), ())
+                    if _get_effect_start(call) < seen_at
+                    and applied.get(id(call), state.revision) == state.revision
+                )
+                source = next(sources, None) if gap_count else None
                 expected = getattr(source or previous, field)
-                applied.update([id(source)] if source else [])
+                if source is not None:
+                    applied[id(source)] = state.revision
             if expected is not None and value != expected:
                 yield (
                     "A3",
