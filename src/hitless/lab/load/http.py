@@ -3,7 +3,7 @@
 import asyncio
 import collections
 import time
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import urlsplit
 
 import httptools
@@ -11,10 +11,14 @@ import httptools
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import create_anonymous_context
 
+T = TypeVar("T")
 MAX_IDLE_S = 4.0  # Below any server's idle timeout, so that no request races with a close.
 MAX_CONCURRENT_HANDSHAKES = 8  # After a stall, one for each waiting request would take every core.
 MAX_CONNECTION_COUNT = 512
 CONNECT_TIMEOUT_S = 5.0
+# Beyond this wait the newest request goes first. Otherwise each is sent just before its deadline,
+# and its timeout costs the connection (journal/control-plane-speed.md).
+MAX_ORDERED_WAIT_S = 1.0
 
 
 class Response(NamedTuple):
@@ -25,6 +29,20 @@ class Response(NamedTuple):
 
 class NotConnectedError(ConnectionError):
     """No byte of the request was sent."""
+
+
+def _fail_future(future: asyncio.Future[Any], error_type: type[OSError]) -> None:
+    if not future.done():
+        future.set_exception(error_type("the deadline has passed"))
+
+
+async def _wait_until(future: asyncio.Future[T], deadline: float, error_type: type[OSError]) -> T:
+    """Much cheaper than asyncio.timeout, which matters for the retries of a long outage."""
+    timer = future.get_loop().call_at(deadline, _fail_future, future, error_type)
+    try:
+        return await future
+    finally:
+        timer.cancel()
 
 
 class _Connection(asyncio.Protocol):
@@ -81,7 +99,9 @@ class HttpClient:
         self._host, self._port = parts.hostname or "", parts.port or 443
         self._context = create_anonymous_context(authority)
         self._idle: collections.deque[_Connection] = collections.deque()
-        self._waiters: collections.deque[asyncio.Future[_Connection]] = collections.deque()
+        self._waiters: collections.deque[tuple[float, asyncio.Future[_Connection]]] = (
+            collections.deque()
+        )
         self._busy_count = self._handshake_count = 0
         self._tasks = TaskSet()
 
@@ -94,10 +114,9 @@ class HttpClient:
             f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         deadline = asyncio.get_running_loop().time() + timeout_s
-        connection = self._take_idle_connection() or await self._wait_for_connection(timeout_s)
+        connection = self._take_idle_connection() or await self._wait_for_connection(deadline)
         try:
-            async with asyncio.timeout_at(deadline):
-                return await connection.send(head.encode() + body)
+            return await _wait_until(connection.send(head.encode() + body), deadline, TimeoutError)
         except BaseException:
             connection.close()
             raise
@@ -120,18 +139,18 @@ class HttpClient:
             connection.close()
         return None
 
-    async def _wait_for_connection(self, timeout_s: float) -> _Connection:
+    async def _wait_for_connection(self, deadline: float) -> _Connection:
         waiter: asyncio.Future[_Connection] = asyncio.get_running_loop().create_future()
-        self._waiters.append(waiter)
+        self._waiters.append((time.monotonic(), waiter))
         self._start_handshakes()
-        await asyncio.wait([waiter], timeout=timeout_s)
-        if waiter.cancel():
-            raise NotConnectedError(f"no connection within {timeout_s:g} s")
-        return waiter.result()
+        return await _wait_until(waiter, deadline, NotConnectedError)
 
     def _take_waiter(self) -> asyncio.Future[_Connection] | None:
         while self._waiters:
-            if not (waiter := self._waiters.popleft()).done():
+            queued_at, oldest = self._waiters[0]
+            is_in_order = oldest.done() or time.monotonic() - queued_at < MAX_ORDERED_WAIT_S
+            _, waiter = self._waiters.popleft() if is_in_order else self._waiters.pop()
+            if not waiter.done():
                 return waiter
         return None
 
