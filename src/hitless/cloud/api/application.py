@@ -23,10 +23,12 @@ from hitless.cloud.api.resources import Error, ErrorDetail, IdempotencyKey
 from hitless.compat.membership import Membership, VersionState
 from hitless.database.client import Database
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from hitless.rpc.rate_limit import RateLimiter
 
 MAX_BODY_BYTES = 64 << 10
 MAX_CONCURRENT_REQUESTS = 1024
 BODY_TIMEOUT_S = 10.0
+_LOGGED_REFUSALS_PER_S = 5  # An outage refuses thousands.
 _JSON = "application/json"
 _log = logging.getLogger(__name__)
 
@@ -97,6 +99,7 @@ class Application:
         self._membership = membership
         self.access = AccessControl(database, admin_token)
         self._drain = drain
+        self._refusal_log_limiter = RateLimiter(_LOGGED_REFUSALS_PER_S)
         operations_by_path: dict[str, dict[str, Operation]] = collections.defaultdict(dict)
         for operation in operations:
             operations_by_path[operation.path][operation.method] = operation
@@ -121,7 +124,8 @@ class Application:
         except ApiError as error:
             return _build_error_response(error.code, str(error))
         except DatabaseUnavailableError as error:
-            _log.warning("refused %s %s: %s", operation.method, operation.path, error)
+            if self._refusal_log_limiter.admit(""):
+                _log.warning("refused %s %s: %s", operation.method, operation.path, error)
             return _build_error_response("unavailable", "the database is unavailable")
         except OutcomeUnknownError as error:
             _log.warning("unknown outcome of %s %s: %s", operation.method, operation.path, error)
