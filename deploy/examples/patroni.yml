@@ -72,7 +72,6 @@ postgresql:
     jit: "off"
     # A backfill needs new segments, and filling one with zeros stalls every commit.
     wal_init_zero: "off"
-    wal_compression: lz4
     wal_retrieve_retry_interval: 200ms
     # A client that vanishes must release its locks soon.
     tcp_keepalives_idle: 5

@@ -221,7 +221,6 @@ def _get_postgres_settings(
             "jit": "off",
             # Filling a new segment with zeros stalls every commit (journal/control-plane-speed.md).
             "wal_init_zero": "off",
-            "wal_compression": "lz4",
             "wal_retrieve_retry_interval": "200ms",
             "tcp_keepalives_idle": 5,
             "tcp_keepalives_interval": 1,
