@@ -21,7 +21,6 @@ from hitless.cloud.hypervisor.guests import (
 )
 from hitless.cloud.hypervisor.qemu import ethernet
 from hitless.cloud.hypervisor.qemu.monitor import Monitor
-from hitless.cloud.hypervisor.qemu.priority import Booster
 from hitless.cloud.messages import GuestSpec
 from hitless.linux import libc, tun
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR, VOLUME_DESCRIPTOR
@@ -132,10 +131,6 @@ class MachineTable(GuestTable):
     runtime_name = "qemu"
     guest_type = VirtualMachine
 
-    @functools.cached_property
-    def booster(self) -> Booster:
-        return Booster()
-
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:
         await self._start_qemu(guest, self._unlaunched.pop(guest), {}, get_machine(guest).monitor)
 
@@ -202,7 +197,6 @@ class MachineTable(GuestTable):
     async def _start_qemu(
         self, guest: Guest, pending: PendingLaunch, descriptors: Mapping[int, int], monitor: Monitor
     ) -> None:
-        self.booster.start_measurement()
         ram_kib = _compute_ram_kib(guest.spec, self._command)
         command = [*self._command, *_build_arguments(guest.spec, ram_kib)]
         if guest.state != "starting":

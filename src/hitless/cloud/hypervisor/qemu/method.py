@@ -10,6 +10,7 @@ from hitless.cloud.hypervisor.migration.source import Source
 from hitless.cloud.hypervisor.migration.stream import STALL_TIMEOUT_S, Stream
 from hitless.cloud.hypervisor.migration.switchover import PAUSE_TIMEOUT_S
 from hitless.cloud.hypervisor.qemu.machines import MachineTable, get_machine
+from hitless.cloud.hypervisor.qemu.priority import boost_process
 from hitless.cloud.hypervisor.qemu.sending import Sender, receive_state
 from hitless.cloud.messages import GuestSpec, MigrationSpec
 
@@ -83,7 +84,7 @@ class QemuMethod:
                 await loading.wait_until_completed()
 
     def resume_guest(self, guest: Guest) -> None:
-        self._table.booster.boost_process(guest.pid, guest.pidfd)
+        boost_process(guest.pid, guest.pidfd)
         get_machine(guest).monitor.post("cont")
 
     def recover_source(self, guest: Guest) -> None:

@@ -26,7 +26,7 @@ from hitless.cloud.hypervisor.qemu.machines import (
     get_machine,
 )
 from hitless.cloud.hypervisor.qemu.method import QemuMethod
-from hitless.cloud.hypervisor.qemu.priority import restore_process
+from hitless.cloud.hypervisor.qemu.priority import boost_process, restore_process
 from hitless.cloud.hypervisor.qemu.sending import Sender, receive_state
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.messages import GuestSpec
@@ -36,8 +36,8 @@ from hitless.rpc.tasks import wait_for_event
 
 PAUSE_TIMEOUT_S = 0.15  # Then the old process continues, inside the 200 ms limit.
 CHECK_TIMEOUT_S = 12.0  # Below the node agent's timeout for a query.
-# Each one keeps up to three cores busy: starting, translating and exiting overlap.
-_CONCURRENT_REPLACEMENT_COUNT = max(1, min(4, len(os.sched_getaffinity(0)) // 8))
+# Each one may occupy a core at real-time priority, which can delay the guests that still wait.
+_CONCURRENT_REPLACEMENT_COUNT = max(1, min(8, len(os.sched_getaffinity(0)) // 4))
 _MAX_ATTEMPT_COUNT = 3
 _RETRY_INTERVAL_S = 0.5
 _log = logging.getLogger(__name__)
@@ -129,6 +129,8 @@ class QemuRuntime(LocalRuntime):
             del self._replacements[machine]
 
     async def _attempt_replacement(self, machine: VirtualMachine) -> bool:
+        # Otherwise the guest may be queued behind the start or the translation of another process.
+        boost_process(machine.pid, machine.pidfd)
         try:
             spare = await self._machines.create_emulator(machine)
             try:
@@ -152,7 +154,7 @@ class QemuRuntime(LocalRuntime):
                     receive_state(emulator.monitor, source, local=True) as loading,
                     sender.send_state(output, local=True),
                 ):
-                    self._machines.booster.boost_process(read_pid(emulator.pidfd), emulator.pidfd)
+                    boost_process(read_pid(emulator.pidfd), emulator.pidfd)
                     packets = await sender.collect_unreceived_packets()
                     await loading.wait_until_completed()
             if machine.state != "running":

@@ -21,6 +21,7 @@ from hitless.cloud.hypervisor.qemu.machines import (
     VirtualMachine,
 )
 from hitless.cloud.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
+from hitless.cloud.hypervisor.qemu.priority import boost_process
 
 _DRAIN_TIMEOUT_S = 0.01
 _DISK_IDLE_TIMEOUT_S = 0.5
@@ -103,7 +104,7 @@ class Sender:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._machine.volume.wait_until_idle(), _DISK_IDLE_TIMEOUT_S)
         # The migration's set-up blocks the guest's I/O.
-        self._table.booster.boost_process(self._machine.pid, self._machine.pidfd)
+        boost_process(self._machine.pid, self._machine.pidfd)
         try:
             async with self._timeout:
                 with monitor.subscribe(self._handle_event):
