@@ -22,6 +22,9 @@ from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
 
 MIB = 1 << 20
+# A virtual machine returns freed RAM to its host meanwhile. Without this delay, a migration would
+# reuse the pages that the previous one freed, which are faster to allocate.
+_SETTLE_S = 4.0
 
 
 def receive_plain_tls(listener, tls):
@@ -46,6 +49,7 @@ def measure_plain_tls(source, destination, size_mib):
     context = create_context(source.config.tls, server_side=False)
     content = bytes(MIB)
     with context.wrap_socket(connection, server_hostname=destination.name) as stream:
+        stream.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 1)  # As in a migration's rounds.
         start_time = time.monotonic()
         for _ in range(size_mib):
             stream.sendall(content)
@@ -77,6 +81,7 @@ async def compare_throughput(guest_path, link_mib_per_s, memory_mib, repeat_coun
         spec = await cluster.start_guest(memory_mib)
         await connect(spec.address)
         for _ in range(repeat_count):
+            await asyncio.sleep(_SETTLE_S)
             plain = measure_plain_tls(*cluster.hosts, memory_mib)
             migration = await measure_migration(cluster, spec)
             print(

@@ -1,6 +1,7 @@
 """System calls that the `os` module of Python 3.11 lacks. Each releases the GIL."""
 
 import ctypes
+import mmap
 import os
 
 library = ctypes.CDLL(None, use_errno=True)
@@ -25,6 +26,7 @@ PR_SET_NO_NEW_PRIVS = 38
 
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
 _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x3
+_MADV_POPULATE_WRITE = 23
 
 
 def check_result(result: int, operation: str) -> int:
@@ -75,3 +77,11 @@ def punch_hole(descriptor: int, offset: int, length: int) -> None:
     arguments = map(ctypes.c_int64, (offset, length))
     result = library.fallocate64(descriptor, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE, *arguments)
     check_result(result, f"fallocate(offset={offset}, length={length})")
+
+
+def allocate_shared_pages(mapping: mmap.mmap, offset: int, length: int) -> None:
+    """Allocate a page-aligned range of the file behind `mapping`, and leave it unmapped."""
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset))
+    for advice in (_MADV_POPULATE_WRITE, mmap.MADV_DONTNEED):
+        result = library.madvise(ctypes.c_void_p(address), ctypes.c_size_t(length), advice)
+        check_result(result, f"madvise(offset={offset}, length={length}, advice={advice})")

@@ -38,7 +38,7 @@ class Precopy:
         self._stream = stream
         self._link = link
         self._report_progress = report_progress
-        self._buffer = memoryview(bytearray(pages.MAX_BATCH_BYTES))
+        self._buffer = pages.create_buffer()
 
     async def converge(self, max_throttle_ratio: float) -> None:
         """Copy at least one round. Raises MigrationError if the rest stays too large."""
