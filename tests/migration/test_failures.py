@@ -186,8 +186,10 @@ async def test_only_the_source_can_open_a_stream_and_only_in_order(cluster):
         await send_requests(source.issue_certificate("another-host", "host"), hello)
     with pytest.raises(ConnectionError, match="no migration"):
         await send_requests(source.config.tls, Hello(spec.guest_id, "another-migration", "copy"))
-    with pytest.raises(ConnectionError, match="cannot forward in stage listening"):
+    with pytest.raises(ConnectionError, match="cannot open a forward stream in stage listening"):
         await send_requests(source.config.tls, Hello(hello.guest_id, hello.migration_id, "forward"))
+    with pytest.raises(ConnectionError, match="cannot open a pages stream in stage listening"):
+        await send_requests(source.config.tls, Hello(hello.guest_id, hello.migration_id, "pages"))
     with pytest.raises(ConnectionError, match="expected Pages or Checkpoint"):
         await send_requests(source.config.tls, hello, Forward([]))
     assert (await migration.destination.get_report(spec)).state == "incoming"

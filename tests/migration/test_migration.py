@@ -44,6 +44,13 @@ async def test_guest_under_load_migrates_between_releases(cluster):
             assert (await cluster.migrate(spec)).status == "switched"
 
 
+async def test_large_guest_migrates_over_several_streams(guest_path):
+    async with run_cluster(guest_path, link_mib_per_s=0) as cluster:
+        spec = await cluster.start_guest(200, Workload(0, 30, 0.2))
+        async with Load(spec.address):
+            assert (await cluster.migrate(spec)).status == "switched"
+
+
 async def test_concurrent_migrations_with_many_connections(cluster):
     specs = [await cluster.start_guest(8, Workload(connection_limit=320)) for _ in range(3)]
     await connect(specs[0].address)

@@ -23,10 +23,10 @@ MS_PRIVATE = 0x40000
 MNT_DETACH = 2
 
 PR_SET_NO_NEW_PRIVS = 38
+MADV_POPULATE_WRITE = 23
 
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
 _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x3
-_MADV_POPULATE_WRITE = 23
 
 
 def check_result(result: int, operation: str) -> int:
@@ -79,9 +79,8 @@ def punch_hole(descriptor: int, offset: int, length: int) -> None:
     check_result(result, f"fallocate(offset={offset}, length={length})")
 
 
-def allocate_shared_pages(mapping: mmap.mmap, offset: int, length: int) -> None:
-    """Allocate a page-aligned range of the file behind `mapping`, and leave it unmapped."""
+def madvise(mapping: mmap.mmap, offset: int, length: int, advice: int) -> None:
+    """Unlike `mmap.madvise`, this releases the GIL. `mapping` must stay open until it returns."""
     address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset))
-    for advice in (_MADV_POPULATE_WRITE, mmap.MADV_DONTNEED):
-        result = library.madvise(ctypes.c_void_p(address), ctypes.c_size_t(length), advice)
-        check_result(result, f"madvise(offset={offset}, length={length}, advice={advice})")
+    result = library.madvise(ctypes.c_void_p(address), ctypes.c_size_t(length), advice)
+    check_result(result, f"madvise(offset={offset}, length={length}, advice={advice})")

@@ -15,6 +15,7 @@ from hitless.cloud.hypervisor.migration.messages import (
     Refused,
 )
 from hitless.cloud.hypervisor.migration.method import MigrationMethod
+from hitless.cloud.hypervisor.migration.pages import receive_rounds
 from hitless.cloud.hypervisor.migration.record import get_record, save_stage
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.messages import MigrationReport
@@ -23,6 +24,11 @@ from hitless.rpc.tls import Identity, create_context
 
 MAX_HANDSHAKE_COUNT = 32
 _MAX_HELLO_BYTES = 1024
+_STAGES_BY_PURPOSE = {
+    "copy": ["listening"],
+    "pages": ["receiving"],
+    "forward": ["ready", "running"],
+}
 _log = logging.getLogger(__name__)
 
 
@@ -88,10 +94,14 @@ class Receiver:
         try:
             identity, hello = await stream.run(functools.partial(self._receive_hello, stream))
             guest = self._authorize(identity, hello)
-            await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
-            guest = self._authorize(identity, hello)
+            if hello.purpose != "pages":
+                await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
+                guest = self._authorize(identity, hello)
             self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
             stream.disable_timeout()
+            if hello.purpose == "pages":
+                request = await stream.run(functools.partial(receive_rounds, stream, guest))
+                raise ValueError(f"expected Pages, received {type(request).__name__}")
             if hello.purpose == "copy":
                 save_stage(self._table, guest, "receiving")
                 await self._method.receive_guest(stream, guest)
@@ -130,8 +140,6 @@ class Receiver:
             or identity != Identity(record.peer, "host")
         ):
             raise PermissionError(f"no migration {hello.migration_id} from {identity.name}")
-        if record.stage not in (
-            ("listening",) if hello.purpose == "copy" else ("ready", "running")
-        ):
-            raise ValueError(f"cannot {hello.purpose} in stage {record.stage}")
+        if record.stage not in _STAGES_BY_PURPOSE[hello.purpose]:
+            raise ValueError(f"cannot open a {hello.purpose} stream in stage {record.stage}")
         return guest

@@ -12,6 +12,8 @@
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
+On a fast link, a second stream begins with `Hello(pages)` and carries half of each round but the
+last. A round ends once both streams have had their `EndRound` accepted.
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
 """
@@ -36,7 +38,7 @@ class MigrationError(Exception):
 class Hello(Strict, frozen=True):
     guest_id: str
     migration_id: str
-    purpose: Literal["copy", "forward"]
+    purpose: Literal["copy", "pages", "forward"]
 
 
 class Pages(Strict, frozen=True):

@@ -10,13 +10,8 @@ from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration import parking, sockets
 from hitless.cloud.hypervisor.migration.dirty import MIB, ActivityMonitor, WriteTracker
-from hitless.cloud.hypervisor.migration.messages import (
-    Checkpoint,
-    EndRound,
-    MigrationError,
-    Pages,
-)
-from hitless.cloud.hypervisor.migration.pages import PageReceiver
+from hitless.cloud.hypervisor.migration.messages import Checkpoint, MigrationError
+from hitless.cloud.hypervisor.migration.pages import receive_rounds
 from hitless.cloud.hypervisor.migration.precopy import Precopy
 from hitless.cloud.hypervisor.migration.source import Source
 from hitless.cloud.hypervisor.migration.stream import Stream
@@ -29,6 +24,10 @@ TRANSFERABLE_TIMEOUT_S = 15.0
 _ATTEMPT_INTERVAL_S = 0.1
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
+# One stream saturates a core at each end at about 700 MiB/s; a third gained nothing measurable
+# (journal/migration.md). A drain admits at least a quarter of a link, so 10 GbE qualifies.
+_SECOND_STREAM_MIN_MIB_PER_S = 250
+_SECOND_STREAM_MIN_MEMORY_MIB = 128
 _log = logging.getLogger(__name__)
 
 
@@ -49,9 +48,13 @@ class ProcessMethod:
         tracker = self._monitor.get_tracker(guest)
         tracker.reserved = True
         try:
-            stream = await source.connect()
+            stream_count = _choose_stream_count(guest.spec.memory_mib, spec.link_mib_per_s)
+            streams = [await source.connect(stream_count) for _ in range(stream_count)]
+            stream = streams[0]
             await stream.run(functools.partial(_check_tracking, tracker))
-            precopy = Precopy(guest, tracker, stream, source.link, source.report_progress)
+            precopy = Precopy(
+                guest, tracker, streams, source.link, spec.link_mib_per_s, source.report_progress
+            )
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
@@ -132,6 +135,12 @@ class ProcessMethod:
         return None
 
 
+def _choose_stream_count(memory_mib: int, link_mib_per_s: float) -> int:
+    """A `link_mib_per_s` of 0 means no limit."""
+    is_slow_link = 0 < link_mib_per_s < _SECOND_STREAM_MIN_MIB_PER_S
+    return 1 if is_slow_link or memory_mib < _SECOND_STREAM_MIN_MEMORY_MIB else 2
+
+
 def _check_tracking(tracker: WriteTracker) -> None:
     try:
         tracker.get_written_size()
@@ -140,16 +149,7 @@ def _check_tracking(tracker: WriteTracker) -> None:
 
 
 def _receive_state(stream: Stream, guest: Guest) -> None:
-    with PageReceiver(stream, guest.memory) as receiver:
-        request = stream.accept_and_receive()
-        while not isinstance(request, Checkpoint):
-            if isinstance(request, Pages):
-                receiver.receive_pages(request)
-                request = stream.receive()
-            elif isinstance(request, EndRound):
-                receiver.flush()
-                request = stream.accept_and_receive()
-            else:
-                raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
-        receiver.flush()
-        sockets.install_sockets(guest, request.sockets)
+    request = receive_rounds(stream, guest)
+    if not isinstance(request, Checkpoint):
+        raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
+    sockets.install_sockets(guest, request.sockets)

@@ -32,7 +32,7 @@ class Source:
         self._table = table
         self._method = method
         self._record = record
-        self._stream: Stream | None = None
+        self._streams: list[Stream] = []
         self._share_mib_per_s = 0.0
 
     async def migrate(self, spec: MigrationSpec) -> None:
@@ -51,8 +51,8 @@ class Source:
                 _log.exception("migration %s failed", spec.migration_id)
             self.abort("failed", f"{type(error).__name__}: {error}")
         finally:
-            if self._stream is not None and self.guest.state != "departed":
-                self._stream.close()
+            for stream in self._streams:
+                stream.close()
 
     def abort(self, reason: AbortReason, detail: str) -> None:
         """Report that this migration will never switch, unless it already has."""
@@ -74,21 +74,28 @@ class Source:
             self._method.recover_source(self.guest)
             self.abort("failed", "the source's hypervisor restarted")
 
-    async def connect(self) -> Stream:
-        """Return the stream for the copy. `migrate` closes it."""
-        hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "copy")
+    async def connect(self, stream_count: int = 1) -> Stream:
+        """Return the next of `stream_count` streams; all but the first carry only pages.
+
+        `migrate` closes them.
+        """
+        guest_id, migration_id = self.guest.spec.guest_id, self._record.migration_id
+        hello = Hello(guest_id, migration_id, "pages" if self._streams else "copy")
         deadline = time.monotonic() + CONNECT_TIMEOUT_S
-        while self._stream is None:
+        while True:
             try:
-                self._stream = await self.link.open_stream(self._record, hello)
+                stream = await self.link.open_stream(self._record, hello)
+                break
             except (ConnectionRefusedError, ConnectionResetError):
                 if time.monotonic() > deadline:
                     raise
                 await asyncio.sleep(_CONNECT_INTERVAL_S)
-        await self._stream.run(self.decision.create)
+        self._streams.append(stream)
+        if hello.purpose == "copy":
+            await stream.run(self.decision.create)
         host_mib_per_s = self._table.context.config.node.migration_mib_per_s
-        self._stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20)
-        return self._stream
+        stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
+        return stream
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
@@ -101,6 +108,7 @@ class Source:
             # Even after an error or a cancellation the file may say "switched", and so the guest
             # must never run here again.
             self._mark_departed()
+            self._streams.remove(stream)
             self.forwarder.start(stream, packets)
         _log.info(
             "migrated %s to %s: copied_mib=%.1f transfer_ms=%.1f decision_ms=%.1f",

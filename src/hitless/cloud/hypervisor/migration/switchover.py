@@ -132,5 +132,5 @@ class Switchover:
         # No reset: if this attempt is cancelled, the next round still sees these pages.
         ranges = self._tracker.scan(reset=False)
         self._check_size(sum(size for _, size in ranges))
-        self._precopy.send_ranges(ranges, paused=True)
+        self._precopy.send_last_round(ranges)
         self._stream.call(Checkpoint(sockets.read_sockets(self._guest, deadline)))

@@ -1,0 +1,51 @@
+"""Allocates an incoming guest's RAM in parallel, ahead of the stream that fills it.
+
+In a virtual machine, the first write to a page can take five times as long as receiving it, because
+the machine's own host must supply the page (journal/migration.md).
+"""
+
+import mmap
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from hitless.linux import libc
+
+CHUNK_BYTES = 2 << 20  # One page table, so that the threads do not share its lock.
+LOOKAHEAD_CHUNK_COUNT = 16
+_THREAD_COUNT = 3
+
+
+class MemoryAllocator:
+    """Uses a mapping, because `pwrite` and `fallocate` hold the file's lock while they allocate."""
+
+    def __init__(self, memory: int) -> None:
+        self._mapping = mmap.mmap(memory, 0)
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "migration-memory")
+        self._allocations: dict[int, Future[None]] = {}  # By chunk index.
+
+    def map_range(self, offset: int, size: int) -> memoryview:
+        """Return a view of an allocated range.
+
+        Raises OSError if the allocation fails, where a write to the mapping would raise SIGBUS.
+        """
+        first_index, last_index = offset // CHUNK_BYTES, (offset + size - 1) // CHUNK_BYTES
+        # A large mapping would take long to close, and make this process the OOM killer's choice.
+        for index in [index for index in self._allocations if index < first_index]:
+            del self._allocations[index]
+            self._executor.submit(self._advise_chunk, index, mmap.MADV_DONTNEED)
+        max_index = (len(self._mapping) - 1) // CHUNK_BYTES
+        for index in range(first_index, min(last_index + LOOKAHEAD_CHUNK_COUNT, max_index) + 1):
+            if index not in self._allocations:
+                self._allocations[index] = self._executor.submit(
+                    self._advise_chunk, index, libc.MADV_POPULATE_WRITE
+                )
+        for index in range(first_index, last_index + 1):
+            self._allocations[index].result()
+        return memoryview(self._mapping)[offset : offset + size]
+
+    def close(self) -> None:
+        self._executor.shutdown(cancel_futures=True)
+        del self._mapping  # `close` would raise while a traceback holds a view.
+
+    def _advise_chunk(self, index: int, advice: int) -> None:
+        offset = index * CHUNK_BYTES
+        libc.madvise(self._mapping, offset, min(CHUNK_BYTES, len(self._mapping) - offset), advice)
