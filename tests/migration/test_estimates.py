@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.cloud.hypervisor.migration.dirty import WINDOWS_S, estimate_activity
+from hitless.cloud.hypervisor.migration.dirty import WINDOWS_S, estimate_activity, is_sample_due
 from hitless.cloud.hypervisor.migration.pages import split_into_batches
 
 
@@ -22,3 +22,11 @@ def test_batches_cover_the_ranges_in_order(ranges, batch_size):
     batches = [list_offsets(batch) for batch in split_into_batches(ranges, batch_size)]
     assert [offset for batch in batches for offset in batch] == list_offsets(ranges)
     assert all(0 < len(batch) <= batch_size for batch in batches)
+
+
+@pytest.mark.parametrize(
+    ("dirty_mib_per_s", "sample_age_s", "expected"),
+    [(None, 3, True), (0.5, 3, True), (0.004, 3, False), (0.004, 15, True)],
+)
+def test_only_a_measured_idle_guest_is_sampled_less_often(dirty_mib_per_s, sample_age_s, expected):
+    assert is_sample_due(dirty_mib_per_s, sample_age_s) == expected

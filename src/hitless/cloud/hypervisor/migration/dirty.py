@@ -18,6 +18,7 @@ from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 
 MIB = 1 << 20
 SAMPLE_INTERVAL_S = 3.0
+IDLE_SAMPLE_INTERVAL_S = 15.0  # For a guest that writes less than `_IDLE_MIB` in this time.
 # A page written twice counts once, so only a short window shows the rate of a fast writer.
 WINDOWS_S = (0.01, 0.04, 0.16, 0.64)
 _IDLE_MIB = 1.0  # A guest that writes less between two samples needs no short windows.
@@ -39,12 +40,18 @@ def estimate_activity(samples: Sequence[tuple[float, float]]) -> Activity:
     return Activity(max(written_mib / window_s, working_set_mib / elapsed_s), working_set_mib)
 
 
+def is_sample_due(dirty_mib_per_s: float | None, sample_age_s: float) -> bool:
+    is_idle = dirty_mib_per_s is not None and dirty_mib_per_s * IDLE_SAMPLE_INTERVAL_S < _IDLE_MIB
+    return not is_idle or sample_age_s >= IDLE_SAMPLE_INTERVAL_S
+
+
 class WriteTracker:
     """The kernel keeps one record of written pages for each guest. Its methods block."""
 
     def __init__(self, guest: Guest) -> None:
         self.reserved = False  # By a migration, which would miss the pages that a sample reset.
         self.reset_time: float | None = None
+        self.dirty_mib_per_s = guest.dirty_mib_per_s  # The last measurement, reported or not.
         self._pid = guest.pid
         self._size = guest.spec.memory_mib * MIB
         self._inode = str(os.fstat(guest.memory).st_ino)
@@ -132,10 +139,17 @@ class ActivityMonitor:
         return self._trackers[guest]
 
     async def run(self) -> None:
-        interval_s = SAMPLE_INTERVAL_S / 2
+        interval_s, start_time = SAMPLE_INTERVAL_S / 2, time.monotonic()
+
+        def is_due(guest: Guest) -> bool:
+            tracker = self.get_tracker(guest)
+            sample_age_s = time.monotonic() - (tracker.reset_time or start_time)
+            return is_sample_due(tracker.dirty_mib_per_s, sample_age_s)
+
         while True:
             await asyncio.sleep(interval_s)
             guests = [guest for guest in self._table.guests.values() if guest.state == "running"]
+            guests = list(filter(is_due, guests))
             cpu_s = await self.update_guests(guests) if guests else 0
             interval_s = max(SAMPLE_INTERVAL_S, cpu_s / _MAX_CPU_SHARE)
 
@@ -149,6 +163,7 @@ class ActivityMonitor:
 
         activities, cpu_s = await asyncio.to_thread(measure_guests)
         for tracker, activity in activities.items():
+            tracker.dirty_mib_per_s = activity.dirty_mib_per_s
             self.record_activity(guests_by_tracker[tracker], activity)
         return cpu_s
 

@@ -9,7 +9,12 @@ import time
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration import parking, sockets
-from hitless.cloud.hypervisor.migration.dirty import MIB, ActivityMonitor, WriteTracker
+from hitless.cloud.hypervisor.migration.dirty import (
+    MIB,
+    SAMPLE_INTERVAL_S,
+    ActivityMonitor,
+    WriteTracker,
+)
 from hitless.cloud.hypervisor.migration.messages import Checkpoint, MigrationError
 from hitless.cloud.hypervisor.migration.pages import receive_rounds
 from hitless.cloud.hypervisor.migration.precopy import Precopy
@@ -102,8 +107,10 @@ class ProcessMethod:
             sizes = (guest.spec.memory_mib, dirty_mib_per_s, guest.working_set_mib or 0)
             return not link_mib_per_s or predict_precopy(*sizes, link_mib_per_s).converges
 
-        if not will_converge(0):
-            await self._monitor.update_guests([guest])  # It may have become quiet since.
+        reset_time = self._monitor.get_tracker(guest).reset_time
+        is_stale = reset_time is not None and time.monotonic() - reset_time > 2 * SAMPLE_INTERVAL_S
+        if is_stale or not will_converge(0):
+            await self._monitor.update_guests([guest])  # It may have become busy or quiet since.
         for ratio in (0, max_ratio):
             if will_converge(ratio):
                 return ratio
