@@ -11,7 +11,7 @@ The transitions are pure; `edit_migration` stores their result and its effects o
 
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal
 
 from hitless.cloud.messages import MigrationReport
@@ -101,22 +101,19 @@ SELECT_MIGRATIONS_SQL = (
     f"SELECT {', '.join(_FIELD_NAMES).replace('guest_id', 'guest_id::text')} FROM migrations"
 )
 _ASSIGNMENTS = ", ".join(f"{name} = ${index}" for index, name in enumerate(_STATE_NAMES, start=3))
-_SAVE_SQL = f"UPDATE migrations SET finished = $2, {_ASSIGNMENTS} WHERE id = $1"
+_SAVE_SQL = f"""
+WITH saved AS (UPDATE migrations SET finished = $2, {_ASSIGNMENTS} WHERE id = $1 RETURNING guest_id)
+UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
+FROM saved WHERE $2 AND id = saved.guest_id"""
 
 _SWAP_HOSTS_SQL = """
 UPDATE guests SET host = spare_host, spare_host = host,
     applied_rules_revision = spare_applied_rules_revision,
     spare_applied_rules_revision = applied_rules_revision,
     state = 'running'
-WHERE id = $1"""
+WHERE id = ANY ($1)"""
 
-_RELEASE_SPARE_SQL = """
-UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
-WHERE id = $1"""
-
-_CONFIRMED_MIGRATIONS_SQL = f"""
-SELECT id FROM migrations
-WHERE NOT finished AND phase = 'switched' AND {build_confirmation_sql("route_revision")}"""
+_CONFIRMED_SQL = f"phase = 'switched' AND {build_confirmation_sql('route_revision')}"
 
 
 @contextlib.asynccontextmanager
@@ -124,34 +121,53 @@ async def edit_migration(
     change: LedgerChange, migration_id: str
 ) -> AsyncIterator[MigrationRow | None]:
     """Yield the unfinished migration `migration_id`, if any, and store what the block changed."""
-    sql = f"{SELECT_MIGRATIONS_SQL} WHERE id = $1 AND NOT finished"
-    row = await change.connection.fetchrow(sql, migration_id)
-    if row is None:
-        yield None
-        return
-    migration = MigrationRow(*row)
-    yield migration
-    if migration != (previous := MigrationRow(*row)):
-        await _save_migration(change, migration, previous.phase)
+    async with _edit_migrations(change, "id = $1", migration_id) as migrations:
+        yield migrations.get(migration_id)
+
+
+async def apply_reports(
+    change: LedgerChange, reports: Sequence[tuple[str, MigrationReport]]
+) -> None:
+    """Apply each host's report, in order."""
+    migration_ids = [report.migration_id for _, report in reports]
+    async with _edit_migrations(change, "id = ANY ($1)", migration_ids) as migrations:
+        for host, report in reports:
+            if (migration := migrations.get(report.migration_id)) and not migration.finished:
+                migration.apply_report(host, report)
+    if any(migration.phase == "switched" for migration in migrations.values()):
+        await complete_confirmed_migrations(change)  # There may be no network node to wait for.
 
 
 async def complete_confirmed_migrations(change: LedgerChange) -> None:
-    for row in await change.connection.fetch(_CONFIRMED_MIGRATIONS_SQL):
-        async with edit_migration(change, row["id"]) as migration:
-            if migration is not None:
-                migration.phase = "completed"
+    async with _edit_migrations(change, _CONFIRMED_SQL) as migrations:
+        for migration in migrations.values():
+            migration.phase = "completed"
 
 
-async def _save_migration(
-    change: LedgerChange, migration: MigrationRow, previous_phase: Phase
-) -> None:
+@contextlib.asynccontextmanager
+async def _edit_migrations(
+    change: LedgerChange, condition_sql: str, *arguments: object
+) -> AsyncIterator[dict[str, MigrationRow]]:
+    """Every round trip holds the ledger's lock, so their number must not grow with the rows'."""
     connection = change.connection
-    if migration.phase == "switched" != previous_phase:
-        await connection.execute(_SWAP_HOSTS_SQL, migration.guest_id)
-        migration.route_revision = await update_routes(change, [migration.guest_id])
-    if migration.finished:
-        await connection.execute(_RELEASE_SPARE_SQL, migration.guest_id)
-    values = [getattr(migration, name) for name in _STATE_NAMES]
-    await connection.execute(_SAVE_SQL, migration.id, migration.finished, *values)
-    if migration.phase != previous_phase or migration.finished:
-        change.notified_hosts |= {migration.source, migration.destination}
+    sql = f"{SELECT_MIGRATIONS_SQL} WHERE NOT finished AND {condition_sql}"
+    rows = await connection.fetch(sql, *arguments)
+    migrations = {row["id"]: MigrationRow(*row) for row in rows}
+    yield migrations
+    previous = {row["id"]: MigrationRow(*row) for row in rows}
+    changed = [item for item in migrations.values() if item != previous[item.id]]
+    advanced = [item for item in changed if item.phase != previous[item.id].phase or item.finished]
+    if switched := [item for item in advanced if item.phase == "switched"]:
+        guest_ids = [item.guest_id for item in switched]
+        await connection.execute(_SWAP_HOSTS_SQL, guest_ids)
+        route_revision = await update_routes(change, guest_ids)
+        for item in switched:
+            item.route_revision = route_revision
+    if changed:
+        await connection.executemany(_SAVE_SQL, map(_list_saved_values, changed))
+    for item in advanced:
+        change.notified_hosts |= {item.source, item.destination}
+
+
+def _list_saved_values(migration: MigrationRow) -> list[object]:
+    return [migration.id, migration.finished, *(getattr(migration, name) for name in _STATE_NAMES)]

@@ -6,7 +6,13 @@ from collections.abc import Sequence
 
 import asyncpg
 
-from hitless.cloud.messages import GuestReport, ReportGuests, ReportPorts, ReportRoutes
+from hitless.cloud.messages import (
+    GuestReport,
+    MigrationReport,
+    ReportGuests,
+    ReportPorts,
+    ReportRoutes,
+)
 from hitless.cloud.store import ledger, migrations, routes
 from hitless.cloud.store.ledger import LedgerChange
 from hitless.database.client import Database
@@ -14,7 +20,7 @@ from hitless.database.client import Database
 _GUEST_STATES_SQL = """
 UPDATE guests g SET state = r.state
 FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
-WHERE g.id = r.id AND g.host = r.host AND r.state IN ('running', 'exited') AND g.state <> r.state
+WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state
 RETURNING g.host, g.spare_host"""
 
 _DIRTY_RATES_SQL = """
@@ -47,8 +53,11 @@ _APPLIED_RULES_STATEMENTS = (
 )
 
 _APPLIED_ROUTES_SQL = """
-UPDATE node_state SET applied_route_revision = $2 FROM route_clock
-WHERE name = $1 AND applied_route_revision < $2 AND $2 <= route_clock.revision
+UPDATE node_state SET applied_route_revision = r.revision FROM (
+    SELECT node, max(revision) FROM unnest($1::text[], $2::bigint[]) r (node, revision)
+    WHERE revision <= (SELECT revision FROM route_clock) GROUP BY node
+) r (node, revision)
+WHERE name = r.node AND applied_route_revision < r.revision
 RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
 
 _CHANGES_GUESTS_SQL = """
@@ -68,7 +77,7 @@ Report = ReportGuests | ReportPorts | ReportRoutes
 @dataclasses.dataclass
 class ReportBatch:
     guests: dict[tuple[str, uuid.UUID], GuestReport] = dataclasses.field(default_factory=dict)
-    migrations: list[tuple[str, GuestReport]] = dataclasses.field(default_factory=list)
+    migrations: list[tuple[str, MigrationReport]] = dataclasses.field(default_factory=list)
     erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
     applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
     applied_routes: list[tuple[str, int]] = dataclasses.field(default_factory=list)
@@ -80,7 +89,12 @@ class ReportBatch:
                 guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
                 self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
                 self.guests |= guests
-                self.migrations += [(node, guest) for guest in report.guests if guest.migration]
+                self.migrations += [
+                    (node, migration)
+                    for guest in report.guests
+                    if (migration := guest.migration)
+                    and (migration.status != "copying" or migration.copied_mib)
+                ]
             case ReportPorts():
                 self.applied_rules += [
                     (node, uuid.UUID(guest_id), _check_revision(revision))
@@ -135,34 +149,31 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     for statement in _APPLIED_RULES_STATEMENTS:
         await _run_for_rows(change, statement, batch.applied_rules)
     await _record_guests(change, batch.guests)
-    for host, guest in batch.migrations:
-        if guest.migration is not None:
-            async with migrations.edit_migration(change, guest.migration.migration_id) as row:
-                if row is not None:
-                    row.apply_report(host, guest.migration)
+    if batch.migrations:
+        await migrations.apply_reports(change, batch.migrations)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
     # The API never locks a network node's row, so this may precede the updates of guests below.
-    for node, revision in batch.applied_routes:
-        if await change.connection.fetchval(_APPLIED_ROUTES_SQL, node, revision):
-            change.changed_hosts.add(node)  # The driver waits for a drain to be applied.
+    for row_nodes in await _run_for_rows(change, _APPLIED_ROUTES_SQL, batch.applied_routes):
+        change.changed_hosts.update(filter(None, row_nodes))  # The driver waits for a drain.
     if batch.applied_routes:
         await routes.mark_routed_guests(change)
-    if batch.migrations or batch.applied_routes:
         await migrations.complete_confirmed_migrations(change)
 
 
 async def _record_guests(
     change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
-    states = [(*key, guest.state) for key, guest in guests.items()]
+    states = [
+        (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
+    ]
     for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
         change.notified_hosts.add(host)
         change.changed_hosts.add(spare_host)
     rates = [
         (*key, guest.dirty_mib_per_s, guest.working_set_mib)
         for key, guest in guests.items()
-        if guest.dirty_mib_per_s is not None
+        if guest.dirty_mib_per_s is not None and guest.state != "departed"
     ]
     for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
         change.changed_hosts.update(row_hosts)
