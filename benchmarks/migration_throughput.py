@@ -70,7 +70,9 @@ async def measure_migration(cluster, spec):
         revision, states = reply.revision, [report.state for report in reply.guests]
     duration_s = time.monotonic() - start_time
     await migration.finish()
-    check = await (await connect(spec.address)).call(Operation.CHECK_MEMORY)
+    connection = await connect(spec.address)
+    check = await connection.call(Operation.CHECK_MEMORY)
+    connection.writer.close()
     if check.first:
         raise SystemExit(f"{check.first} pages are wrong after the migration")
     return spec.memory_mib / duration_s

@@ -90,9 +90,12 @@ class ComputeAgent(AgentBase):
                 self._controllers[guest_id] = existing
             elif existing.spec == spec and not existing.retired:
                 continue
-            # The conductor accepts some reports only in certain phases, so each is sent again.
-            if spec.migration is not None:
-                self._published.pop(guest_id, None)
+            # The conductor accepts an abort's reports only in certain phases, and a destination's
+            # exit only after the switch, so those are sent again.
+            if spec.migration and (published := self._published.get(guest_id)):
+                is_aborted = spec.migration.phase in ("aborting", "aborted")
+                if is_aborted or published.state == "exited":
+                    del self._published[guest_id]
             existing.spec, existing.retired = spec, False
             existing.schedule()
         self._volumes_to_erase = {volume.volume_id: volume for volume in state.erased_volumes}
