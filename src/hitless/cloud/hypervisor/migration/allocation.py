@@ -9,8 +9,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from hitless.linux import libc
 
-CHUNK_BYTES = 2 << 20  # One page table, so that the threads do not share its lock.
-LOOKAHEAD_CHUNK_COUNT = 16
+_MAX_CHUNK_BYTES = 8 << 20  # With 2 MiB, the copy was 20% slower.
+_MIN_CHUNK_COUNT = 8  # The stream waits for the first chunk, so a small guest has smaller ones.
+_LOOKAHEAD_CHUNK_COUNT = 8
 _THREAD_COUNT = 3
 
 
@@ -18,7 +19,9 @@ class MemoryAllocator:
     """Uses a mapping, because `pwrite` and `fallocate` hold the file's lock while they allocate."""
 
     def __init__(self, memory: int) -> None:
+        """`memory` is a memfd of a whole number of MiB."""
         self._mapping = mmap.mmap(memory, 0)
+        self._chunk_size = min(len(self._mapping) // _MIN_CHUNK_COUNT, _MAX_CHUNK_BYTES)
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "migration-memory")
         self._allocations: dict[int, Future[None]] = {}  # By chunk index.
 
@@ -27,13 +30,16 @@ class MemoryAllocator:
 
         Raises OSError if the allocation fails, where a write to the mapping would raise SIGBUS.
         """
-        first_index, last_index = offset // CHUNK_BYTES, (offset + size - 1) // CHUNK_BYTES
+        first_index, last_index = (
+            offset // self._chunk_size,
+            (offset + size - 1) // self._chunk_size,
+        )
         # A large mapping would take long to close, and make this process the OOM killer's choice.
         for index in [index for index in self._allocations if index < first_index]:
             del self._allocations[index]
             self._executor.submit(self._advise_chunk, index, mmap.MADV_DONTNEED)
-        max_index = (len(self._mapping) - 1) // CHUNK_BYTES
-        for index in range(first_index, min(last_index + LOOKAHEAD_CHUNK_COUNT, max_index) + 1):
+        max_index = (len(self._mapping) - 1) // self._chunk_size
+        for index in range(first_index, min(last_index + _LOOKAHEAD_CHUNK_COUNT, max_index) + 1):
             if index not in self._allocations:
                 self._allocations[index] = self._executor.submit(
                     self._advise_chunk, index, libc.MADV_POPULATE_WRITE
@@ -47,5 +53,6 @@ class MemoryAllocator:
         del self._mapping  # `close` would raise while a traceback holds a view.
 
     def _advise_chunk(self, index: int, advice: int) -> None:
-        offset = index * CHUNK_BYTES
-        libc.madvise(self._mapping, offset, min(CHUNK_BYTES, len(self._mapping) - offset), advice)
+        offset = index * self._chunk_size
+        size = min(self._chunk_size, len(self._mapping) - offset)
+        libc.madvise(self._mapping, offset, size, advice)
