@@ -96,6 +96,7 @@ class Migration(msgspec.Struct, frozen=True):
     detail: str = ""
     # The cloud is queueing or preparing it under its own timeouts, so it cannot show progress.
     is_waiting: bool = False
+    has_switched: bool = False  # The copy is over. False if the driver cannot tell.
 
 
 class Driver(Protocol):

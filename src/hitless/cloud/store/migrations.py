@@ -131,10 +131,11 @@ async def apply_reports(
     """Apply each host's report, in order."""
     migration_ids = [report.migration_id for _, report in reports]
     async with _edit_migrations(change, "id = ANY ($1)", migration_ids) as migrations:
+        unswitched = [item for item in migrations.values() if item.phase != "switched"]
         for host, report in reports:
             if (migration := migrations.get(report.migration_id)) and not migration.finished:
                 migration.apply_report(host, report)
-    if any(migration.phase == "switched" for migration in migrations.values()):
+    if any(migration.phase == "switched" for migration in unswitched):
         await complete_confirmed_migrations(change)  # There may be no network node to wait for.
 
 

@@ -40,17 +40,17 @@ DELETE FROM volumes v USING unnest($1::text[], $2::uuid[]) r (host, id)
 WHERE v.id = r.id AND erasing_host = r.host RETURNING r.host"""
 
 _APPLIED_RULES_SQL = """
-UPDATE guests g SET {column} = r.revision FROM (
-    SELECT host, id, max(revision)
-    FROM unnest($1::text[], $2::uuid[], $3::bigint[]) r (host, id, revision)
-    GROUP BY host, id
-) r (host, id, revision)
-WHERE g.id = r.id AND g.{host_column} = r.host
-  AND r.revision > {column} AND r.revision <= rules_revision"""
-_APPLIED_RULES_STATEMENTS = (
-    _APPLIED_RULES_SQL.format(column="applied_rules_revision", host_column="host"),
-    _APPLIED_RULES_SQL.format(column="spare_applied_rules_revision", host_column="spare_host"),
-)
+UPDATE guests g SET
+    applied_rules_revision = greatest(applied_rules_revision, r.on_host),
+    spare_applied_rules_revision = greatest(spare_applied_rules_revision, r.on_spare_host)
+FROM (
+    SELECT id, max(revision) FILTER (WHERE node = host),
+               max(revision) FILTER (WHERE node = spare_host)
+    FROM unnest($1::text[], $2::uuid[], $3::bigint[]) r (node, id, revision) JOIN guests USING (id)
+    WHERE revision <= rules_revision GROUP BY id
+) r (id, on_host, on_spare_host)
+WHERE g.id = r.id
+  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)"""
 
 _APPLIED_ROUTES_SQL = """
 UPDATE node_state SET applied_route_revision = r.revision FROM (
@@ -146,8 +146,7 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
 
 
 async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
-    for statement in _APPLIED_RULES_STATEMENTS:
-        await _run_for_rows(change, statement, batch.applied_rules)
+    await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
     await _record_guests(change, batch.guests)
     if batch.migrations:
         await migrations.apply_reports(change, batch.migrations)

@@ -184,6 +184,7 @@ class BuiltinDriver:
                 row.link_mib_per_s,
                 row.reason,
                 row.detail,
+                has_switched=row.phase in ("switched", "completed"),
             )
             for row in rows
         ]

@@ -18,6 +18,9 @@ from hitless.placement.model import Guest
 # reported progress.
 _TIMEOUT_FACTOR = 20
 _TIMEOUT_BASE_S = 25.0
+# Of its rate, a migration keeps this for forwarded packets from its switchover to its completion.
+# That also bounds how many guests depend on forwarding while a network node is silent.
+_FORWARDING_RATE_RATIO = 0.25
 
 
 @dataclasses.dataclass
@@ -30,6 +33,7 @@ class Transfer:
     link_mib_per_s: float = 0
     throttle_ratio: float = 0
     copied_mib: float = 0
+    has_switched: bool = False
     deadline: float = float("inf")
 
 
@@ -91,7 +95,7 @@ class Migrations:
                     finished.append(migration)
                 elif migration.move.migration_id not in self.transfers:
                     await self._adopt(migration)
-                elif migration.copied_mib or migration.is_waiting:
+                else:
                     self._observe_progress(migration)
             finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
             for migration in finished:
@@ -104,7 +108,8 @@ class Migrations:
         admitted: dict[Link, float] = collections.defaultdict(float)
         for transfer in self.transfers.values():
             if transfer.link_mib_per_s:
-                _add_rate(admitted, transfer.path, transfer.link_mib_per_s)
+                ratio = _FORWARDING_RATE_RATIO if transfer.has_switched else 1
+                _add_rate(admitted, transfer.path, transfer.link_mib_per_s * ratio)
         for name, drain in self.drains.items():
             if self._admit_drain(self.list_transfers(name), admitted):
                 drain.changed.set()
@@ -181,6 +186,7 @@ class Migrations:
 
     def _observe_progress(self, migration: Migration) -> None:
         transfer = self.transfers[migration.move.migration_id]
+        transfer.has_switched = migration.has_switched
         has_progressed = migration.is_waiting or migration.copied_mib > transfer.copied_mib
         if transfer.state == "running" and has_progressed:
             transfer.copied_mib = migration.copied_mib
