@@ -1,6 +1,7 @@
 """Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
 
 import asyncio
+import contextlib
 
 from hitless.cloud import messages
 from hitless.cloud.conductor.revisions import RevisionTracker
@@ -76,10 +77,10 @@ class AgentRequests:
         return Acknowledgement()
 
     async def _commit_batch(self, batch: ReportBatch) -> None:
-        async with self._commit_lock:
-            self._open_batch = None
-            async with (
-                self._database.transaction() as connection,
-                change_ledger(connection) as change,
-            ):
-                await record_reports(change, batch)
+        async with self._commit_lock, contextlib.AsyncExitStack() as stack:
+            try:
+                connection = await stack.enter_async_context(self._database.transaction())
+                change = await stack.enter_async_context(change_ledger(connection))
+            finally:
+                self._open_batch = None  # Only now: under load, most time is spent on the lock.
+            await record_reports(change, batch)
