@@ -4,6 +4,8 @@ import contextlib
 import os
 import select
 import socket
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -103,3 +105,18 @@ async def test_backlog_of_many_paths_is_delivered_in_order(poller):
         poller.start()
         for _, _, receiver in paths:
             assert [receiver.recv(16) for _ in expected] == expected
+
+
+def test_unexpected_error_in_the_thread_ends_the_process():
+    program = """
+import os, time
+from hitless.cloud.hypervisor.forwarder import PacketForwarder
+forwarder = PacketForwarder()
+forwarder.add_path(os.eventfd(1), "not a descriptor")
+forwarder.start()
+time.sleep(30)
+"""
+    environment = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-c", program]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 1 and "the forwarder failed" in result.stderr

@@ -35,7 +35,7 @@ class PacketForwarder:
         self._close_event = os.eventfd(0)
         self._epoll = select.epoll()
         self._epoll.register(self._close_event, select.EPOLLIN)
-        thread = threading.Thread(target=self._forward_packets, name="forwarder", daemon=True)
+        thread = threading.Thread(target=self._run_thread, name="forwarder", daemon=True)
         thread.start()
         raise_priority(thread.native_id or 0, FORWARDER_PRIORITY)
 
@@ -81,6 +81,13 @@ class PacketForwarder:
         if source in self._destinations:
             self._epoll.unregister(source)
             del self._destinations[source]  # Last: without it, the event loop may close `source`.
+
+    def _run_thread(self) -> None:
+        try:
+            self._forward_packets()
+        except Exception:  # The event loop alone would still answer the watchdog.
+            _log.exception("the forwarder failed; exiting so that the node agent recovers")
+            os._exit(1)
 
     def _forward_packets(self) -> None:
         poll, read, write, destinations = self._epoll.poll, os.readv, os.write, self._destinations

@@ -142,13 +142,15 @@ class LocalRuntime:
     def resume(self) -> None:
         table = self._table
         adopted, self._adopted = self._adopted, False
-        table.poller.start()
-        table.removal_allowed.set()
-        for guest in list(table.guests.values()):
-            guest.volume.client.resume()
-            if adopted:
-                self._adopt(guest)
-        self._migrations.resume()
+        # A recovery may have to take a guest's sockets out of repair mode before packets arrive.
+        with table.poller.forwarder.suspend():
+            table.poller.start()
+            table.removal_allowed.set()
+            for guest in list(table.guests.values()):
+                guest.volume.client.resume()
+                if adopted:
+                    self._adopt(guest)
+            self._migrations.resume()
         table.poller.dispatch_events()
         if adopted:
             table.tasks.spawn(self._store_guests())
