@@ -37,7 +37,7 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 11, `257caa0` | 1–10, 12–21, 23–29; `hold-rollback`, `hold-finalize`, `old-disk`, `reboot-all`, `failover`, `rollback`, `crash`, `straggler`, `network-agent-stopped`, the three `pause-*` | 30 (S12); 11 and 22 invalid (U4); `majority-loss` (U5) |
 | 12, `3fe1163` | 1–30; the scenarios of batch 11, `majority-loss` included; `leader-stopped` | |
 | 13, `07eaedc` | | `reboot-all` (S13); `majority-loss` (U5) |
-| 14, work in progress | 301, 302; `network-node-partitioned` twice, `network-agent-stopped`, `majority-loss` twice, `reboot-all` ten times | `reboot-all` once (S14) |
+| 14, work in progress | 301, 302; `network-node-partitioned` twice, `network-agent-stopped`, `majority-loss` twice, `reboot-all` ten times, and once at 75% | `reboot-all` once (S14) |
 | 15, `952a2a4` | 303–309, 311, 312, 314; `failover`, `old-disk`, both `hold-*`, `crash`, `straggler`, `leader-stopped`, `rollback`, `defective-release` | 313 failed and 310 was invalid (U6) |
 | 16, `a4cd0f6` | 315–326; the 17 named scenarios | |
 
