@@ -20,6 +20,7 @@ from hitless.lab.checker.history import (
 from hitless.lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_S
 from hitless.lab.checker.verdict import build_report
 from hitless.lab.description import LabDescription, LabError, load_description
+from hitless.lab.launcher.units import select_cpus
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.database import DatabaseObserver
@@ -239,7 +240,10 @@ class Observation:
 
     async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
         prefix = self._description.client.command_prefix
-        worker: Worker[T] = await Worker.start(prefix, factory, *arguments)
+        # A guest's probe does much of its host's work, in the sender's system call.
+        role = "host" if factory in (ProbeShard, ProcessWatcher) else "client"
+        cpus = select_cpus(role, len(self._description.get_local_nodes("host")))
+        worker: Worker[T] = await Worker.start(prefix, cpus, factory, *arguments)
         self._workers.append(worker)
         return worker
 

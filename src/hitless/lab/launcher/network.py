@@ -44,6 +44,7 @@ def _get_trunk_mac(machine: int) -> str:
 def get_sysctls(*, forwards: bool) -> dict[str, int]:
     """Return the settings under /proc/sys of a namespace that has no link yet."""
     settings = {"net/ipv4/ip_forward": int(forwards), "net/ipv4/fib_multipath_hash_policy": 1}
+    settings["net/ipv4/ip_early_demux"] = int(not forwards)  # A socket lookup for each packet.
     for scope in ("all", "default"):
         settings[f"net/ipv4/conf/{scope}/rp_filter"] = 0
         settings[f"net/ipv4/conf/{scope}/send_redirects"] = 0

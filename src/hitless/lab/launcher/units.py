@@ -45,10 +45,10 @@ def compute_serving_nice(local_host_count: int) -> int:
 def select_cpus(role: str, local_host_count: int) -> list[int]:
     """With more hosts than CPUs, a quarter of the CPUs stands for the control nodes' own machines.
 
-    No weight would protect them from hundreds of real-time hypervisors.
+    No weight would protect them, or the API's clients, from hundreds of real-time hypervisors.
     """
     cpus = sorted(os.sched_getaffinity(0))
     control_count = len(cpus) // 4
     if local_host_count <= len(cpus) or control_count < _MIN_CONTROL_CPU_COUNT:
         return cpus
-    return {"control": cpus[:control_count], "host": cpus[control_count:]}.get(role, cpus)
+    return cpus[:control_count] if role in ("control", "client") else cpus[control_count:]

@@ -22,6 +22,7 @@ from hitless.lab.guest.program import read_guest_blocks
 from hitless.lab.launcher.control import get_supervisor_pid
 from hitless.lab.launcher.credentials import load_credentials
 from hitless.lab.launcher.lifecycle import CREDENTIALS_FILE
+from hitless.lab.launcher.units import select_cpus
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import Worker
 from hitless.node.certificates import issue_certificate, write_credential
@@ -71,7 +72,12 @@ def start_evidence_server(description: LabDescription) -> None:
 
 async def _serve_evidence(description: LabDescription) -> None:
     session = uuid.uuid4().hex
-    watcher: Worker[ProcessWatcher] = await Worker.start([], ProcessWatcher, description.directory)
+    watcher: Worker[ProcessWatcher] = await Worker.start(
+        [],
+        select_cpus("host", len(description.get_local_nodes("host"))),
+        ProcessWatcher,
+        description.directory,
+    )
 
     async def answer_request(method: str, argument: str) -> object:
         match method:

@@ -54,13 +54,17 @@ class Worker(Generic[ObserverT]):
 
     @classmethod
     async def start(
-        cls, command_prefix: Sequence[str], factory: Callable[..., ObserverT], *arguments: object
+        cls,
+        command_prefix: Sequence[str],
+        cpus: Sequence[int],
+        factory: Callable[..., ObserverT],
+        *arguments: object,
     ) -> Self:
         parent, child = socket.socketpair()
         with child:
             process = await asyncio.create_subprocess_exec(
                 *command_prefix,
-                *(sys.executable, "-m", __name__, str(child.fileno())),
+                *(sys.executable, "-m", __name__, str(child.fileno()), *map(str, cpus)),
                 stdin=asyncio.subprocess.DEVNULL,
                 pass_fds=[child.fileno()],
                 start_new_session=True,  # Its own scheduling group, and no Ctrl-C.
@@ -111,6 +115,7 @@ async def _serve(descriptor: int) -> None:
 def main() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    os.sched_setaffinity(0, map(int, sys.argv[2:]))
     os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
     with contextlib.suppress(FileNotFoundError):  # With autogroups, sessions compete, not tasks.
         Path("/proc/self/autogroup").write_text(str(_NICENESS))
