@@ -93,11 +93,12 @@ def _identify_process(
     if fields[0] == b"Z":
         return None
     start_ticks, has_called_exec = int(fields[19]), not int(fields[6]) & 0x40  # PF_FORKNOEXEC
+    command = (directory / "cmdline").read_bytes()
+    # A launcher's child leads a session. A service's own child has its command line until its exec.
+    if (has_called_exec or int(fields[3]) == pid) and (match := _SERVICE_COMMAND.search(command)):
+        return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
     if not has_called_exec:
         return LabProcess(node, pid, start_ticks, "")
-    command = (directory / "cmdline").read_bytes()
-    if match := _SERVICE_COMMAND.search(command):
-        return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
     for component, pattern in _OTHER_COMMANDS.items():
         if pattern.search(command):
             return LabProcess(node, pid, start_ticks, component)

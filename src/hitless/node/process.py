@@ -53,6 +53,45 @@ def create_state_directory(config: NodeConfig, component: str) -> Path:
     return directory
 
 
+def create_launch(config: NodeConfig, release: StagedRelease, name: str) -> Launch:
+    return Launch(
+        config.name,
+        name,
+        release.name,
+        f"{config.name}:{secrets.token_hex(8)}",
+        config.service_config,
+        str(create_state_directory(config, name)),
+        config.runtime_directory,
+    )
+
+
+def spawn_command(
+    config: NodeConfig,
+    release: StagedRelease,
+    component: Component,
+    template: Sequence[str],
+    stdin: int = subprocess.DEVNULL,
+    launch: Launch | None = None,
+) -> subprocess.Popen[bytes]:
+    environment = os.environ | release.build_environment(component)
+    environment.pop("NOTIFY_SOCKET", None)
+    environment["HITLESS_SERVICE_CONFIG"] = config.service_config
+    if launch is not None:
+        environment[LAUNCH_VARIABLE] = msgspec.json.encode(launch).decode()
+    command = release.build_command(template)
+    return subprocess.Popen(command, stdin=stdin, env=environment, cwd="/", start_new_session=True)
+
+
+def set_nice(pid: int, increment: int) -> None:
+    """Set a session's priority relative to the node agent's. Only root could raise it again."""
+    if os.geteuid() == 0:
+        nice = min(os.getpriority(os.PRIO_PROCESS, 0) + increment, _MAX_NICE)
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PGRP, pid, nice)
+            # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.
+            Path(f"/proc/{pid}/autogroup").write_text(str(nice))
+
+
 class ServiceProcess:
     def __init__(
         self, record: ProcessRecord, path: Path, child: subprocess.Popen[bytes] | None = None
@@ -73,38 +112,28 @@ class ServiceProcess:
 
     @classmethod
     def launch(cls, config: NodeConfig, release: StagedRelease, name: str) -> "ServiceProcess":
-        component = release.components[name]
-        incarnation = f"{config.name}:{secrets.token_hex(8)}"
-        launch = Launch(
-            config.name,
-            name,
-            release.name,
-            incarnation,
-            config.service_config,
-            str(create_state_directory(config, name)),
-            config.runtime_directory,
-        )
-        environment = os.environ | release.build_environment(component)
-        environment.pop("NOTIFY_SOCKET", None)
-        environment[LAUNCH_VARIABLE] = msgspec.json.encode(launch).decode()
-        environment["HITLESS_SERVICE_CONFIG"] = config.service_config
-        child = subprocess.Popen(
-            release.build_command(component.command),
-            stdin=subprocess.DEVNULL,
-            env=environment,
-            cwd="/",
-            start_new_session=True,
-        )
-        record = ProcessRecord(
-            1, component, release.name, incarnation, child.pid, read_start_time(child.pid)
-        )
-        path = get_record_directory(config) / f"{child.pid}.json"
+        component, launch = release.components[name], create_launch(config, release, name)
+        child = spawn_command(config, release, component, component.command, launch=launch)
         try:
-            write_file(path, msgspec.json.encode(record), sync=False)
+            return cls.record_start(config, component, launch, child.pid, child)
         except OSError:
             child.kill()
             child.wait()
             raise
+
+    @classmethod
+    def record_start(
+        cls,
+        config: NodeConfig,
+        component: Component,
+        launch: Launch,
+        pid: int,
+        child: subprocess.Popen[bytes] | None = None,
+    ) -> "ServiceProcess":
+        start_time = read_start_time(pid)
+        record = ProcessRecord(1, component, launch.release, launch.incarnation, pid, start_time)
+        path = get_record_directory(config) / f"{pid}.json"
+        write_file(path, msgspec.json.encode(record), sync=False)
         return cls(record, path, child)
 
     @property
@@ -126,13 +155,8 @@ class ServiceProcess:
         return ProcessStatus(name, record.release, record.incarnation, record.pid, self.phase)
 
     def set_nice(self, increment: int) -> None:
-        """Set the priority relative to the node agent's. Only root could raise it again."""
-        if os.geteuid() == 0 and not self.exited.is_set():
-            nice = min(os.getpriority(os.PRIO_PROCESS, 0) + increment, _MAX_NICE)
-            with contextlib.suppress(OSError):
-                os.setpriority(os.PRIO_PGRP, self.record.pid, nice)
-                # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.
-                Path(f"/proc/{self.record.pid}/autogroup").write_text(str(nice))
+        if not self.exited.is_set():
+            set_nice(self.record.pid, increment)
 
     def send_entry(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
         if self.channel is not None:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from hitless.node.launching import launch_together
 from hitless.node.process import (
     ProcessRecord,
     ServiceError,
@@ -18,7 +19,7 @@ from hitless.node.process import (
 )
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.retirements import PendingRetirements
-from hitless.node.supervisor import ProcessSupervisor, Supervisor
+from hitless.node.supervisor import WARM_UP_NICE, ProcessSupervisor, Supervisor
 from hitless.node.systemd import SystemdSupervisor
 from hitless.protocol import supervision
 from hitless.protocol.configuration import NodeConfig
@@ -70,6 +71,17 @@ class Services:
 
     async def prepare(self, release: StagedRelease) -> None:
         names = [name for name in self.list_pending(release) if name in self.supervisors]
+        unprepared = {
+            name: item
+            for name in names
+            if isinstance(item := self.supervisors[name], ProcessSupervisor)
+            and not item.has_successor
+        }
+
+        def track(process: ServiceProcess) -> None:
+            unprepared[process.record.component.name].accept_successor(process)
+
+        await launch_together(self._config, release, unprepared, WARM_UP_NICE, track)
         preparations = (self.supervisors[name].prepare(release) for name in names)
         for result in await asyncio.gather(*preparations, return_exceptions=True):
             if result is not None:

@@ -25,7 +25,7 @@ _MAX_RESTART_DELAY_S = 5.0
 _READINESS_INTERVAL_S = 0.1
 _CLEANUP_WAIT_S = 2.0
 # A tenth of the normal CPU share: guests and requests come first, and a busy node still gets ready.
-_WARM_UP_NICE = 10
+WARM_UP_NICE = 10
 _log = logging.getLogger(__name__)
 
 
@@ -133,17 +133,29 @@ class ProcessSupervisor:
             raise ServiceError(f"no process of {self._name} is serving")
         return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
 
-    async def prepare(self, release: StagedRelease, warm_up_nice: int = _WARM_UP_NICE) -> None:
+    async def prepare(self, release: StagedRelease, warm_up_nice: int = WARM_UP_NICE) -> None:
         """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
         if release.components[self._name].readiness_command:
             await self.discard_successor()  # One of another release must not be activated.
             return  # Such a service has no idle state.
         if self._successor is not None and self._successor.record.release == release.name:
+            if self._successor.phase == "starting":  # From a launcher.
+                await self._warm_up(self._successor, warm_up_nice)
+                return
             with contextlib.suppress(ServiceError):
                 await self._successor.call("ping", PING_TIMEOUT_S)
                 return
         await self.discard_successor()
         self._successor = await self._launch(release, warm_up_nice)
+
+    @property
+    def has_successor(self) -> bool:
+        return self._successor is not None
+
+    def accept_successor(self, process: ServiceProcess) -> None:
+        """Take a process that has just been launched. `prepare` warms it up."""
+        self.track(process)
+        self._successor = process
 
     async def discard_successor(self) -> None:
         successor, self._successor = self._successor, None
@@ -237,7 +249,11 @@ class ProcessSupervisor:
         except OSError as error:
             raise ServiceError(f"cannot start {self._name} of {release.name}: {error}") from None
         self.track(process)
-        process.set_nice(warm_up_nice)
+        await self._warm_up(process, warm_up_nice)
+        return process
+
+    async def _warm_up(self, process: ServiceProcess, nice: int) -> None:
+        process.set_nice(nice)
         if process.is_supervised:
             timeout_s = process.record.component.start_timeout_s
             try:
@@ -249,7 +265,6 @@ class ProcessSupervisor:
                 raise
             process.set_nice(0)
             process.phase = "idle"
-        return process
 
     async def _activate(
         self, process: ServiceProcess, release: StagedRelease, *, sole: bool

@@ -50,6 +50,8 @@ class Component(Strict, frozen=True):
     start_timeout_s: Seconds = 30
     stop_timeout_s: Seconds = 30
     watchdog_s: Seconds = 120  # A supervised process that is silent for this long is replaced.
+    # Starts the successors that have the same launcher and environment together.
+    launcher: tuple[str, ...] = ()
 
 
 class SchemaStep(Strict, frozen=True):

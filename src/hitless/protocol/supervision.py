@@ -3,6 +3,10 @@
 A service connects to the node agent's socket, and again whenever the node agent restarts. It sends
 `Hello`, its stored entries, then `Synchronized`. The node agent sends `Command`s, and precedes
 "start" with the component's stored entries.
+
+A component's `launcher` has a SOCK_SEQPACKET socket as its standard input, and reads a JSON list of
+`LaunchRequest`s from it. Each process that it starts leads a session of its own, sends its index in
+that list and its PID as a JSON pair, and waits for the end of the input before it connects.
 """
 
 from typing import Literal
@@ -10,6 +14,7 @@ from typing import Literal
 import msgspec
 
 LAUNCH_VARIABLE = "HITLESS_LAUNCH"
+MAX_LAUNCH_BYTES = 1 << 18
 SOCKET_NAME = "supervision.sock"
 # The predecessor resumes at the first deadline. At the second the node agent kills the late
 # process, which leaves the other time to recover inside the 200 ms limit.
@@ -42,6 +47,11 @@ class Launch(msgspec.Struct, frozen=True):
     config_path: str
     state_directory: str
     runtime_directory: str
+
+
+class LaunchRequest(msgspec.Struct, frozen=True):
+    command: list[str]
+    launch: Launch
 
 
 class Hello(msgspec.Struct, tag=True):
