@@ -15,6 +15,7 @@ import time
 from typing import Any
 
 from hitless.linux import libc
+from hitless.linux.scheduling import shorten_time_slice
 
 NODE_MOUNT = "/run/node"  # The node's directory, for programs that cannot traverse its parents.
 VENV_MOUNT = "/run/venv"  # sys.prefix, likewise.
@@ -106,6 +107,8 @@ def _mount_filesystems(directory: str, lab_directory: str) -> None:
 def _boot_node(boot: dict[str, Any], boot_id: str) -> None:
     socket.sethostname(boot["name"])
     os.setpriority(os.PRIO_PROCESS, 0, boot["nice"])  # The node agent passes it to its services.
+    if boot["nice"]:  # The machine is crowded, and each step of a switch wakes a process.
+        shorten_time_slice()
     os.sched_setaffinity(0, boot["cpus"])
     os.environ.update(boot["environment"])
     files = {f"/proc/sys/{name}": value for name, value in boot["sysctls"].items()}

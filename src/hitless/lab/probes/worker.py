@@ -19,6 +19,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 import uvloop
 
 from hitless.lab.checker.history import History
+from hitless.linux.scheduling import shorten_time_slice
 from hitless.rpc.peer import Frame, Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
 
@@ -117,6 +118,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     os.sched_setaffinity(0, map(int, sys.argv[2:]))
     os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+    shorten_time_slice()
     with contextlib.suppress(FileNotFoundError):  # With autogroups, sessions compete, not tasks.
         Path("/proc/self/autogroup").write_text(str(_NICENESS))
     # A full collection over the growing history would stop the probes for tens of milliseconds.
