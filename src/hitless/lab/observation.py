@@ -20,7 +20,7 @@ from hitless.lab.checker.history import (
 from hitless.lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_S
 from hitless.lab.checker.verdict import build_report
 from hitless.lab.description import LabDescription, LabError, load_description
-from hitless.lab.launcher.units import select_cpus
+from hitless.lab.launcher.units import is_partitioned, select_cpus
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.database import DatabaseObserver
@@ -116,6 +116,9 @@ class Observation:
                 f"{len(silent_ids)} guests did not answer within {START_TIMEOUT_S} s,"
                 f" such as {silent_ids[0]}"
             )
+        if is_partitioned(len(self._description.get_local_nodes("host"))):
+            for shard in self._shards:
+                await shard.call(ProbeShard.use_real_time_priority)
         await self._traffic.call(ApiTraffic.start)
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (

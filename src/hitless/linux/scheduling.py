@@ -1,4 +1,4 @@
-"""Scheduling latency for processes that must not be real-time."""
+"""Scheduling latency for processes that must not stay real-time."""
 
 import ctypes
 import os
@@ -9,6 +9,7 @@ from hitless.linux import libc
 _SYS_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _SHORT_TIME_SLICE_NS = 300_000
+_MIN_BOOST_CPU_COUNT = 16
 
 
 def shorten_time_slice() -> None:
@@ -21,3 +22,26 @@ def shorten_time_slice() -> None:
     number, zero = ctypes.c_long(_SYS_SCHED_SETATTR[os.uname().machine]), ctypes.c_long(0)
     result = libc.library.syscall(number, zero, _SCHED_ATTR.pack(*fields), zero)
     libc.check_result(result, "sched_setattr")
+
+
+def boost_priority() -> bool:
+    """Make the calling thread real-time, at the lowest level. Return whether `end_boost` is due.
+
+    Does nothing unless a few such threads leave most CPUs to the guests.
+    """
+    if len(os.sched_getaffinity(0)) < _MIN_BOOST_CPU_COUNT or _is_real_time():
+        return False
+    try:
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+    except PermissionError:
+        return False
+    return True
+
+
+def end_boost() -> None:
+    if os.sched_getparam(0).sched_priority == 1:  # Otherwise the thread has chosen its own.
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+
+def _is_real_time() -> bool:
+    return os.sched_getparam(0).sched_priority > 0

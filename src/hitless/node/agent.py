@@ -28,7 +28,7 @@ from hitless.protocol.configuration import ConfigurationError, NodeConfig
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
-from hitless.protocol.supervised import configure_process
+from hitless.protocol.supervised import boost_for_switch, configure_process
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
@@ -139,6 +139,7 @@ class NodeAgent:
                     await self._prepare_ahead(method, request)
                 return None
             case "switch":
+                boost_for_switch()
                 release = self._releases.get_release(request.release)
                 return await self._steps.run(intent, lambda: self._switch(release))
             case "run_reboot_action" | "run_command":

@@ -139,18 +139,20 @@ class Executor:
     async def _run_preflight(self) -> None:
         self._survey, self._remaining = await self._observe()
 
-    async def _stage_target(self, survey: Survey) -> None:
+    async def _stage_target(self, survey: Survey, role: str) -> None:
         context = self._context
-        target = context.transition.target
-        if blockers := await stage_bundle(context.environment, target, survey.statuses.values()):
+        statuses = [
+            item for name, item in survey.statuses.items() if survey.nodes[name].role == role
+        ]
+        if blockers := await stage_bundle(context.environment, context.transition.target, statuses):
             raise BlockedError(*blockers)
 
     async def _stage(self) -> None:
         context = self._context
         assert self._survey is not None and self._remaining is not None
-        await self._stage_target(self._survey)
         roles = context.transition.new.manifest.roles
-        for role in roles:
+        for role in roles:  # The first roles warm up while the later ones are staged.
+            await self._stage_target(self._survey, role.name)
             runner = self._runners[role.name] = RoleRunner(context, role, self._waves)
             runner.set_nodes(self._select_ready(role.name, self._survey, self._remaining))
             runner.prepare_ahead()
@@ -178,7 +180,7 @@ class Executor:
         while True:
             await runner.run()
             survey, remaining = await self._observe(role)
-            await self._stage_target(survey)
+            await self._stage_target(survey, role)
             if ready := self._select_ready(role, survey, remaining):
                 runner.set_nodes(ready)
                 continue

@@ -12,6 +12,7 @@ from typing import NoReturn, cast
 import msgspec
 import uvloop
 
+from hitless.linux import scheduling
 from hitless.protocol import supervision
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
@@ -19,6 +20,7 @@ from hitless.rpc.channel import Channel, close_descriptors
 from hitless.rpc.tasks import TaskSet, wait_for_descriptor
 
 _RECONNECT_INTERVAL_S = 0.05
+_BOOST_DURATION_S = 0.1
 _CONCURRENT_ACTIONS = ("ping", "query", "retire_peer")
 _decoder = msgspec.msgpack.Decoder(supervision.AgentMessage)
 _log = logging.getLogger(__name__)
@@ -39,6 +41,12 @@ def configure_process(name: str) -> None:
     logging.basicConfig(level=logging.INFO, format=log_format)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def boost_for_switch() -> None:
+    """Run ahead of a busy host's guests for the expected length of a switch and its checks."""
+    if scheduling.boost_priority():
+        asyncio.get_running_loop().call_later(_BOOST_DURATION_S, scheduling.end_boost)
 
 
 def _take_token(token: int) -> bool:
@@ -137,6 +145,7 @@ class _Runner:
                 await self._service.prepare()
                 gc.freeze()  # Keeps full collections short once the service is in a data path.
             case "register" | "register_sole":
+                boost_for_switch()
                 await self._service.register(sole=command.action == "register_sole")
             case "start" if self._serving:  # A late import has completed meanwhile.
                 stored, self._received = self._received, {}

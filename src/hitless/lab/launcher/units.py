@@ -42,13 +42,17 @@ def compute_serving_nice(local_host_count: int) -> int:
     return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))
 
 
+def is_partitioned(local_host_count: int) -> bool:
+    return local_host_count > count_cpus() >= 4 * _MIN_CONTROL_CPU_COUNT
+
+
 def select_cpus(role: str, local_host_count: int) -> list[int]:
     """With more hosts than CPUs, a quarter of the CPUs stands for the control nodes' own machines.
 
     No weight would protect them, or the API's clients, from hundreds of real-time hypervisors.
     """
     cpus = sorted(os.sched_getaffinity(0))
-    control_count = len(cpus) // 4
-    if local_host_count <= len(cpus) or control_count < _MIN_CONTROL_CPU_COUNT:
+    if not is_partitioned(local_host_count):
         return cpus
+    control_count = len(cpus) // 4
     return cpus[:control_count] if role in ("control", "client") else cpus[control_count:]

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import os
 import random
 import socket
 import struct
@@ -23,6 +24,7 @@ from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig
 
 IDLE_TICK_S = 0.01
+REAL_TIME_PRIORITY = 4  # Above the hypervisors.
 BOOT_PROBE_INTERVAL_S = 0.05
 PINGS_PER_DENIED_PROBE = 10
 MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
@@ -77,6 +79,11 @@ class ProbeShard:
         self._max_fast_round_trip_s = 0.0
         self._tasks.spawn(self._poll_replies())
         self._tasks.spawn(self._send_fast_pings())
+
+    async def use_real_time_priority(self) -> None:
+        """Otherwise each ping wakes a hypervisor that preempts this process before the next one."""
+        policy = os.SCHED_RR | os.SCHED_RESET_ON_FORK
+        os.sched_setscheduler(0, policy, os.sched_param(REAL_TIME_PRIORITY))
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
         """The periodic probes of `guests` share one phase.
