@@ -194,7 +194,9 @@ async def run_benchmark(arguments):
     upgrade = msgspec.structs.replace(scenario.upgrade, releases=(1, 2))
     rate = arguments.requests_per_s or scenario.api.requests_per_s
     api = msgspec.structs.replace(scenario.api, requests_per_s=rate)
-    scenario = msgspec.structs.replace(scenario, upgrade=upgrade, api=api)
+    interval_ms = arguments.fast_interval_ms or scenario.probes.fast_interval_ms
+    probes = msgspec.structs.replace(scenario.probes, fast_interval_ms=interval_ms)
+    scenario = msgspec.structs.replace(scenario, upgrade=upgrade, api=api, probes=probes)
     async with open_lab(scenario, LaunchOptions(arguments.directory, print_line)) as description:
         os.setpriority(os.PRIO_PROCESS, 0, HIGHEST_PRIORITY_NICE)  # As `lab run` does.
         async with create_operator_client(description) as client:
@@ -215,6 +217,7 @@ def main():
     parser.add_argument("--kill-control-node", action="store_true", help="after the upgrade")
     parser.add_argument("--no-rollback", action="store_true", help="upgrade only once")
     parser.add_argument("--requests-per-s", type=float, help="instead of the scenario's")
+    parser.add_argument("--fast-interval-ms", type=float, help="instead of the scenario's")
     parser.add_argument("--directory", type=Path, help="of the lab; kept unless the run passes")
     arguments = parser.parse_args()
     arguments.directory = arguments.directory or Path(tempfile.mkdtemp(dir="/var/tmp"))
