@@ -45,3 +45,10 @@ def end_boost() -> None:
 
 def _is_real_time() -> bool:
     return os.sched_getparam(0).sched_priority > 0
+
+
+def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
+    """Change the threads of `pid` that have `old_policy`. Raises OSError."""
+    for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+        if os.sched_getscheduler(thread_id) == old_policy:
+            os.sched_setscheduler(thread_id, new_policy, os.sched_param(0))

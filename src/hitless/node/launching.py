@@ -12,7 +12,14 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from hitless.node.process import ServiceProcess, create_launch, set_nice, spawn_command
+from hitless.node.process import (
+    MAX_IDLE_PRIORITY_S,
+    WARM_UP_NICE,
+    ServiceProcess,
+    create_launch,
+    set_nice,
+    spawn_command,
+)
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.supervision import LaunchRequest
@@ -24,7 +31,6 @@ async def launch_together(
     config: NodeConfig,
     release: StagedRelease,
     names: Iterable[str],
-    nice: int,
     track: Callable[[ServiceProcess], None],
 ) -> None:
     """Call `track` for each process before it connects. The caller starts the others singly."""
@@ -36,7 +42,7 @@ async def launch_together(
     for group in groups.values():
         try:
             if len(group) > 1:
-                await _run_launcher(config, release, group, nice, track)
+                await _run_launcher(config, release, group, track)
         except (OSError, ValueError, IndexError) as error:
             _log.warning("the launcher of release %s failed for %s: %r", release.name, group, error)
 
@@ -45,7 +51,6 @@ async def _run_launcher(
     config: NodeConfig,
     release: StagedRelease,
     names: list[str],
-    nice: int,
     track: Callable[[ServiceProcess], None],
 ) -> None:
     components = [release.components[name] for name in names]
@@ -62,9 +67,9 @@ async def _run_launcher(
             first = components[0]
             launcher = spawn_command(config, release, first, first.launcher, input_socket.fileno())
         try:
-            set_nice(launcher.pid, nice)
+            set_nice(launcher.pid, WARM_UP_NICE)
             connection.setblocking(False)
-            async with asyncio.timeout(first.start_timeout_s):
+            async with asyncio.timeout(MAX_IDLE_PRIORITY_S):
                 for _ in requests:
                     reply = await asyncio.get_running_loop().sock_recv(connection, 64)
                     index, pid = msgspec.json.decode(reply, type=tuple[int, int])

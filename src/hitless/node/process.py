@@ -15,6 +15,7 @@ import msgspec
 
 from hitless.linux.files import write_file
 from hitless.linux.processes import open_process, read_start_time
+from hitless.linux.scheduling import replace_policy
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component
@@ -24,6 +25,9 @@ from hitless.rpc.channel import Channel
 from hitless.rpc.tasks import wait_for_event
 
 Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
+# Guests and requests come before a successor's warm-up, but a busy node must still get ready.
+WARM_UP_NICE = 10
+MAX_IDLE_PRIORITY_S = 5.0
 _MAX_NICE = 19
 
 
@@ -83,9 +87,16 @@ def spawn_command(
 
 
 def set_nice(pid: int, increment: int) -> None:
-    """Set a session's priority relative to the node agent's. Only root could raise it again."""
+    """Set a session's priority relative to the node agent's. Only root could raise it again.
+
+    Whatever its nice value, a process that wakes up waits for the end of the current time slice,
+    except that of a SCHED_IDLE process.
+    """
     if os.geteuid() == 0:
         nice = min(os.getpriority(os.PRIO_PROCESS, 0) + increment, _MAX_NICE)
+        policies = (os.SCHED_OTHER, os.SCHED_IDLE) if increment else (os.SCHED_IDLE, os.SCHED_OTHER)
+        with contextlib.suppress(OSError):
+            replace_policy(pid, *policies)
         with contextlib.suppress(OSError):
             os.setpriority(os.PRIO_PGRP, pid, nice)
             # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.

@@ -19,7 +19,7 @@ from hitless.node.process import (
 )
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.retirements import PendingRetirements
-from hitless.node.supervisor import WARM_UP_NICE, ProcessSupervisor, Supervisor
+from hitless.node.supervisor import ProcessSupervisor, Supervisor
 from hitless.node.systemd import SystemdSupervisor
 from hitless.protocol import supervision
 from hitless.protocol.configuration import NodeConfig
@@ -81,7 +81,7 @@ class Services:
         def track(process: ServiceProcess) -> None:
             unprepared[process.record.component.name].accept_successor(process)
 
-        await launch_together(self._config, release, unprepared, WARM_UP_NICE, track)
+        await launch_together(self._config, release, unprepared, track)
         preparations = (self.supervisors[name].prepare(release) for name in names)
         for result in await asyncio.gather(*preparations, return_exceptions=True):
             if result is not None:

@@ -9,7 +9,7 @@ from typing import Protocol
 from hitless.node.commands import run_command
 from hitless.node.descriptors import DescriptorStore
 from hitless.node.handoff import hand_off
-from hitless.node.process import ServiceError, ServiceProcess
+from hitless.node.process import MAX_IDLE_PRIORITY_S, WARM_UP_NICE, ServiceError, ServiceProcess
 from hitless.node.releases import StagedRelease
 from hitless.node.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
@@ -24,8 +24,6 @@ _WATCHDOG_PING_COUNT = 4
 _MAX_RESTART_DELAY_S = 5.0
 _READINESS_INTERVAL_S = 0.1
 _CLEANUP_WAIT_S = 2.0
-# A tenth of the normal CPU share: guests and requests come first, and a busy node still gets ready.
-WARM_UP_NICE = 10
 _log = logging.getLogger(__name__)
 
 
@@ -254,6 +252,7 @@ class ProcessSupervisor:
 
     async def _warm_up(self, process: ServiceProcess, nice: int) -> None:
         process.set_nice(nice)
+        asyncio.get_running_loop().call_later(MAX_IDLE_PRIORITY_S, process.set_nice, 0)
         if process.is_supervised:
             timeout_s = process.record.component.start_timeout_s
             try:

@@ -66,7 +66,12 @@ def get_initial_schema(number: int) -> str:
 def _build_manifest(number: int, schema_names: list[str]) -> dict[str, Any]:
     manifest = tomllib.loads((_RELEASES_DIRECTORY / "components.toml").read_text())
     manifest |= tomllib.loads((_RELEASES_DIRECTORY / f"v{number}/manifest.toml").read_text())
-    shared_modules = ["tomllib", "hitless.cloud.service", f"hitless.releases.v{number}.messages"]
+    shared_modules = [
+        "ctypes",
+        "tomllib",
+        "hitless.cloud.service",
+        f"hitless.releases.v{number}.messages",
+    ]
     for component in manifest["components"]:
         module = f"hitless.releases.v{number}.{component['name']}"
         component["command"] = ["{python}", "-P", "-m", module]

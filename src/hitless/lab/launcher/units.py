@@ -6,6 +6,8 @@ import os
 import msgspec
 
 HIGHEST_PRIORITY_NICE = -10
+_REQUEST_PATH_NICE = -20
+_REQUEST_PATH_ROLES = ("control", "client")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
 
@@ -32,12 +34,14 @@ def count_cpus() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def compute_serving_nice(local_host_count: int) -> int:
+def compute_serving_nice(role: str, local_host_count: int) -> int:
     """Return the nice value of the processes that have finished starting.
 
     In production, the successors that start on one node cannot take another's CPUs. Here a weight
     that grows with the hosts for each CPU (by 1.25 for each nice level) keeps it so.
     """
+    if role in _REQUEST_PATH_ROLES and is_partitioned(local_host_count):
+        return _REQUEST_PATH_NICE  # They share their CPUs with the network and storage nodes.
     weight = max(1, local_host_count * _SERVICES_PER_HOST / count_cpus())
     return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))
 
@@ -55,4 +59,6 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     if not is_partitioned(local_host_count):
         return cpus
     control_count = len(cpus) // 4
-    return cpus[:control_count] if role in ("control", "client") else cpus[control_count:]
+    if role in _REQUEST_PATH_ROLES:
+        return cpus[:control_count]
+    return cpus[control_count:] if role == "host" else cpus

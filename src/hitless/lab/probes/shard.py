@@ -33,6 +33,7 @@ MAX_CONCURRENT_STOPS = 50
 _BOOT_ID, _DENIED_ID, _RAW_ID, _DELETED_ID = range(1 << 62, (1 << 62) + 4)
 _REQUEST = struct.Struct("<4Q")  # Operation, request ID, session index, counter floor.
 _REPLY = struct.Struct("<8x5Q")  # Request ID, nonce, counter, session index, counter floor.
+_MAX_EARLINESS_S = 0.0006  # uvloop rounds timers to milliseconds.
 _ECHO = int(protocol.Operation.ECHO)
 
 
@@ -42,7 +43,7 @@ class ProbeSetting(NamedTuple):
     interval_s: float
     from_peer: bool = False  # Another guest probes it too.
     disk_reads: bool = False
-    is_coarse: bool = False  # Only pings, which the guests of a host get together.
+    is_coarse: bool = False  # Only pings: the guest does not sample its clock.
 
 
 class PingCounters(NamedTuple):
@@ -89,7 +90,7 @@ class ProbeShard:
         """The periodic probes of `guests` share one phase.
 
         A host that is woken once for all of its guests needs far less CPU for each packet
-        (journal/speed.md). Fast probes, which measure pauses, keep a phase for each guest.
+        (journal/speed.md). The phase is random, so it does not bias the measured pauses.
         """
         phase_s = random.random() * self._probes.ping_interval_s
         first_index = len(self._sessions)
@@ -162,8 +163,8 @@ class ProbeShard:
         else:
             previous, self._settings[session] = self._settings.get(session), setting
             if previous is None or previous.interval_s != setting.interval_s:
-                phase_s = 0 if setting.is_coarse else random.random() * setting.interval_s
-                self._fast_due[session] = align_time(time.time(), setting.interval_s, phase_s)
+                now = time.monotonic()
+                self._fast_due[session] = align_time(now, setting.interval_s, session.phase_s)
         session.set_fast_probes(
             sampling=bool(setting and not setting.is_coarse),
             reading_fast=bool(setting and setting.disk_reads),
@@ -295,20 +296,18 @@ class ProbeShard:
 
     async def _send_fast_pings(self) -> None:
         while True:
-            if not self._settings:
-                self._setting_changed.clear()
-                await self._setting_changed.wait()
-            now, shortest_s = time.time(), 4 * IDLE_TICK_S
+            now = time.monotonic()
             for session, due in self._fast_due.items():
-                interval_s = self._settings[session].interval_s
-                shortest_s = min(shortest_s, interval_s)
-                if due <= now and session not in self._booting:
-                    self._send_ping(session)
-                    # Keeps each guest's phase, so that the guests' pings do not form one burst.
-                    self._fast_due[session] = now + interval_s - (now - due) % interval_s
+                if due <= now + _MAX_EARLINESS_S:
+                    if session not in self._booting:
+                        self._send_ping(session)
+                    interval_s = self._settings[session].interval_s
+                    self._fast_due[session] = align_time(max(now, due) + 1e-6, interval_s, due)
             self._receive_replies()
-            remaining_s = now + shortest_s / 4 - time.time()
-            await asyncio.sleep(max(remaining_s, 0.001 if time.time() - now < 0.0005 else 0))
+            self._setting_changed.clear()
+            delay_s = min(self._fast_due.values(), default=now + 60) - time.monotonic()
+            # Never 0: that would keep a real-time process on its CPU until the probes are due.
+            await wait_for_event(self._setting_changed, max(delay_s, 0.001))
 
     def _receive_replies(self) -> None:
         """Polled, as the kernel's timestamps make the time of reading irrelevant."""
