@@ -10,6 +10,7 @@ _SYS_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _SHORT_TIME_SLICE_NS = 300_000
 _MIN_BOOST_CPU_COUNT = 16
+_BOOST = os.sched_param(1)
 
 
 def shorten_time_slice() -> None:
@@ -24,31 +25,30 @@ def shorten_time_slice() -> None:
     libc.check_result(result, "sched_setattr")
 
 
-def boost_priority() -> bool:
-    """Make the calling thread real-time, at the lowest level. Return whether `end_boost` is due.
+def can_boost() -> bool:
+    """Return whether a few real-time threads would leave most CPUs to the guests."""
+    return len(os.sched_getaffinity(0)) >= _MIN_BOOST_CPU_COUNT
 
-    Does nothing unless a few such threads leave most CPUs to the guests.
-    """
-    if len(os.sched_getaffinity(0)) < _MIN_BOOST_CPU_COUNT or _is_real_time():
+
+def boost_thread() -> bool:
+    """Make the calling thread real-time, at the lowest level. Return whether `end_boost` is due."""
+    if not can_boost() or os.sched_getparam(0).sched_priority:
         return False
     try:
-        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, _BOOST)
     except PermissionError:
         return False
     return True
 
 
 def end_boost() -> None:
-    if os.sched_getparam(0).sched_priority == 1:  # Otherwise the thread has chosen its own.
+    if os.sched_getparam(0) == _BOOST:  # Otherwise the thread has chosen its own priority.
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
-
-
-def _is_real_time() -> bool:
-    return os.sched_getparam(0).sched_priority > 0
 
 
 def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
     """Change the threads of `pid` that have `old_policy`. Raises OSError."""
+    parameter = _BOOST if new_policy == os.SCHED_RR else os.sched_param(0)
     for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
-        if os.sched_getscheduler(thread_id) == old_policy:
-            os.sched_setscheduler(thread_id, new_policy, os.sched_param(0))
+        if os.sched_getscheduler(thread_id) & ~os.SCHED_RESET_ON_FORK == old_policy:
+            os.sched_setscheduler(thread_id, new_policy, parameter)

@@ -15,7 +15,7 @@ import msgspec
 
 from hitless.linux.files import write_file
 from hitless.linux.processes import open_process, read_start_time
-from hitless.linux.scheduling import replace_policy
+from hitless.linux.scheduling import can_boost, replace_policy
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component
@@ -239,6 +239,9 @@ class ServiceProcess:
     def send_kill(self) -> None:
         self.phase = "stopping"
         self._send_signal(signal.SIGKILL)
+        if can_boost() and not self.exited.is_set():  # A gate may wait for the exit.
+            with contextlib.suppress(OSError):
+                replace_policy(self.record.pid, os.SCHED_OTHER, os.SCHED_RR)
 
     async def kill(self) -> None:
         self.send_kill()

@@ -45,7 +45,7 @@ def configure_process(name: str) -> None:
 
 def boost_for_switch() -> None:
     """Run ahead of a busy host's guests for the expected length of a switch and its checks."""
-    if scheduling.boost_priority():
+    if scheduling.boost_thread():
         asyncio.get_running_loop().call_later(_BOOST_DURATION_S, scheduling.end_boost)
 
 
