@@ -269,6 +269,7 @@ def test_intact_history_passes_after_being_saved(tmp_path):
     assert (report.result, report.violations, report.invalid_reasons) == ("pass", [], [])
     assert (report.makespan_s, report.migrated_to_drained_memory_ratio) == (35, 1)
     assert (report.handoff_pause_ms.count, report.handoff_pause_ms.max) == (1, 190)
+    assert report.probe_interval_ms.p50 == 10
     assert (report.migration_pause_ms.count, report.migration_pause_ms.max) == (1, 490)
 
 
@@ -295,6 +296,10 @@ def test_defect_is_reported(promise, text, defect):
             lambda h: edit_pings(h, lambda t, delay: None if 15.2 < t < 15.5 else delay),
         ),
         ("no fast probe", lambda h: edit_pings(h, lambda t, d: None if 24 < t < 25 else d, "b")),
+        (
+            "median probe interval in a handoff was 20.0 ms",
+            lambda h: edit_pings(h, lambda t, d: None if 14 < t < 17 and round(t * 100) % 2 else d),
+        ),
         ("not probed", lambda h: h.evidence.pop()),
         ("memory check", lambda h: set_fields(get_evidence(h), exchanges=b"")),
         ("no message", lambda h: h.messages.clear()),

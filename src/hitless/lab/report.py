@@ -74,6 +74,7 @@ class Report(msgspec.Struct, kw_only=True):
     faults: list[FaultOutcome] = []
     operations: list[Operation] = []
     handoff_pause_ms: Distribution | None = None  # One sample for each guest in each handoff.
+    probe_interval_ms: Distribution | None = None  # The mean of each guest in each handoff.
     migration_pause_ms: Distribution | None = None
     host_maintenance_ms: Distribution | None = None
     pings: Pings | None = None
@@ -125,6 +126,7 @@ def format_report(report: Report) -> str:
     ]
     for name, item in (
         ("Handoff pause", report.handoff_pause_ms),
+        ("Probe interval", report.probe_interval_ms),
         ("Migration pause", report.migration_pause_ms),
         ("Host maintenance", report.host_maintenance_ms),
     ):

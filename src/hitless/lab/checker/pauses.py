@@ -3,11 +3,12 @@
 import bisect
 import itertools
 import math
+import statistics
 from collections.abc import Iterator, Sequence
 
 from hitless.lab.checker.faults import FaultModel, overlaps_any
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
-from hitless.lab.checker.history import UNANSWERED, ExchangeKind, StatusSample
+from hitless.lab.checker.history import UNANSWERED, ExchangeKind, GuestEvidence, StatusSample
 from hitless.lab.checker.limits import (
     MAX_HANDOFF_PAUSE_S,
     MAX_MIGRATION_PAUSE_S,
@@ -24,6 +25,7 @@ MAX_HANDOFF_DURATION_S = 2.0  # How far before the predecessor's exit a handoff 
 MAX_REPLACEMENT_DELAY_S = 15.0
 REPLACEMENT_WARM_UP_S = 0.05
 NEW_GUEST_GRACE_S = 0.5  # Fast probes of a new guest start within this time of its first reply.
+MAX_PROBE_INTERVAL_RATIO = 1.5  # Of the median handoff's interval to the scenario's.
 
 
 def sum_stalls(times: Sequence[float], round_trips: Sequence[float]) -> float:
@@ -37,11 +39,21 @@ def sum_stalls(times: Sequence[float], round_trips: Sequence[float]) -> float:
     return max(total_s, longest_s)
 
 
+def _get_mean_interval(evidence: GuestEvidence, window: Interval) -> float:
+    """Includes the pings on both sides of `window`. A burst of late pings does not shorten it."""
+    times = evidence.get_pings()[0]
+    times = times[
+        max(bisect.bisect_left(times, window.start) - 1, 0) : bisect.bisect(times, window.end) + 1
+    ]
+    return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else PING_TIMEOUT_S
+
+
 class PauseAnalysis:
     def __init__(self, timeline: Timeline, faults: FaultModel) -> None:
         self.findings: list[Finding] = []
         self.handoff_pauses_s: list[float] = []
         self.migration_pauses_s: list[float] = []
+        self.probe_intervals_s: list[float] = []  # The mean, for each guest in each handoff.
         self._timeline = timeline
         self._faults = faults
         self._peer_samples: dict[str, list[tuple[str, Interval, float]]] = {}
@@ -55,6 +67,7 @@ class PauseAnalysis:
         for guest_id in timeline.evidence:
             self._analyze_migrations(guest_id)
         self._check_network_coverage()
+        self._check_probe_rate()
 
     def _list_handoffs(self, host: str) -> list[Interval]:
         """Return each requested switch, aborted ones too, and any other that the processes show."""
@@ -108,6 +121,7 @@ class PauseAnalysis:
                     if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     pause_s = sum_stalls(*self._get_probes(guest_id, handoff, MAX_HANDOFF_PAUSE_S))
+                    self.probe_intervals_s.append(_get_mean_interval(evidence, handoff))
                     if self._has_finest_probes(guest_id, handoff):
                         self.handoff_pauses_s.append(pause_s)
                     worst = max(worst, (pause_s, handoff.start, "pings"))
@@ -237,6 +251,17 @@ class PauseAnalysis:
                 detail = f"guest {guest_id} did {ratio:.0%} of its work in {WORK_WINDOW_S:g} s"
                 self.findings.append(Finding("G7", first.start, detail, guest_id))
                 return
+
+    def _check_probe_rate(self) -> None:
+        run = self._timeline.run
+        expected_s = max(run.scenario.probes.fast_interval_ms / 1000, SAMPLING_INTERVAL_S)
+        median_s = statistics.median(self.probe_intervals_s or [0])
+        if median_s > MAX_PROBE_INTERVAL_RATIO * expected_s:
+            detail = (
+                f"the median probe interval in a handoff was {median_s * 1000:.1f} ms,"
+                f" expected {expected_s * 1000:g} ms"
+            )
+            self.findings.append(Finding(MISSING_EVIDENCE, run.finished, detail))
 
     def _check_network_coverage(self) -> None:
         for maintenance in self._timeline.list_maintenances("network"):
