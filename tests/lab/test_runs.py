@@ -2,6 +2,7 @@
 
 import pytest
 
+from hitless.lab.launcher.units import count_cpus
 from tests.support.lab import run_scenario_file, write_scenario
 
 pytestmark = pytest.mark.lab
@@ -9,6 +10,8 @@ SMALL_LOAD = {
     "warmup_s": 2,
     "guests": {"sizes": [{"memory_mib": 4, "count": 12}], "anti_affinity_groups": []},
     "api": {"requests_per_s": 20, "soft_deleted_row_count": 2000},
+    # Two cores reach only 15 to 19 ms, and a run that misses its declared interval is invalid.
+    "probes": {"fast_interval_ms": 10 if count_cpus() >= 4 else 20},
 }
 
 
