@@ -13,6 +13,7 @@ from hitless.compat.member import Member, retry_until_answered
 from hitless.compat.membership import Registration
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.protocol.supervised import boost_for_switch
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless.rpc.tls import create_context
@@ -86,6 +87,8 @@ class AgentBase(_ServiceBase):
         await wait_for_event(self.link.state_known, self.conductor_wait_s)
 
     async def register(self, *, sole: bool) -> None:
+        if self.config.node.role == "host":  # Elsewhere a start can block for hundreds of ms.
+            boost_for_switch()
         # A refusal stops only a successor: otherwise nothing else would serve the guests.
         if sole:
             registration = self.tasks.spawn(self.link.register_when_admitted())

@@ -26,7 +26,7 @@ from hitless.rpc.tasks import wait_for_event
 
 Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
 # Guests and requests come before a successor's warm-up, but a busy node must still get ready.
-WARM_UP_NICE = 10
+WARM_UP_NICE = 19
 MAX_IDLE_PRIORITY_S = 5.0
 _MAX_NICE = 19
 

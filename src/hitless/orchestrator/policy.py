@@ -23,8 +23,8 @@ class Policy(Strict, frozen=True):
     wave_ratios: tuple[Ratio, ...] = (0.05, 0.25, 0.5)  # Cumulative; the rest is the last wave.
     finalize: bool = False  # Contract without waiting for `hitless finalize`.
     # How many nodes hold idle successors ahead of their turn, and how many start them at once.
-    prepare_ahead_count: Annotated[int, Meta(ge=1, le=1000)] = 24
-    prepare_concurrency: Annotated[int, Meta(ge=1, le=1000)] = 8
+    prepare_ahead_count: Annotated[int, Meta(ge=1, le=1000)] = 48
+    prepare_concurrency: Annotated[int, Meta(ge=1, le=1000)] = 24
     # The share of each pool's memory that drains leave free for tenant creates.
     create_reserve_ratio: Ratio = 0.02
     # Pools whose busy guests may be slowed during a migration, and by how much.

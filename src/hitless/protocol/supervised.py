@@ -145,7 +145,6 @@ class _Runner:
                 await self._service.prepare()
                 gc.freeze()  # Keeps full collections short once the service is in a data path.
             case "register" | "register_sole":
-                boost_for_switch()
                 await self._service.register(sole=command.action == "register_sole")
             case "start" if self._serving:  # A late import has completed meanwhile.
                 stored, self._received = self._received, {}

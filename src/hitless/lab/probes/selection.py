@@ -129,7 +129,8 @@ class ProbeSelector:
                 setting = self._lookahead_setting if index else ProbeSetting(self._slow_interval_s)
                 settings = dict.fromkeys(self._guests_by_host[host], setting) | settings
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
-            settings |= dict.fromkeys(self._get_network_sample(), steady_setting)
+            sample_setting = steady_setting._replace(has_local_peer=True)
+            settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
