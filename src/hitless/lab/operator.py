@@ -35,7 +35,7 @@ class ScenarioOperator:
         self._report_progress = report_progress
         self._policy = scenario.upgrade.create_policy()
         if is_one_machine:  # Every node starts its successors on the same CPUs.
-            count = min(self._policy.prepare_concurrency, max(1, count_cpus() // 4))
+            count = min(self._policy.prepare_concurrency, max(1, count_cpus() * 3 // 4))
             self._policy = replace(self._policy, prepare_concurrency=count)
         self._release = scenario.upgrade.releases[0]  # Of the last upgrade that was requested.
         self._resumed_change_count = 0
