@@ -12,6 +12,9 @@ whatever the number of nodes. With six nodes an idle host's network agent uses 3
 second, against 0.6–0.8 ms for the other agents (30 s of `schedstat`, loaded machine). That is about
 one core for 400 hosts on one machine.
 
+At 400 hosts on one machine that was 1.4 to 1.5 cores, so the interval is now 500 ms, and 100 ms after
+a miss: detection takes at most 1.2 s instead of 1.0 s. The figures in this entry are for 250 ms.
+
 Powering off one of two nodes, with 40 guests pinged at about 100 Hz: the six guests examined lost
 pings for 0.2 to 0.9 s (one run).
 
