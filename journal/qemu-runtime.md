@@ -33,10 +33,13 @@ which held about 180 pings. Stopping QEMU for 600 ms, with no handoff at all, lo
 The first three live migrations each ended in an exit of the guest within 100 ms. The one with a console
 showed a corrupted kernel list, which means stale pages. Handoffs, which copy no RAM, were fine.
 
-The hypothesis, from memory of a later upstream fix and not checked against the source: when a RAM block is
-a multiple of 64 pages, QEMU clears its dirty bitmap without resetting the emulated TLB, so further writes
-through that TLB entry are not recorded. With 8 KiB less RAM it takes the other path. No guest has crashed
-in a migration since, and the checks of every page pass. That path is slower, so KVM guests keep their size.
+The cause is in `cpu_physical_memory_sync_dirty_bitmap` (`include/exec/ram_addr.h`), read in Debian's source
+of 7.2.22. If a RAM block is a multiple of 64 pages, it clears the dirty bitmap a word at a time and does
+not reset the emulated TLB, so further writes through a TLB entry are not recorded. Otherwise it calls
+`cpu_physical_memory_test_and_clear_dirty` for each page, which does. Nicholas Piggin's patch "physmem: Fix
+migration dirty bitmap coherency with TCG memory access", posted for 9.0, describes the same defect; 7.2.22
+lacks it. With 8 KiB less RAM QEMU takes the second path, and no guest has crashed in a migration since.
+That path is slower, so KVM guests keep their size.
 
 ## The pause
 
@@ -51,7 +54,7 @@ served the network and the disk once. The goal of 25 ms at the median is out of 
 | `SCHED_RR` for both processes for 400 ms | `scenarios/qemu.toml` on the loaded machine, one run each: median 201 to 121 ms, maximum 638 to 206 ms. The load average also fell from about 60 to 45. Kept |
 | The `microvm` machine, for less device state | The kernel could not calibrate its TSC under emulation and hung |
 
-## Every run of `scenarios/qemu.toml`
+## The first runs of `scenarios/qemu.toml`
 
 None had the machine to itself. Only run 7 lost pings. The pause is that of a handoff, as pings show it.
 
@@ -72,5 +75,60 @@ None had the machine to itself. Only run 7 lost pings. The pause is that of a ha
 | 13 | The launcher sets that priority | 109, 205 ms | G4 |
 | 14 | | 97, 215 ms | G4 |
 
-Translation alone takes half of the limit, so the rest is too little on shared cores. The next steps are a
-run on an idle machine, and one under KVM.
+## On machines without other work
+
+Two kinds of virtual machine, with 8 and with 32 cores. KVM did not boot the kernel on 8 cores either. The
+machines' hosts have other tenants: on one 8-core machine the same code had a median of 255 to 687 ms.
+
+### The floor
+
+After a stock migration, a trace of `translate_block` shows about 4,500 blocks until the guest has answered a ping, and 9,000 or more
+until it has also served TCP and the disk. In the first 60 ms, the virtual CPU spends 80% in QEMU's own
+code and libraries, 11% in page faults and 6% in the guest's code. At about 9 µs a block, a ping needs 40 ms
+after a stop of 7 to 10 ms. A cache cannot be warmed beforehand: `cpu_common_post_load` discards every
+translation when the state arrives. So 25 ms needs KVM.
+
+A probed guest also uses 40 to 55% of a core at 200 pings a second. A ping costs its virtual CPU 0.2 ms
+back to back on a pinned core, and 1.6 ms at intervals of 10 ms, when the processor's caches are cold.
+Sixteen guests and the cloud therefore saturate 8 cores: the median was 547 ms, and 395 ms with the shorter
+guest paths below. Even 8 guests failed every run there.
+
+### Changes
+
+| Tried | Result |
+|---|---|
+| Shorter guest paths: kernel options, no transmit interrupts, queueing discipline or I/O scheduler | One guest, one run each: 55 to 45% of a core, longest round trip 72 to 58 ms. Another machine showed 43 to 40% and no shorter pause. Kept for the CPU |
+| QEMU 10.0 from Debian's backports | Slower: longest round trip 71 ms against 48 ms |
+| `thread=single`, `tb-size=16`, no HPET or SMM, an Intel CPU model, `nosmp`, no huge pages | Within the noise of about 20% |
+| Touching the code buffer from outside, against 5 ms of page faults | Not measured: the prototype's writes corrupted a QEMU process |
+| Nice -19 instead of `SCHED_RR` | 8 guests on 8 cores, medians of three runs on each of two machines: 128 to 179 ms against 117 to 208 ms, and 191 to 354 ms against 255 to 687 ms. Every run failed. Not tried on 32 cores |
+| Every QEMU process at `SCHED_RR` permanently | 16 guests starved an 8-core machine |
+| Fewer replacements at a time (`5ba82ae`) | Wrong guess, see below |
+| Boosted processes confined to the idlest half of the CPUs (`920ffa6`) | Waiting guests still stalled, five times in one run against two or fewer without it. Removed |
+| Stopping the guest only when its volume has no request | QEMU waits for those requests after the stop, and cannot be cancelled meanwhile. Not measured by itself. Kept |
+| The guest program serves a backlog of datagrams first | It had changed to one for each event, so pings waited for the translation of the TCP and disk paths. 4 guests on 8 cores, alternating: medians of 79, 76 and 133 ms against 94, 102 and 206 ms; on a slower machine 334 and 204 ms against 378, 408 and 644 ms |
+
+### Guests that wait for their turn
+
+The checker adds up a guest's stalls from the hypervisor's handoff until its own replacement. A scheduler
+trace on 8 cores, perhaps beside the end of another lab, attributed 58% of the QEMU threads' waits of over 10 ms to a boosted QEMU process on the
+same CPU. On 32 cores, 85% idle, the worst pauses also belonged to guests that had stalled before their own
+replacement. Replacing fewer at a time only makes more guests wait. Now up to eight are replaced at once,
+and each is boosted from the start of its attempt, so the real-time scheduler gives each its own CPU.
+The boost was shortened from 400 to 250 ms in the same commit, `346c019`.
+
+### Every run on 32 cores
+
+| Code | Median, maximum of the handoff pause | Result |
+|---|---|---|
+| `07eaedc`, before these changes | 62, 179 ms; 64, 326 ms; 68, 179 ms | Pass; G4; pass |
+| `5ba82ae`: two at a time, one datagram for each event | 96, 250 ms; 93, 163 ms; 94, 179 ms | G4; pass; pass |
+| `920ffa6` with the backlog served first | 122, 1,052 ms; 94, 1,125 ms; 73, 187 ms | G4 each. In the first two, the machine's CPUs waited 465 and 436 s for its host |
+| The same, without the confinement | 78, 129 ms; 69, 248 ms | Pass; G4 |
+| `8218c37`: up to eight at once, boosted from the start | 65, 133 ms; 64, 98 ms; 56, 85 ms; 50, 86 ms; 59, 100 ms | Five passes |
+
+Only the first two rows alternated on one machine. The last also has other changes to the guest program,
+such as a disk thread that is reused. In its 214 handoffs, one guest stalled before its replacement, for
+29 ms.
+
+On 8 cores, one run of `c492171` with 16 guests still failed G4: 112 ms at the median, and at most 727 ms.
