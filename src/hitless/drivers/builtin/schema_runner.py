@@ -20,7 +20,7 @@ _LOCK_RETRY_INTERVAL_S = schema.LOCK_TIMEOUT_MS * 10 / 1000
 _BATCH_DURATION_S = 0.015  # How long a tenant's write can wait for a row of the batch.
 _SLICE_DURATION_S = 0.25
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 200, 20_000
-_API_LATENCY_LIMIT_S = 0.025
+_API_LATENCY_LIMIT_S = 0.010
 
 Transaction = Callable[[], AbstractAsyncContextManager[Connection]]
 StepFunction = Callable[[Connection, Bundle, SchemaStep], Awaitable[None]]
@@ -60,8 +60,7 @@ class SchemaRunner:
 
     async def _migrate_slice(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         latency_s = await self._measure_api_latency()
-        if latency_s is None or latency_s > _API_LATENCY_LIMIT_S:
-            await asyncio.sleep(_SLICE_DURATION_S)  # Halves the backfill's share of the database.
+        is_api_slow = latency_s is None or latency_s > _API_LATENCY_LIMIT_S
         deadline = time.monotonic() + _SLICE_DURATION_S
         while True:
             try:
@@ -75,5 +74,8 @@ class SchemaRunner:
                 raise BlockedError(Blocker("step_failed", step.name, str(error))) from None
             batch_size = int(self._batch_size * ratio)
             self._batch_size = max(_MIN_BATCH_SIZE, min(batch_size, _MAX_BATCH_SIZE))
+            if is_api_slow and not position.done:
+                # Halves the backfill's share of the database, in pauses that let queues drain.
+                await asyncio.sleep(time.monotonic() - started_at)
             if position.done or time.monotonic() > deadline:
                 return SchemaProgress(*position)
