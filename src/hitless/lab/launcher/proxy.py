@@ -13,8 +13,11 @@ from hitless.rpc.tls import TlsConfig
 
 _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config"
 _HEALTH_PORT = 8404
-# After a stall, requests queue here instead of each starting a TLS handshake with the API.
-_MAX_API_CONNECTIONS = 32
+# After a stall, requests queue here instead of each starting a TLS handshake with the API, which
+# would prolong the stall. The limit for each API grows with the proxy's requests in progress, so
+# that an API can hold those of a planned switchover (journal/control-plane-speed.md).
+_MIN_API_CONNECTIONS, _MAX_API_CONNECTIONS = 8, 32
+_FULL_LOAD_REQUEST_COUNT = 192
 # A stopping API waits until its idle connections are closed. With a shorter delay, requests wait
 # for TLS handshakes all the time (journal/lab.md).
 _PURGE_DELAY = "1s"
@@ -55,6 +58,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         "option httpchk GET /health",
         f"http-after-response set-header Connection close if {is_drained}",
         "timeout queue 1s",
+        f"fullconn {_FULL_LOAD_REQUEST_COUNT}",
         "retry-on conn-failure",
         "http-reuse always",
         "timeout http-request 10s",
@@ -71,7 +75,8 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += [
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
-        f"pool-purge-delay {_PURGE_DELAY} maxconn {min(_MAX_API_CONNECTIONS, 2 * count_cpus())}"
+        f"pool-purge-delay {_PURGE_DELAY} maxconn {_MAX_API_CONNECTIONS} "
+        f"minconn {min(_MIN_API_CONNECTIONS, 2 * count_cpus())}"
         for peer in description.get_nodes("control")
     ]
     # Without TLS, the balancer's check costs almost nothing.
