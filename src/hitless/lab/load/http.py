@@ -16,9 +16,9 @@ MAX_IDLE_S = 4.0  # Below any server's idle timeout, so that no request races wi
 MAX_CONCURRENT_HANDSHAKES = 8  # After a stall, one for each waiting request would take every core.
 MAX_CONNECTION_COUNT = 512
 CONNECT_TIMEOUT_S = 5.0
-# Beyond this wait the newest request goes first. Otherwise each is sent just before its deadline,
-# and its timeout costs the connection (journal/control-plane-speed.md).
-MAX_ORDERED_WAIT_S = 1.0
+# A request that has waited for this share of its timeout yields to the next one. Otherwise each is
+# sent just before its deadline, and its timeout costs the connection.
+MAX_WAIT_RATIO = 0.85
 
 
 class Response(NamedTuple):
@@ -114,7 +114,9 @@ class HttpClient:
             f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         deadline = asyncio.get_running_loop().time() + timeout_s
-        connection = self._take_idle_connection() or await self._wait_for_connection(deadline)
+        connection = self._take_idle_connection() or await self._wait_for_connection(
+            deadline, deadline - timeout_s * (1 - MAX_WAIT_RATIO)
+        )
         try:
             return await _wait_until(connection.send(head.encode() + body), deadline, TimeoutError)
         except BaseException:
@@ -139,18 +141,16 @@ class HttpClient:
             connection.close()
         return None
 
-    async def _wait_for_connection(self, deadline: float) -> _Connection:
+    async def _wait_for_connection(self, deadline: float, stale_at: float) -> _Connection:
         waiter: asyncio.Future[_Connection] = asyncio.get_running_loop().create_future()
-        self._waiters.append((time.monotonic(), waiter))
+        self._waiters.append((stale_at, waiter))
         self._start_handshakes()
         return await _wait_until(waiter, deadline, NotConnectedError)
 
     def _take_waiter(self) -> asyncio.Future[_Connection] | None:
         while self._waiters:
-            queued_at, oldest = self._waiters[0]
-            is_in_order = oldest.done() or time.monotonic() - queued_at < MAX_ORDERED_WAIT_S
-            _, waiter = self._waiters.popleft() if is_in_order else self._waiters.pop()
-            if not waiter.done():
+            stale_at, waiter = self._waiters.popleft()
+            if not waiter.done() and not (self._waiters and waiter.get_loop().time() > stale_at):
                 return waiter
         return None
 
