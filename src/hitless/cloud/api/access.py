@@ -1,13 +1,13 @@
 """Authentication, and each tenant's rate limit."""
 
 import asyncio
-import contextlib
 import hashlib
 import hmac
 import time
 from collections.abc import Mapping
 
 from hitless.cloud.api.operation import ApiError
+from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
 from hitless.rpc.rate_limit import RateLimiter
 
@@ -30,12 +30,8 @@ class AccessControl:
 
     async def refresh_tokens(self) -> None:
         """Reload tokens before they expire, since a miss doubles a request's latency."""
-        sql = "SELECT token_hash, name FROM tenants LIMIT $1"
         while True:
-            expiry_time = time.monotonic() + TOKEN_CACHE_S
-            with contextlib.suppress(ConnectionError):
-                for token_hash, tenant in await self._database.fetch(sql, MAX_PRELOADED_TOKENS):
-                    self._tenants_by_token_hash[token_hash] = (tenant, expiry_time)
+            await retry_until_answered(self._load_tokens)  # Ready for the backlog of an outage.
             await asyncio.sleep(TOKEN_CACHE_S / 2)
 
     async def identify_caller(self, headers: Mapping[str, str]) -> tuple[str, bool]:
@@ -55,6 +51,12 @@ class AccessControl:
         if not self._rate_limiter.admit(tenant):
             raise ApiError("rate_limited", f"tenant {tenant} exceeds {REQUESTS_PER_S:g} requests/s")
         return tenant, False
+
+    async def _load_tokens(self) -> None:
+        expiry_time = time.monotonic() + TOKEN_CACHE_S
+        sql = "SELECT token_hash, name FROM tenants LIMIT $1"
+        for token_hash, tenant in await self._database.fetch(sql, MAX_PRELOADED_TOKENS):
+            self._tenants_by_token_hash[token_hash] = (tenant, expiry_time)
 
     async def _find_tenant(self, token_hash: bytes) -> str:
         now = time.monotonic()
