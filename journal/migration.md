@@ -51,7 +51,57 @@ MiB/s, each beside plain TLS from a Python sender to a Python receiver that disc
 - The same code varied by a factor of two, more than any of the last three variants could gain, so
   they are unproven rather than disproven. A likely cause is the first touch of memory in this
   virtual machine, which only the migration pays. Repeat them on an idle machine.
-- The target of 80% of plain TLS is missed; `docs/migration.md` has the figures.
+- That left the migration at 20 to 44% of plain TLS.
+
+### The floor, and reaching it
+
+These figures are from an idle virtual machine with 8 cores, which both hosts share. Plain TLS ran
+at 690 to 1,090 MiB/s beside every row.
+
+| Cost of one GiB | CPU-seconds |
+|---|---|
+| AES-256-GCM, at each end | 0.5 |
+| Plain TLS in Python, at each end | 1.0–1.2 |
+| `pread` from a memfd | 0.1–0.2 |
+| `pwrite` to existing pages | 0.2 |
+| `pwrite` to new pages that were freed a moment ago | 0.5 |
+| `pwrite` or `fallocate` of new pages, 5 s later | 3.3–3.4 |
+| `MADV_POPULATE_WRITE` of such pages from 2, 4, 6, 8 threads | 6–8, at 310, 620, 800, 950 MiB/s |
+
+The machine reports free pages to its host after 2 s, and the host must supply each again at its
+first use. That was the limit of 300 MiB/s, and the factor of two between runs. `pwrite` allocates
+under the file's lock, so no number of streams could help. With about 9 CPU-seconds for each GiB in
+all, eight cores allow 900 to 1,000 MiB/s.
+
+The benchmark now waits 4 s before each repetition, so that no migration reuses the pages of the
+previous one, and corks plain TLS as a migration does (which changed it by 3%). Allocating before
+the copy would have moved the cost out of the measurement without saving time, so it starts with
+the first page.
+
+| Design | MiB/s |
+|---|---|
+| Before: one stream, one thread for `pwrite` | 153–328 |
+| Rejected: one stream; 6 threads allocate and write batches of 256 KiB (commit 7ab3f3a) | 229–383 |
+| Rejected: the same with 1 MiB; with 8 threads | 495–520; 417–597 |
+| One stream; 6 threads allocate ahead, and the stream uses `pwrite` | 528–588 |
+| One stream; 4 to 8 threads allocate ahead, and the stream decrypts into a mapping | 565–744 |
+| The same on recently used pages | 605–635 |
+| Rejected: 6 streams that each allocate their own pages | 471–473 |
+| Rejected: 3 streams, 5 threads ahead | 790–993 |
+| Rejected: 2 streams, 5 threads ahead, huge pages by `MADV_COLLAPSE` | 866–887 |
+| 2 streams, each with 3 threads ahead in chunks of 2 MiB | 633–1,011 |
+| **The same in chunks of 8 MiB**, alternately with the last row | 756–1,164 |
+
+- Writers behind the stream left 38% of the machine idle. Allocation needs no data, so it can run
+  ahead and never wait.
+- With allocation hidden, each end of one stream used 1.3 to 1.5 CPU-seconds a GiB, so the second
+  stream was needed after all. Neither change meets the target alone.
+- Chunks of 8 MiB gained 22 to 31% in two series of four. A longer lookahead with 2 MiB gained at
+  most 10%, and splitting each 8 MiB into several calls lost nothing. The cause was not found.
+- Four threads for each stream, `SCHED_BATCH` and nice 19 gained nothing. Huge pages took a quarter
+  off the allocation alone and nothing measurable off a migration, and would coarsen write tracking.
+- A feared cost did not appear: the worst ping of another guest on the destination, sent every 5 ms
+  during these copies, took 0.8 to 4.9 ms.
 
 ## TCP
 
@@ -78,7 +128,9 @@ MiB/s, each beside plain TLS from a Python sender to a Python receiver that disc
 One sample saturates at the working set divided by the interval, so a guest at twice the link's rate
 would look harmless. Guests that wrote over 1 MiB since the last sample are therefore counted again
 after 10, 40, 160 and 640 ms, and the rate comes from the longest window that is under half of the
-working set. An idle guest costs one scan every 3 s.
+working set. At 400 hosts a scan of every idle guest every 3 s took about a core, so a guest that
+writes under 1 MiB in 15 s is now scanned every 15 s. With 30 s, the planner could learn of a newly
+busy guest too late for the 30 s in which it must pause. A migration measures again if its sample is old.
 
 ## Wrong guesses elsewhere
 
