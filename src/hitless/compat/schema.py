@@ -5,6 +5,7 @@ is two statements around `BATCH_SEPARATOR`: the first returns the largest key, a
 converts the keys from $1 up to, and not including, $2. Triggers convert the rows written later.
 """
 
+import time
 from typing import NamedTuple
 
 from hitless.database.client import Connection
@@ -60,15 +61,20 @@ async def undo_step(connection: Connection, bundle: Bundle, step: SchemaStep) ->
 
 async def migrate_batch(
     connection: Connection, bundle: Bundle, step: SchemaStep, key_count: int
-) -> BackfillPosition:
+) -> tuple[BackfillPosition, float]:
+    """Return the new position, and the seconds that the server took to convert the rows."""
     release = int(bundle.manifest.release)
+    started_at = time.monotonic()
     position = await _lock_progress(connection, release, step.name)
+    round_trip_s = time.monotonic() - started_at
     if position.done:
-        return position
+        return position, 0
     last_key_sql, batch_sql = bundle.files[step.file].decode().split(BATCH_SEPARATOR)
     last_key = position.last_key or await connection.fetchval(last_key_sql) or 0
     next_key = position.next_key + key_count
+    started_at = time.monotonic()
     await connection.execute(batch_sql, position.next_key, next_key)
+    conversion_s = max(time.monotonic() - started_at - round_trip_s, 0)
     position = BackfillPosition(next_key > last_key, min(next_key, last_key), last_key)
     await connection.execute(
         "UPDATE schema_progress SET done = $3, next_key = $4, last_key = $5"
@@ -77,7 +83,7 @@ async def migrate_batch(
         step.name,
         *position,
     )
-    return position
+    return position, conversion_s
 
 
 async def _declare_release(connection: Connection, bundle: Bundle) -> None:

@@ -17,7 +17,7 @@ from hitless.protocol.manifest import SchemaStep
 LOCK_RETRY_DURATION_S = 10.0
 # Between two waits for a lock, which stall the table, tenants get ten times as long.
 _LOCK_RETRY_INTERVAL_S = schema.LOCK_TIMEOUT_MS * 10 / 1000
-_BATCH_DURATION_S = 0.015  # How long a tenant's write can wait for a row of the batch.
+_BATCH_DURATION_S = 0.015  # A tenant's write to a row of the batch waits for this and the commit.
 _SLICE_DURATION_S = 0.25
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 200, 20_000
 _API_LATENCY_LIMIT_S = 0.010
@@ -63,19 +63,20 @@ class SchemaRunner:
         is_api_slow = latency_s is None or latency_s > _API_LATENCY_LIMIT_S
         deadline = time.monotonic() + _SLICE_DURATION_S
         while True:
+            started_at = time.monotonic()
             try:
                 async with self._transaction() as connection:
-                    started_at = time.monotonic()
-                    position = await schema.migrate_batch(
+                    position, conversion_s = await schema.migrate_batch(
                         connection, bundle, step, self._batch_size
                     )
-                    ratio = min(_BATCH_DURATION_S / (time.monotonic() - started_at), 2)
             except asyncpg.PostgresError as error:
                 raise BlockedError(Blocker("step_failed", step.name, str(error))) from None
+            # Round trips do not count, or a distant database would get only the smallest batches.
+            ratio = _BATCH_DURATION_S / max(conversion_s, _BATCH_DURATION_S / 2)
             batch_size = int(self._batch_size * ratio)
             self._batch_size = max(_MIN_BATCH_SIZE, min(batch_size, _MAX_BATCH_SIZE))
             if is_api_slow and not position.done:
                 # Halves the backfill's share of the database, in pauses that let queues drain.
-                await asyncio.sleep(time.monotonic() - started_at)
+                await asyncio.sleep(started_at + 2 * conversion_s - time.monotonic())
             if position.done or time.monotonic() > deadline:
                 return SchemaProgress(*position)

@@ -1,0 +1,41 @@
+"""The size of the backfill's batches, against a model of a distant database."""
+
+import asyncio
+import contextlib
+import types
+
+from hitless.compat.schema import BATCH_SEPARATOR
+from hitless.drivers.builtin.schema_runner import SchemaRunner
+
+ROUND_TRIP_S = 0.02  # Longer than a whole batch may take.
+
+
+class DistantConnection:
+    def __init__(self):
+        self.next_key, self.batch_sizes = 0, []
+
+    async def fetch(self, *_):
+        await asyncio.sleep(ROUND_TRIP_S)
+        return [(False, self.next_key, 10**9)]
+
+    async def execute(self, sql, *arguments):
+        await asyncio.sleep(ROUND_TRIP_S)
+        if sql == "convert":
+            self.batch_sizes.append(arguments[1] - arguments[0])
+            self.next_key = arguments[1]
+
+
+async def test_round_trips_do_not_shrink_the_batches():
+    async def measure_api_latency():
+        return 0.0
+
+    connection = DistantConnection()
+    runner = SchemaRunner(lambda: contextlib.nullcontext(connection), measure_api_latency)
+    step = types.SimpleNamespace(phase="migrate", name="step", file="file")
+    bundle = types.SimpleNamespace(
+        manifest=types.SimpleNamespace(release="2"),
+        files={"file": f"last{BATCH_SEPARATOR}convert".encode()},
+    )
+    while len(connection.batch_sizes) < 10:
+        await runner.advance(bundle, step)
+    assert max(connection.batch_sizes) >= 4 * connection.batch_sizes[0]
