@@ -103,6 +103,16 @@ the first page.
 - A feared cost did not appear: the worst ping of another guest on the destination, sent every 5 ms
   during these copies, took 0.8 to 4.9 ms.
 
+The whole benchmark, alternately three times with two migrations each:
+
+| | Unshaped, MiB/s | Of plain TLS | Shaped | Pause p50; max, ms | Another guest's p50; max, ms |
+|---|---|---|---|---|---|
+| Before (346c019) | 457–639 | 49–74% | 98–99% | 16–22; 37–55 | 6.4–8.6; 13–46 |
+| After (2e30736) | 853–1,032 | 107–133% | 97–98% | 14–23; 41–51 | 5.5–8.2; 16–42 |
+
+The old code was faster here than half an hour earlier on the same machine, probably because its
+host then supplied pages faster. A series of six just before gave 794 to 937 MiB/s, or 100 to 131%.
+
 ## TCP
 
 - **Zero windows.** The prototype's EINVAL and stall both point at `snd_wl1`. The copy sets it to one
