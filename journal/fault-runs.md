@@ -40,9 +40,13 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 14, work in progress | 301, 302; `network-node-partitioned` twice, `network-agent-stopped`, `majority-loss` twice, `reboot-all` ten times, and once at 75% | `reboot-all` once (S14) |
 | 15, `952a2a4` | 303–309, 311, 312, 314; `failover`, `old-disk`, both `hold-*`, `crash`, `straggler`, `leader-stopped`, `rollback`, `defective-release` | 313 failed and 310 was invalid (U6) |
 | 16, `a4cd0f6` | 315–326; the 17 named scenarios | |
+| 17, `a1833d8` | 327–338; the 17 named scenarios | |
+| 18, after `126bf7c` | 339; `crash`, `rollback`; 8 variants of `node-agent-killed` | |
+| 19, `05dd8d5` | 340–347; 13 named scenarios; 16 variants of `node-agent-killed` | |
+| 20, `c492171` | 348, 350–359; the 18 named scenarios | 349 (U7) |
 
 The named scenarios are those in `docs/guarantees.md` but for `chaos` and `machines`, with `rollback` and
-the three `pause-*`.
+the three `pause-*`. A variant of `node-agent-killed` draws other targets and delays for its 14 faults.
 
 ## Defects of the system
 
@@ -127,6 +131,9 @@ the three `pause-*`.
   and now stays for 3 s. **The failure itself was not reproduced**, with either delay.
 - **C11. `majority-loss` has hosts of 64 instead of 48 MiB**, and the client repeats a refused delete for
   120 s. See U5. The guests, load, faults and limits are the same, and a capacity pause still fails it.
+- **C12. A low probe rate makes a run invalid.** Starved observers had probed at a quarter of the rate
+  with no gap long enough to be reported. Two cores reach only 15 to 19 ms, so `tests/lab/test_runs.py`
+  declares 20 ms below four cores. That is **a lighter load on such machines**.
 
 The checker had no check of the 5 s takeover, and now has. Random faults had no full disk, clock skew,
 storage power loss or one-way cut of a control node, rarely hit a control node, and never started
@@ -181,6 +188,11 @@ C7, U1 and the late start of A2's 60 s have since been undone (C9).
   handoff was in progress: its node agent was stopped, and the switch was never sent. Seed 310 lacked
   fast probes. The machine had 42% and 31% of its CPU time stolen by its own host during those runs,
   against 2% idle at times. Neither seed was repeated.
+- **U7.** In seed 349 a read was reset 21 ms after a control node's clock had jumped forward by 30 s. With
+  60 such jumps at 400 requests/s, two of them failed three requests with `outcome_unknown`, within 5 ms;
+  on `07eaedc`, three failed six. The explanation that fits: HAProxy 2.6 derives its timers from the wall
+  clock, and misses a jump that comes while it is busy, so they all expire. It is not fixed, and the
+  checker still reports it.
 
 ## On ten machines
 
