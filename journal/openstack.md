@@ -83,6 +83,12 @@ layer for the rule, since the planner also reads hosts. The source now lists a d
 begin. A full run hits that window only by chance (the run beside it passed without the fix), so a
 test now stops in it on purpose.
 
+## A build lost in a restart
+One run ended with an accepted server in ERROR. The cordon's last list showed it on the
+host with the status BUILD and no task state, which is how Nova leaves it between the claim and the
+block device mapping. The cordon looked at task states only and returned, and the restart ended the
+build. It now waits for the status too, and a test holds a server in that state.
+
 ## Aborting a migration
 Nova accepts an abort only once the source has the request (`queued`, `preparing` or `running`), so
 the driver remembers the cancellation and sends it at the first poll that can. A working abort made

@@ -307,6 +307,17 @@ async def wait_for_migration(driver, move, condition):
             await asyncio.sleep(0.1)
 
 
+async def check_cordon_waits_for_build(cloud, driver, server_id, host):
+    """Hold the server in the state that follows a build's claim: a host, and no task state."""
+    sql = f"UPDATE nova.instances SET vm_state = '{{}}' WHERE uuid = '{server_id}'"
+    cloud.query_database(sql.format("building"))
+    cordon = asyncio.create_task(driver.cordon(host, "test"))
+    await asyncio.wait([cordon], timeout=5)
+    assert not cordon.done()
+    cloud.query_database(sql.format("active"))
+    await cordon
+
+
 async def check_source_cleanup(driver, tenant, move):
     """The source is neither empty nor restartable between the server's arrival and its cleanup."""
     assert await driver.reserve([move], cordon=None, owner="test")
@@ -352,5 +363,6 @@ async def test_driver_aborts_a_requested_or_running_migration(cloud):
         server = tenant.compute.get_server(server_id)
         assert (server.status, server.compute_host) == ("ACTIVE", source)
         assert sorted(cloud.query_database(allocations_sql)) == allocations
+    await check_cordon_waits_for_build(cloud, driver, server_id, source)
     await check_source_cleanup(driver, tenant, Move("last", server_id, source, destination))
     await driver.close()

@@ -107,9 +107,9 @@ class Hosts:
         def is_busy(server: Server) -> bool:
             if server.host is None:
                 return server.id in unplaced_ids and server.status == "BUILD"
-            # The last seconds of a delete have the status DELETED and no task state.
+            # A build has no task state just after its claim, nor a delete in its last seconds.
             has_task = server.is_deleted or server.task_state not in (None, "migrating")
-            return server.host == host and has_task
+            return server.host == host and (has_task or server.status == "BUILD")
 
         deadline = time.monotonic() + SETTLE_TIMEOUT_S
         while True:
