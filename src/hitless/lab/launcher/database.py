@@ -250,6 +250,10 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
         "listen-client-urls": client_url,
         "advertise-client-urls": client_url,
         "pre-vote": "true",
+        # Half of the defaults. A new etcd leader restarts the primary's lease, so its election adds
+        # to a failover, which must end within 25 s (journal/switchover.md).
+        "election-timeout": "500",
+        "heartbeat-interval": "50",
         "logger": "zap",
         "log-level": "warn",
     }
