@@ -29,6 +29,8 @@ BOOT_PROBE_INTERVAL_S = 0.05
 PINGS_PER_DENIED_PROBE = 10
 MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
 MAX_CONCURRENT_STOPS = 50
+# One packet for every guest at once would overflow a link's queue, and lose pings with it.
+_MARKER_BURST_SIZE, _MARKER_BURST_INTERVAL_S = 25, 0.01
 # An echo's request ID is the ping's index in its guest's stream, or one of these.
 _BOOT_ID, _DENIED_ID, _RAW_ID, _DELETED_ID = range(1 << 62, (1 << 62) + 4)
 _REQUEST = struct.Struct("<4Q")  # Operation, request ID, session index, counter floor.
@@ -248,8 +250,10 @@ class ProbeShard:
         for session in remaining:
             session.evidence.raw_port_open = False
         for _ in range(2):
-            for session in remaining:
+            for count, session in enumerate(remaining, start=1):
                 self._send_marker(session, _RAW_ID, protocol.RAW_ECHO_PORT)
+                if count % _MARKER_BURST_SIZE == 0:
+                    await asyncio.sleep(_MARKER_BURST_INTERVAL_S)
             for session in retired:
                 self._send_marker(session, _DELETED_ID, protocol.SERVICE_PORT)
             await asyncio.sleep(0.15)
