@@ -39,7 +39,7 @@ At 16,000 pings a second over 200 idle guests, the relay used 95% of a core: 30 
 the kernel. The largest item, 38%, is the unlock after a wake-up, which is where this virtual machine pays
 for an inter-processor interrupt. The interpreter accounts for 13%, so neither batching with io_uring nor
 native code could gain more than about 1.2 times. More relay threads could. They were not tried, because
-`hold` and `divert` would need locks.
+`hold` and `divert` would need locks. [A later entry](data-path-cost.md) found the real cause.
 
 ## Launching
 
