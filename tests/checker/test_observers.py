@@ -127,7 +127,7 @@ def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
     selector.apply_event(records.MaintenanceEnded("host-1", "completed"))
     selector.apply_event(records.ReadyToFinalize())
 
-    assert intervals == {"guest-1": 0.001, "guest-2": 0.001, "guest-3": 0.01} | {
-        f"guest-{index}": 0.05 for index in range(4, 9)
+    assert intervals == {"guest-1": 0.001, "guest-2": 0.001} | {
+        f"guest-{index}": 0.05 for index in range(3, 7)
     }
     assert selector.compute_settings(1) == {}

@@ -12,14 +12,8 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from hitless.node.process import (
-    MAX_IDLE_PRIORITY_S,
-    WARM_UP_NICE,
-    ServiceProcess,
-    create_launch,
-    set_nice,
-    spawn_command,
-)
+from hitless.node.priority import MAX_LOW_PRIORITY_S, set_priority
+from hitless.node.process import ServiceProcess, create_launch, spawn_command
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.supervision import LaunchRequest
@@ -66,16 +60,20 @@ async def _run_launcher(
             connection.send(msgspec.json.encode(requests))
             first = components[0]
             launcher = spawn_command(config, release, first, first.launcher, input_socket.fileno())
+        timer = asyncio.get_running_loop().call_later(
+            MAX_LOW_PRIORITY_S, lambda: set_priority(config, launcher.pid, is_low=False)
+        )
         try:
-            set_nice(launcher.pid, WARM_UP_NICE)
+            set_priority(config, launcher.pid, is_low=True)
             connection.setblocking(False)
-            async with asyncio.timeout(MAX_IDLE_PRIORITY_S):
+            async with asyncio.timeout(first.start_timeout_s):
                 for _ in requests:
                     reply = await asyncio.get_running_loop().sock_recv(connection, 64)
                     index, pid = msgspec.json.decode(reply, type=tuple[int, int])
                     launch = requests[index].launch
                     track(ServiceProcess.record_start(config, components[index], launch, pid))
         finally:
+            timer.cancel()
             await _end_launcher(launcher)
 
 

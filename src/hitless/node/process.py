@@ -25,10 +25,6 @@ from hitless.rpc.channel import Channel
 from hitless.rpc.tasks import wait_for_event
 
 Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
-# Guests and requests come before a successor's warm-up, but a busy node must still get ready.
-WARM_UP_NICE = 19
-MAX_IDLE_PRIORITY_S = 5.0
-_MAX_NICE = 19
 
 
 class ServiceError(Exception):
@@ -84,23 +80,6 @@ def spawn_command(
         environment[LAUNCH_VARIABLE] = msgspec.json.encode(launch).decode()
     command = release.build_command(template)
     return subprocess.Popen(command, stdin=stdin, env=environment, cwd="/", start_new_session=True)
-
-
-def set_nice(pid: int, increment: int) -> None:
-    """Set a session's priority relative to the node agent's. Only root could raise it again.
-
-    Whatever its nice value, a process that wakes up waits for the end of the current time slice,
-    except that of a SCHED_IDLE process.
-    """
-    if os.geteuid() == 0:
-        nice = min(os.getpriority(os.PRIO_PROCESS, 0) + increment, _MAX_NICE)
-        policies = (os.SCHED_OTHER, os.SCHED_IDLE) if increment else (os.SCHED_IDLE, os.SCHED_OTHER)
-        with contextlib.suppress(OSError):
-            replace_policy(pid, *policies)
-        with contextlib.suppress(OSError):
-            os.setpriority(os.PRIO_PGRP, pid, nice)
-            # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.
-            Path(f"/proc/{pid}/autogroup").write_text(str(nice))
 
 
 class ServiceProcess:
@@ -164,10 +143,6 @@ class ServiceProcess:
         record = self.record
         name = record.component.name
         return ProcessStatus(name, record.release, record.incarnation, record.pid, self.phase)
-
-    def set_nice(self, increment: int) -> None:
-        if not self.exited.is_set():
-            set_nice(self.record.pid, increment)
 
     def send_entry(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
         if self.channel is not None:

@@ -9,7 +9,8 @@ from typing import Protocol
 from hitless.node.commands import run_command
 from hitless.node.descriptors import DescriptorStore
 from hitless.node.handoff import hand_off
-from hitless.node.process import MAX_IDLE_PRIORITY_S, WARM_UP_NICE, ServiceError, ServiceProcess
+from hitless.node.priority import MAX_LOW_PRIORITY_S, set_priority
+from hitless.node.process import ServiceError, ServiceProcess
 from hitless.node.releases import StagedRelease
 from hitless.node.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
@@ -131,20 +132,20 @@ class ProcessSupervisor:
             raise ServiceError(f"no process of {self._name} is serving")
         return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
 
-    async def prepare(self, release: StagedRelease, warm_up_nice: int = WARM_UP_NICE) -> None:
+    async def prepare(self, release: StagedRelease, *, is_ahead: bool = True) -> None:
         """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
         if release.components[self._name].readiness_command:
             await self.discard_successor()  # One of another release must not be activated.
             return  # Such a service has no idle state.
         if self._successor is not None and self._successor.record.release == release.name:
             if self._successor.phase == "starting":  # From a launcher.
-                await self._warm_up(self._successor, warm_up_nice)
+                await self._warm_up(self._successor, is_ahead=is_ahead)
                 return
             with contextlib.suppress(ServiceError):
                 await self._successor.call("ping", PING_TIMEOUT_S)
                 return
         await self.discard_successor()
-        self._successor = await self._launch(release, warm_up_nice)
+        self._successor = await self._launch(release, is_ahead=is_ahead)
 
     @property
     def has_successor(self) -> bool:
@@ -162,7 +163,7 @@ class ProcessSupervisor:
             self._retirements.discard(successor.record.incarnation)  # It never registered.
 
     async def switch(self, release: StagedRelease) -> float | None:
-        await self.prepare(release, warm_up_nice=0)
+        await self.prepare(release, is_ahead=False)
         if self.get_serving() is None:
             # A release that cannot start must not keep the lock from its own replacement.
             await asyncio.gather(*(p.kill() for p in self.processes if p is not self._successor))
@@ -241,29 +242,35 @@ class ProcessSupervisor:
             )
         return result.duration_ms
 
-    async def _launch(self, release: StagedRelease, warm_up_nice: int = 0) -> ServiceProcess:
+    async def _launch(self, release: StagedRelease, *, is_ahead: bool = False) -> ServiceProcess:
         try:
             process = ServiceProcess.launch(self._config, release, self._name)
         except OSError as error:
             raise ServiceError(f"cannot start {self._name} of {release.name}: {error}") from None
         self.track(process)
-        await self._warm_up(process, warm_up_nice)
+        await self._warm_up(process, is_ahead=is_ahead)
         return process
 
-    async def _warm_up(self, process: ServiceProcess, nice: int) -> None:
-        process.set_nice(nice)
-        asyncio.get_running_loop().call_later(MAX_IDLE_PRIORITY_S, process.set_nice, 0)
-        if process.is_supervised:
-            timeout_s = process.record.component.start_timeout_s
-            try:
-                await process.wait_until_connected(timeout_s)
-                await process.call("prepare", timeout_s)
-            except ServiceError:
-                await process.kill()
-                self._retirements.discard(process.record.incarnation)
-                raise
-            process.set_nice(0)
-            process.phase = "idle"
+    async def _warm_up(self, process: ServiceProcess, *, is_ahead: bool) -> None:
+        def change_priority(is_low: bool) -> None:
+            if not process.exited.is_set():
+                set_priority(self._config, process.record.pid, is_low=is_low)
+
+        change_priority(is_ahead and process.is_supervised)
+        if not process.is_supervised:
+            return
+        timer = asyncio.get_running_loop().call_later(MAX_LOW_PRIORITY_S, change_priority, False)
+        timeout_s = process.record.component.start_timeout_s
+        try:
+            await process.wait_until_connected(timeout_s)
+            await process.call("prepare", timeout_s)
+        except ServiceError:
+            await process.kill()
+            self._retirements.discard(process.record.incarnation)
+            raise
+        timer.cancel()
+        change_priority(False)
+        process.phase = "idle"
 
     async def _activate(
         self, process: ServiceProcess, release: StagedRelease, *, sole: bool

@@ -51,4 +51,5 @@ class NodeConfig(Strict, frozen=True):
     state_directory: str = "/var/lib/hitless"
     runtime_directory: str = "/run/hitless"  # Emptied by a reboot.
     boot_id_file: str = "/proc/sys/kernel/random/boot_id"
+    warm_up_cpus: tuple[Annotated[int, msgspec.Meta(ge=0, le=8191)], ...] = ()  # Default: its own.
     variables: dict[str, str] = {}  # Further {placeholders} for the manifest's commands.

@@ -18,9 +18,9 @@ from hitless.lab.probes.shard import ProbeSetting
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Plan
 
-# Beyond the hosts that can enter maintenance next, one is probed at the full rate. Those after it
-# are probed just often enough that a late announcement leaves no gap in the evidence.
-LOOKAHEAD_HOST_COUNT = 6
+# Beyond the hosts that can enter maintenance next, so many are probed just often enough that a
+# late announcement leaves no gap in the evidence.
+LOOKAHEAD_HOST_COUNT = 4
 LOOKAHEAD_INTERVAL_S = 0.05
 NETWORK_SAMPLE_SIZE = 100
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
@@ -125,9 +125,9 @@ class ProbeSelector:
         if self._plan is not None and self._is_role_near("host"):
             limit = self._plan.policy.max_hosts_in_maintenance
             next_hosts = list(itertools.islice(waiting, limit))
-            for index, host in enumerate(itertools.islice(waiting, LOOKAHEAD_HOST_COUNT)):
-                setting = self._lookahead_setting if index else ProbeSetting(self._slow_interval_s)
-                settings = dict.fromkeys(self._guests_by_host[host], setting) | settings
+            for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
+                guests = self._guests_by_host[host]
+                settings = dict.fromkeys(guests, self._lookahead_setting) | settings
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
             sample_setting = steady_setting._replace(has_local_peer=True)
             settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
