@@ -12,18 +12,20 @@ lock:
 demo: setup
 	$(BIN)/hitless lab demo
 
-# The figures of docs/performance.md. Needs 32 idle cores and 128 GiB.
+# The figures of docs/performance.md. Needs 32 idle cores, 128 GiB and about an hour.
 # `make -i benchmark` goes on after a run that does not pass.
 benchmark: setup
-	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --no-rollback --ansible
-	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml
 	$(BIN)/python -m benchmarks.handoff_pause
 	$(BIN)/python -m benchmarks.handoff_pause --guests 200
 	$(BIN)/python -m benchmarks.handoff_pause --busy
 	$(BIN)/python -m benchmarks.migration_throughput
+	$(BIN)/python -m benchmarks.reconnection
 	$(BIN)/python -m benchmarks.drain_scale
-	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --requests-per-s 2000 --kill-control-node
-	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback
+	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --no-rollback --fast-interval-ms 1
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --kill-control-node
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --requests-per-s 2000
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --ansible
 
 # The random-fault check.
 SEEDS ?= $(shell seq 30)
