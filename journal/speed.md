@@ -1,5 +1,97 @@
 # Speed at Morrow's size
 
+Two rounds of work. The [first](#first-round) made 400 hosts finish at all, in 83 s. The second is below.
+[ablations.md](ablations.md) has its alternated comparisons, and what each change gains by itself.
+
+## Every run of the second round
+
+`benchmarks/upgrade.py scenarios/morrow.toml`, on one 32-vCPU machine, each run with the changes of the
+runs above it. The machine's speed changed by a factor of two within minutes, mostly without any steal
+time, so **a difference between two rows is not the gain of a change**. "Busy" is the number of cores
+in use before the upgrade. Runs 2 to 9 had timers around every step.
+
+| Run | New in it | Busy | Makespan | Maintenance p50 | Result |
+|---|---|---|---|---|---|
+| 0 | Nothing; the first round's last run had 16 busy cores | 27 | None in 600 s | | Collapsed during the control nodes' switch |
+| 1 | A host's periodic probes share a phase; fewer idle wake-ups | 14–20 | 125.7 s | 164 ms | Fail: collapsed for 40 s under the network sample |
+| 2 | The sample is whole hosts; the cordon is a function | 15 | 91.7 s | 155 ms | Fail: the watcher missed a reused PID. Probe gaps |
+| 3 | Cheap reconnections; early start of successors | | | | Did not start: 9 to 15 cores stolen, and a 9 s `fsync` |
+| 4 | Forwarder thread | 14 | 140.3 s | 230 ms | Fail: G4, 391 pings lost; 1 to 4 cores stolen |
+| 5 | Forked successors; probes off the control CPUs; short slices | 15 | 66.9 s | 125 ms | Invalid: the probes were starved |
+| 6 | Real-time probes; boost during a switch | | 117.1 s | 156 ms | Fail: saturated during the network nodes' phase |
+| 7 | Fast probes in bursts; SCHED_IDLE warm-up; network nodes on any CPU | 14 | 73.1 s | 124 ms | Pass |
+| 8 | A killed predecessor is boosted | | 74.9 s | 92 ms | Fail: G4, at most 263 ms |
+| 9 | 24 warm-ups at once, at nice +19; same-host peers in the sample | 12 | 46.3 s | 79 ms | Pass |
+| 10 | Upgrade, rollback, upgrade, power loss | | 63.9, 59.9, 59.7 s | 97 ms | Fail: one disk read of 205 ms; 16 late requests after the failover |
+| 11 | Warm-up on any CPU; fewer hosts probed ahead | | 59.0, 48.3, 36.4 s | 87 ms | Pass |
+
+The third figure of runs 10 and 11 has no staging, as the bundle was already there.
+
+## The machine was the limit, and cold caches were why
+
+`perf` in run 0: context switches and wake-ups were a quarter of all samples, and no function outside
+the scheduler had over 6%. A packet cost several hundred microseconds where a busy relay needs 30. Ten
+thousand processes share the caches, so each wake-up starts cold. The lever is the number of wake-ups.
+
+- **One phase for a host's probes.** Each guest gets the same packets at the same rate, but its
+  hypervisor wakes about twice a second instead of 70 times. The cost: outside maintenance a host is
+  sampled once a second, not 22 times. Fast pings in one burst also wait for each other, and the
+  handoff pause that 10 ms probes report rose from 4 to between 7 and 9 ms at the median.
+- **Idle wake-ups.** Gateway probes went from 4 to 2 a second, and the lab's init polls with a backoff.
+- **A fast-probed host costs 1.5 cores**, and the network sample as much as four of them. That phase is
+  still the machine's peak, and the G4 failures of runs 6, 8 and 10 began in it.
+
+## One host's critical path
+
+Medians, in milliseconds. Each hop between processes costs 0.5 to 1 ms here, so hops were removed.
+
+| Step | Run 2 | Run 9 | Change |
+|---|---|---|---|
+| Journal | 6 | 6 | |
+| Cordon, and the node agent's reachability | 15 + 4 | 9 | One statement, and both at once |
+| Switch | 74 | 35 | No wait for exits (13 to 22) or the deregistration (10); the boost |
+| Gate | 26 | 16 | It now overlaps the exits, and waits for them |
+| Uncordon | 12 | 6 | One statement |
+
+The first round kept the wait for a predecessor's exit, since a member is deregistered only after it.
+A restarted service now confirms its stop and gets SIGKILL before its successor registers, so it can
+handle no further message. A hypervisor is still deregistered only after its exit, and the gate's
+status waits for all of them, so no host leaves maintenance with an old process.
+
+## Starting 1,600 successors
+
+Three quarters of a successor's imports are the standard library, msgspec and uvloop. Options:
+
+| Option | Outcome |
+|---|---|
+| No garbage collection during imports; `malloc` on huge pages | 135 ms against 125 and 145 ms of CPU, under load: nothing |
+| A permanent warm interpreter on each node | Not built: it would keep old libraries after a package upgrade |
+| One interpreter for each release and node, which forks the four | Kept, as the manifest's `launcher` |
+
+At nice +10 the warm-ups delayed every hop, because a process that wakes up waits for the running
+one's time slice. With SCHED_IDLE they do not, but each takes 1.3 s, so 8 at a time limited run 8 to six
+hosts a second. Hence 24.
+
+## Wrong guesses of the second round
+
+- **Pinning a host to one CPU.** Sets of 1, 2, 4 and 24 CPUs, with and without real-time hypervisors,
+  twice each on a running lab: 12 to 15 busy cores idle and 17 to 21 with two hosts probed, in no order.
+  Smaller labs showed 7 to 17%. Not kept.
+- **A long time slice for warm-ups.** A microbenchmark with one sleeper showed no delay to remove. It
+  was too simple: real API requests did show one, and SCHED_IDLE removed it.
+- **That valid meant 100 Hz.** In run 5 each ping woke a real-time hypervisor that preempted its sender,
+  and the fast probes fell to a fraction of their rate, with few gaps long enough to be flagged. The report now shows
+  the interval and rejects a low rate. Earlier runs at 400 hosts did not record it.
+- **Boosting every successor.** A network node's start blocks for 300 ms, so the timer that ends the
+  boost could not fire. Only hosts' agents boost.
+- **That a missed process was seen before its exec.** A new service had reused the PID of one that exited
+  within the same scan; with 23,000 of 32,768 PIDs in use, that happens about once in two runs.
+
+Still slow: staging takes 3.5 s, mostly page faults. Stopping the lab takes over a minute, since the
+kernel sends each FUSE mount's removal event to all 9,000 network namespaces.
+
+# First round
+
 ## Method
 
 `benchmarks/upgrade.py`. "Alternated" means three runs of each commit in turn, on a 32-vCPU machine that
