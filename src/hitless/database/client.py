@@ -1,8 +1,8 @@
 """A connection pool that confirms only what a quorum has stored.
 
 Two PostgreSQL behaviours shape it. A deposed primary still answers reads, so each result is
-confirmed by a later quorum commit on the same server (the barrier). A cancelled commit wait reports
-success, so a late operation has its connection terminated and is never cancelled.
+confirmed by its own or a later quorum commit on the same server (the barrier). A cancelled commit
+wait reports success, so a late operation has its connection terminated and is never cancelled.
 """
 
 import asyncio

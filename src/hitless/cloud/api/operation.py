@@ -1,6 +1,6 @@
 """How an API operation is declared, and how it reads and writes.
 
-PostgreSQL renders each response, so a request is one statement and the shared quorum barrier.
+PostgreSQL renders each response, so a request is one statement, and its own or a shared barrier.
 """
 
 import asyncio

@@ -1,7 +1,8 @@
 """The capacity ledger: which guest claims memory on which host.
 
 A claim is a guest's row, so no counter can drift from it. Every transaction that changes a claim, a
-cordon, a route or a migration runs inside `change_ledger`.
+cordon, a route or a migration holds the ledger's lock: through `change_ledger`, or the SQL function
+`set_cordon`.
 """
 
 import contextlib

@@ -14,6 +14,7 @@
 
 On a fast link, a second stream begins with `Hello(pages)` and carries half of each round but the
 last. A round ends once both streams have had their `EndRound` accepted.
+
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
 """
