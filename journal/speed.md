@@ -34,7 +34,7 @@ the scheduler had over 6%. A packet cost several hundred microseconds where a bu
 thousand processes share the caches, so each wake-up starts cold. The lever is the number of wake-ups.
 
 - **One phase for a host's probes.** Each guest gets the same packets at the same rate, but its
-  hypervisor wakes about twice a second instead of 70 times. The cost: outside maintenance a host is
+  hypervisor wakes for a few bursts a second instead of for each packet. The cost: outside maintenance a host is
   sampled once a second, not 22 times. Fast pings in one burst also wait for each other, and the
   handoff pause that 10 ms probes report rose from 4 to between 7 and 9 ms at the median.
 - **Idle wake-ups.** Gateway probes went from 4 to 2 a second, and the lab's init polls with a backoff.
@@ -85,7 +85,7 @@ hosts a second. Hence 24.
 - **Boosting every successor.** A network node's start blocks for 300 ms, so the timer that ends the
   boost could not fire. Only hosts' agents boost.
 - **That a missed process was seen before its exec.** A new service had reused the PID of one that exited
-  within the same scan; with 23,000 of 32,768 PIDs in use, that happens about once in two runs.
+  within the same scan; with 23,000 of 32,768 PIDs in use, that happened in runs 1 and 2.
 
 Still slow: staging takes 3.5 s, mostly page faults. Stopping the lab takes over a minute, since the
 kernel sends each FUSE mount's removal event to all 9,000 network namespaces.
