@@ -78,7 +78,8 @@ async def test_migration_completes_after_every_route_is_confirmed(cloud, fleet):
     migration = (await get_guests(fleet.destination))[fleet.guest_id].migration
     assert (migration.phase, migration.destination_address) == ("copying", "10.4.0.2:1")
     assert (await fleet.destination.call(WatchPorts(-1))).ports[0].incoming
-    await fleet.destination.call(ReportPorts({fleet.guest_id: 1}))
+    for link in (fleet.source, fleet.destination):
+        await link.call(ReportPorts({fleet.guest_id: 1}))
 
     await fleet.report(fleet.source, "switched", copied_mib=61)
     assert (await cloud.get_placement(fleet.guest_id))["host"] == "destination"
@@ -96,6 +97,21 @@ async def test_migration_completes_after_every_route_is_confirmed(cloud, fleet):
     assert (await fleet.get_state(), (await fleet.get_row()).copied_mib) == ("completed", 61)
     assert await fleet.get_claims() == {"destination": 60}
     assert await cloud.run_operation(operations.is_drained, "source")
+
+
+@pytest.mark.parametrize("remedy", ["report", "routes"])
+async def test_rules_are_not_applied_while_an_outdated_source_forwards(cloud, fleet, remedy):
+    path = f"/v1/servers/{fleet.guest_id}/rules"
+    await fleet.begin_copy()
+    await cloud.client.put(path, json={"rules": [{"protocol": "icmp"}]})
+    await fleet.destination.call(ReportPorts({fleet.guest_id: 2}))
+    await fleet.report(fleet.source, "switched")
+    assert not (await cloud.client.get(path)).json()["rules_applied"]
+    if remedy == "report":
+        await fleet.source.call(ReportPorts({fleet.guest_id: 2}))
+    else:
+        await fleet.confirm_routes()
+    assert (await cloud.client.get(path)).json()["rules_applied"]
 
 
 @pytest.mark.parametrize("remedy", ["drain", "remove"])

@@ -19,7 +19,12 @@ LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
 _NOTIFY_INTERVAL_S = 0.05
 
-_RULE_COLUMNS = "rules, rules_revision, applied_rules_revision = rules_revision AS rules_applied"
+# After a switchover, packets pass the source's rules until every network node has the new route.
+_RULE_COLUMNS = """
+    rules, rules_revision, applied_rules_revision = rules_revision AND (
+        migration_id IS NULL OR spare_applied_rules_revision = rules_revision OR NOT EXISTS (
+            SELECT FROM migrations m WHERE m.id = migration_id AND m.phase = 'switched')
+    ) AS rules_applied"""
 _SERVER_JSON = render_json(f"""
     s.id, name, label, priority, revision, state AS status, memory_mib, user_data, pool,
     migratable, handoff, group_id, volume_id, host(address) AS address,
