@@ -21,6 +21,8 @@ void sample_clock(uint64_t now_ns) {
     uint64_t interval_ns = state->sampling_interval_ns, gap_ns = now_ns - state->sampled_ns;
     if (!interval_ns) return;
     struct status *status = &state->status;
+    /* A stall counts as one interval, which includes the incomplete one before it. */
+    if (gap_ns > interval_ns + STALL_THRESHOLD_NS) state->work_credit_ns = 0;
     state->work_credit_ns += gap_ns < interval_ns ? gap_ns : interval_ns;
     status->work_count += state->work_credit_ns / interval_ns;
     state->work_credit_ns %= interval_ns;
