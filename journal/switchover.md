@@ -38,3 +38,11 @@ with 48, 54 and 82 refusals among about 11,000 requests each.
 - A held request occupies one of the proxy's connections, and the proxy refuses what has queued for
   1 s. So at higher rates, requests of the first 0.6 s of a move can still be refused. A longer queue
   timeout would slow the refusals of an unplanned outage.
+
+## The failover after a power loss
+
+It took 24.1 to 25.3 s in the control plane's benchmark, against the limit of 25 s. The lease is
+Patroni's minimum of 20 s, a new etcd leader restarts it, and Patroni then waits 2 s for the dead
+member. With etcd's election timeout at 500 ms instead of 1 s, five runs had write outages of 22.0 to
+24.3 s. They had a lighter load than the benchmark, so they do not show how much of that the change
+gained, and the margin stays under a second.
