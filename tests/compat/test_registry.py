@@ -165,6 +165,17 @@ async def test_member_replaced_by_a_delayed_registration_registers_again(databas
     await wait_until(lambda: database.fetch("SELECT FROM members WHERE incarnation = 'host-0:a'"))
 
 
+async def test_retirement_removes_a_member_whose_registration_is_in_flight(database, create_link):
+    link = create_link(build_registration(2, "successor"))
+    await link.register(sole=False)
+    async with database.transaction(timeout_s=30) as connection:
+        await register_member(connection, build_registration(1, "dead"))
+        retirement = asyncio.create_task(link.retire_peer("host-0:dead"))
+        await asyncio.wait([retirement], timeout=0.5)
+    await retirement
+    assert not await database.fetch("SELECT FROM members WHERE incarnation = 'host-0:dead'")
+
+
 async def test_refused_member_registers_after_a_rollback(database, create_link):
     """As on a host that starts the old release from an old disk after the activation."""
     await run(database, cap.move_cap, 2)

@@ -35,12 +35,7 @@ _REPLY_SLOT_S = 0.02  # Heartbeats that are due in one slot share a timer and a 
 
 _REGISTER_SQL = f"""
 SELECT *, {BARRIER_CALL} FROM register_member({REGISTRY_LOCK}, $1, $2::text::jsonb, $3, $4, $5)"""
-_RETIRE_SQL = f"""
-WITH retired AS (DELETE FROM members WHERE incarnation = $2 AND node = $1),
-     forgotten AS (DELETE FROM heartbeats WHERE incarnation = $2),
-     fenced AS (INSERT INTO fenced_incarnations VALUES ($2) ON CONFLICT DO NOTHING)
-SELECT {BARRIER_CALL}
-"""
+_RETIRE_SQL = f"SELECT retire_member($1, $2), {BARRIER_CALL}"
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
 _FLUSH_SQL = """
 WITH received AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS received(incarnation, epoch)),

@@ -77,6 +77,7 @@ DECLARE
     new_node nodes := jsonb_populate_record(NULL::nodes, node_description || '{"removed": false}');
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(lock_key);
+    PERFORM pg_advisory_xact_lock(hashtextextended(new_incarnation, 0));  -- See retire_member.
     SELECT s.epoch, s.cap, s.floor, s.contracted INTO STRICT epoch, cap, floor, contracted
     FROM version_state s;
     IF EXISTS (SELECT FROM fenced_incarnations WHERE incarnation = new_incarnation) THEN
@@ -104,6 +105,17 @@ BEGIN
     INSERT INTO members (incarnation, node, component, release, acknowledged_epoch)
     VALUES (new_incarnation, new_node.name, new_component, new_release, epoch)
     ON CONFLICT DO NOTHING;
+END $$;
+
+-- The lock waits for a registration that the process sent before it exited. That registration has
+-- passed the fence already, and would otherwise commit a member that nothing retires.
+CREATE FUNCTION retire_member(node_name text, old_incarnation text)
+RETURNS void LANGUAGE plpgsql VOLATILE AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended(old_incarnation, 0));
+    DELETE FROM members WHERE incarnation = old_incarnation AND node = node_name;
+    DELETE FROM heartbeats WHERE incarnation = old_incarnation;
+    INSERT INTO fenced_incarnations VALUES (old_incarnation) ON CONFLICT DO NOTHING;
 END $$;
 
 CREATE TABLE schema_progress (
