@@ -45,8 +45,8 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 19, `05dd8d5` | 340–347; 13 named scenarios; 16 variants of `node-agent-killed` | |
 | 20, `c492171` | 348, 350–359; the 18 named scenarios | 349 (U7) |
 | 21, `a58faba` | 360–371, 373–375 | 372 did not start: the machine's disk was full |
-| 22, `5ea440b` | 376–387; 16 named scenarios | `reboot-all` (U8); `node-agent-killed` (U9) |
-| 23, `4933e49` | 388–391; `crash`, `rollback`; 5 variants of `node-agent-killed` | |
+| 22, `5ea440b` | 376–387; 16 named scenarios | `reboot-all` (S16); `node-agent-killed` (S17) |
+| 23, `4933e49` | 388–390; `crash`, `rollback`; 5 variants of `node-agent-killed` | 391 stuck (S18) |
 
 The named scenarios are those in `docs/guarantees.md` but for `chaos` and `machines`, with `rollback` and
 the three `pause-*`. A variant of `node-agent-killed` draws other targets and delays for its 14 faults.
@@ -98,6 +98,15 @@ the three `pause-*`. A variant of `node-agent-killed` draws other targets and de
   **S14. A rebooting node's etcd demoted the primary.** Both are in `switchover.md`.
 - **S15. New guests' flows stalled in a network node that was cut from the management network**, which
   C7 had exempted. See `network-node-health.md`.
+- **S16. The proxy refused 12 requests during a planned move of 1.5 s.** See `switchover.md`.
+- **S17. A retirement and a restarted hypervisor's registration blocked each other** until the lock
+  timeout: one held the old member's row and the other its heartbeat. The activation paused for 5.4 s.
+  `retire_member` now deletes them in the registration's order. The first guess, a slow retry in the
+  node agent, was wrong; PostgreSQL's log showed the two waits. Only the scenario covers this.
+- **S18. A dead member stayed registered, and the upgrade paused for good.** A restarted hypervisor
+  serves before it has registered, and was replaced 18 ms later. Its registration (transaction 4699) had
+  passed the fence, and its retirement (4700) found no row to delete. Both now take a lock on the
+  incarnation. Test: `test_retirement_removes_a_member_whose_registration_is_in_flight`.
 
 ## Changes to the checks
 
@@ -196,11 +205,6 @@ C7, U1 and the late start of A2's 60 s have since been undone (C9).
   on `07eaedc`, three failed six. The explanation that fits: HAProxy 2.6 derives its timers from the wall
   clock, and misses a jump that comes while it is busy, so they all expire. It is not fixed, and the
   checker still reports it.
-- **U8.** `reboot-all` had 24 of 25 creates succeed at once: during a move of 1.5 s, the proxy refused
-  12 requests that had queued for 1 s. See `switchover.md`.
-- **U9.** A new hypervisor was killed right after its handoff. Its predecessor stayed registered, so the
-  activation paused for 5.4 s with `member_version_mismatch`, and then went on by itself. That fits a
-  retirement that is retried only after 5 s. No guest noticed. It was seen in one of 31 such runs.
 
 ## On ten machines
 

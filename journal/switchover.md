@@ -31,13 +31,15 @@ With all three, six runs of six refused none of 11,841 requests; their p99 was 1
 evidence for change 3, whose defect was seen once. At 200 requests/s, three runs of three met the 99%,
 with 48, 54 and 82 refusals among about 11,000 requests each.
 
+4. **The proxy queues a request for 2 s instead of 1 s.** A held request occupies one of its connections
+   to the API. After that limit had become dynamic, starting at 8, one run refused 12 requests and
+   failed. Starting at 16 still gave 4, 0, 12 and 0 refusals. With the longer queue, five runs refused
+   none, two of them at 200 requests/s. Its price: behind a stalled API, a refusal takes 1 s longer.
+
 ## Not done
 
 - Rebooting the primary's node last would save up to two of the waits, and no refusal. The order would
   have to be in the stored plan.
-- A held request occupies one of the proxy's connections, and the proxy refuses what has queued for
-  1 s. So at higher rates, requests of the first 0.6 s of a move can still be refused. A longer queue
-  timeout would slow the refusals of an unplanned outage.
 
 ## The failover after a power loss
 
