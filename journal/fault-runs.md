@@ -47,6 +47,7 @@ Numbers are seeds of `chaos-small.toml`. Batches up to 7 ran on work in progress
 | 21, `a58faba` | 360–371, 373–375 | 372 did not start: the machine's disk was full |
 | 22, `5ea440b` | 376–387; 16 named scenarios | `reboot-all` (S16); `node-agent-killed` (S17) |
 | 23, `4933e49` | 388–390; `crash`, `rollback`; 5 variants of `node-agent-killed` | 391 stuck (S18) |
+| 24, `de7a29e` | 391, 392; `smoke`, `reboot-all`, `majority-loss`, `failover`, `rollback`, `node-agent-killed` and a variant | |
 
 The named scenarios are those in `docs/guarantees.md` but for `chaos` and `machines`, with `rollback` and
 the three `pause-*`. A variant of `node-agent-killed` draws other targets and delays for its 14 faults.
