@@ -142,8 +142,9 @@ the three `pause-*`. A variant of `node-agent-killed` draws other targets and de
   upgrades of eight, the network nodes still listed such entries, up to 2.1 s after the delete; in
   eight slow ones, none. That fits the predecessor's inactive generation, which stayed for up to 5 s
   and now stays for 3 s. **The failure itself was not reproduced**, with either delay.
-- **C11. `majority-loss` has hosts of 64 instead of 48 MiB**, and the client repeats a refused delete for
-  120 s. See U5. The guests, load, faults and limits are the same, and a capacity pause still fails it.
+- **C11. The client repeats a refused delete for 120 s.** See U5. `majority-loss` also got hosts of 64
+  instead of 48 MiB. That was a lighter workload and not needed: the original passed 15 of 15 runs with
+  the repeated deletes alone, and was restored.
 - **C12. A low probe rate makes a run invalid.** Starved observers had probed at a quarter of the rate
   with no gap long enough to be reported. Two cores reach only 15 to 19 ms, so `tests/lab/test_runs.py`
   declares 20 ms below four cores. That is **a lighter load on such machines**.

@@ -1,9 +1,9 @@
 # Speed at Morrow's size
 
-Two rounds of work. The [first](#first-round) made 400 hosts finish at all, in 83 s. The second is below.
+The work [up to `07eaedc`](#up-to-07eaedc) made 400 hosts finish at all, in 83 s. The later work is below.
 [ablations.md](ablations.md) has its alternated comparisons, and what each change gains by itself.
 
-## Every run of the second round
+## Every run after `07eaedc`
 
 `benchmarks/upgrade.py scenarios/morrow.toml`, on one 32-vCPU machine, each run with the changes of the
 runs above it. The machine's speed changed by a factor of two within minutes, mostly without any steal
@@ -12,7 +12,7 @@ in use before the upgrade. Runs 2 to 9 had timers around every step.
 
 | Run | New in it | Busy | Makespan | Maintenance p50 | Result |
 |---|---|---|---|---|---|
-| 0 | Nothing; the first round's last run had 16 busy cores | 27 | None in 600 s | | Collapsed during the control nodes' switch |
+| 0 | Nothing; the last run before it had 16 busy cores | 27 | None in 600 s | | Collapsed during the control nodes' switch |
 | 1 | A host's periodic probes share a phase; fewer idle wake-ups | 14–20 | 125.7 s | 164 ms | Fail: collapsed for 40 s under the network sample |
 | 2 | The sample is whole hosts; the cordon is a function | 15 | 91.7 s | 155 ms | Fail: the watcher missed a reused PID. Probe gaps |
 | 3 | Cheap reconnections; early start of successors | | | | Did not start: 9 to 15 cores stolen, and a 9 s `fsync` |
@@ -24,6 +24,7 @@ in use before the upgrade. Runs 2 to 9 had timers around every step.
 | 9 | 24 warm-ups at once, at nice +19; same-host peers in the sample | 12 | 46.3 s | 79 ms | Pass |
 | 10 | Upgrade, rollback, upgrade, power loss | | 63.9, 59.9, 59.7 s | 97 ms | Fail: one disk read of 205 ms; 16 late requests after the failover |
 | 11 | Warm-up on any CPU; fewer hosts probed ahead | | 59.0, 48.3, 36.4 s | 87 ms | Pass |
+| 12 | Then Ansible: 1,177 s | | 55.4 s | 95 ms | Fail: G4, one guest at 206 ms |
 
 The third figure of runs 10 and 11 has no staging, as the bundle was already there.
 
@@ -39,7 +40,8 @@ thousand processes share the caches, so each wake-up starts cold. The lever is t
   handoff pause that 10 ms probes report rose from 4 to between 7 and 9 ms at the median.
 - **Idle wake-ups.** Gateway probes went from 4 to 2 a second, and the lab's init polls with a backoff.
 - **A fast-probed host costs 1.5 cores**, and the network sample as much as four of them. That phase is
-  still the machine's peak, and the G4 failures of runs 6, 8 and 10 began in it.
+  still the machine's peak, and the G4 failures of runs 6, 8, 10 and 12 began in it. Starting the hosts
+  after the network nodes would avoid it, but would add their reboots to a real drain. Not tried.
 
 ## One host's critical path
 
@@ -53,7 +55,7 @@ Medians, in milliseconds. Each hop between processes costs 0.5 to 1 ms here, so 
 | Gate | 26 | 16 | It now overlaps the exits, and waits for them |
 | Uncordon | 12 | 6 | One statement |
 
-The first round kept the wait for a predecessor's exit, since a member is deregistered only after it.
+The earlier design kept the wait for a predecessor's exit, since a member is deregistered only after it.
 A restarted service now confirms its stop and gets SIGKILL before its successor registers, so it can
 handle no further message. A hypervisor is still deregistered only after its exit, and the gate's
 status waits for all of them, so no host leaves maintenance with an old process.
@@ -72,7 +74,7 @@ At nice +10 the warm-ups delayed every hop, because a process that wakes up wait
 one's time slice. With SCHED_IDLE they do not, but each takes 1.3 s, so 8 at a time limited run 8 to six
 hosts a second. Hence 24.
 
-## Wrong guesses of the second round
+## Later wrong guesses
 
 - **Pinning a host to one CPU.** Sets of 1, 2, 4 and 24 CPUs, with and without real-time hypervisors,
   twice each on a running lab: 12 to 15 busy cores idle and 17 to 21 with two hosts probed, in no order.
@@ -90,7 +92,7 @@ hosts a second. Hence 24.
 Still slow: staging takes 3.5 s, mostly page faults. Stopping the lab takes over a minute, since the
 kernel sends each FUSE mount's removal event to all 9,000 network namespaces.
 
-# First round
+# Up to `07eaedc`
 
 ## Method
 
