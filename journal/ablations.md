@@ -25,6 +25,22 @@ for the physical host, boot and teardown included.
   findings were kept.
 - The median handoff pause became longer.
 
+## All changes together, 40 hosts
+
+`scenarios/handoff.toml` on a separate 32-core machine. All six runs passed, with no ping lost.
+
+| | `baseline` (`5c70237`) | `809e68b` |
+|---|---|---|
+| Makespan, s | 7.1, 7.3, 7.5 | 3.5, 3.2, 3.7 |
+| p50, ms | 75, 86, 90 | 42, 38, 36 |
+| Longest maintenance, ms | 967, 556, 734 | 91, 91, 86 |
+| Handoff pause p99, ms | 12.9, 13.7, 17.9 | 10.7, 13.7, 16.7 |
+| API p99 (before), ms | 670 (50), 336 (64), 206 (95) | 39 (13), 23 (10), 52 (19) |
+| Wait, s | 7, 19, 8 | 4, 9, 10 |
+
+The makespan and the maintenance are halved, and the handoff pause is unchanged. The API's p99 is far
+lower, but 2.2 to 3.1 times its value before the upgrade.
+
 ## One change undone
 
 `a58faba` with one temporary patch at a time, on an 8-core virtual machine. All labs have 3 control
@@ -81,7 +97,8 @@ down from the second "Cordon in steps" run on.
 | Cordon in steps | 0.40, 0.62, 0.56 | 0.29, 0.65, 0.49 | 28, 137, 68 |
 
 A last series at 60 hosts is unusable, and was stopped two runs early: the physical host took 0.6 to
-4 cores (steal time), against at most 0.24 in the upgrades above. An asterisk marks an invalid run.
+4 cores (steal time), against at most 0.24 above, both sampled before each upgrade. An asterisk marks
+an invalid run.
 
 | Variant | Makespan, s | p50, ms |
 |---|---|---|
@@ -105,6 +122,6 @@ A last series at 60 hosts is unusable, and was stopped two runs early: the physi
 | Real-time boost | Not shown: the ranges overlap |
 
 Identical runs differ by 12 ms in p50 at 12 hosts, and by 31 ms at 60, which hides a gain of a few
-milliseconds. These labs keep at most two of eight cores busy before the upgrade, and their round
+milliseconds. These labs keep at most 2.1 of 8 cores busy before the upgrade, and their round
 trips are short. The last four changes address saturated CPUs or slow round trips, so these runs
 neither confirm nor refute them at 400 hosts, where none was measured by itself.
