@@ -1,0 +1,134 @@
+# Closing check
+
+A model that had written none of the product ran the promise check after the last fixes, and reviewed the
+changes since `07eaedc`. The runs under faults passed, and the run at Morrow's size failed G4.
+Earlier runs are in [fault-runs.md](fault-runs.md). The promises are those of
+[guarantees.md](../docs/guarantees.md), and the eight-hour window (S2).
+
+## Runs under faults
+
+The runs of `make chaos`, which are seeds 1 to 30 of `chaos-small.toml`, and the 18 named scenarios.
+Each ran once on each commit, alone on a virtual machine of 8 cores. No run's mean steal time was over 8%.
+
+| Commit | Runs | Attempted | Passed | Failed | Invalid |
+|---|---|---|---|---|---|
+| `4933e49` | Seeds 1 to 30 | 30 | 29 | 1 (seed 12, F1) | 0 |
+| `4933e49` | Named scenarios | 18 | 18 | 0 | 0 |
+| `a64c610`, after the fixes of F1, F2, S17 and S18 | Seeds 1 to 30 | 30 | 30 | 0 | 0 |
+| `a64c610` | Named scenarios | 18 | 18 | 0 | 0 |
+| `a64c610` | `majority-loss` with hosts of 48 MiB (F3) | 15 | 15 | 0 | 0 |
+
+The 30 seeds on `a64c610` fired 240 faults under 174,413 API requests, 74,779 disk writes and 3,575,445
+pings. 22,123 pings were lost, all within a fault's recovery bound. The longest handoff pause was 18 ms,
+migration pause 70 ms, write outage 13.8 s and leader takeover 3.6 s.
+
+A seed does not fix the timing, so seed 12's later pass is weak evidence; its test is the strong one.
+Not run: `chaos.toml`, `machines.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts. The
+forward clock jump that can break A1 (U7) is still open, and did not show in these runs.
+
+## At Morrow's size: failed
+
+`hitless lab run scenarios/morrow.toml` ran once on `809e68b`, which has the source of `a64c610`, alone on
+the 32-vCPU machine. **It failed G4**, and was not repeated. It had no other violation and no missing
+evidence.
+
+70 guests on 12 of the 400 hosts were paused for 200 to 383 ms: 55 by their pings, 9 by a disk read and 6
+by another guest's pings. All were between 13 and 34 s into the upgrade, after the network nodes' phase.
+The explanation that fits is the machine's saturation. At that time 4 to 10% of the CPU was idle, 6 to
+10% was stolen, and 127 to 489 tasks were runnable. Guests of the other hosts had pings of up to 265 ms
+and disk reads of up to 335 ms, against 31 and 25 ms before the upgrade. The node agents timed those 12
+handoffs at 5 to 40 ms, which is no evidence of a pass. The upgrade's own warm-ups are part of that
+load. So G4 does not hold reliably with 400 hosts on one machine.
+
+| Measure | Result |
+|---|---|
+| Makespan | 81.5 s |
+| Host in maintenance | p50 144 ms, p99 558 ms |
+| Handoff pause | p50 16 ms, p99 178 ms, max 383 ms |
+| Pings lost | 0 of 1,953,173 |
+| Requests refused | 0 of 51,769 |
+| API p99 | 167 ms; 29 ms before the upgrade |
+
+A separate script, which uses none of the checks, compared the record with the scenario:
+
+| Evidence | Expected | Recorded |
+|---|---|---|
+| API load during the upgrade | 500 a second, 30 creates a minute | 499.6, and 27.4 (37 creates) |
+| Disk writes of a guest | 0.1 a second | 0.0999 |
+| Pings of each guest | Every 1 s | The longest gap of 9,053 guests is 1.3 s |
+| Pings in a host's maintenance | Every 10 ms | Of 8,996 guests, the mean interval is 9.9 ms at the median and 14.5 ms at most. 332 had a gap over 25 ms, the longest 155 ms |
+| Other probes in that maintenance | For each guest | All had a peer's pings and disk reads; 88 lacked clock samples for some or all of it |
+| Guests at 80 Hz or more in each network node's maintenance | 100 | 100 to 123, on 5 or 6 hosts, each with a peer |
+| Nonces and processes of a guest | One each | One each, and a memory check without a wrong page |
+| Blocks read through the guest or from storage | The last acknowledged write | No mismatch in 214,283 reads |
+| Rule changes | Applied within 5 s | 187, each in effect, within 0.9 s |
+| Hosts in maintenance; services at the end | 1; release 2 | 1; all 1,615 on release 2 |
+
+## Defects found
+
+- **F1. The API showed a rule change as applied while packets still passed the old rules** (G8). In seed
+  12, with 1% steal time, a migration's source was cut from the management network from 17.5 to 20.3 s.
+  The rules changed at 17.8 s, and the guest switched over at 21.10 s. At 21.16 s the API showed them as
+  applied, and a probe was dropped. At the switchover the destination's revision became the applied one,
+  but packets enter through the source until every network node has the new route. A removed rule would
+  likewise have admitted denied traffic. The defect dates from `88a21a0`, and a test asserted it. Fixed
+  in `4d30746`. Test: `test_rules_are_not_applied_while_an_outdated_source_forwards`, which fails
+  without the fix.
+- **F2. G7's work counter had become less strict** in `337aaa7`. It credited the running time and a whole
+  interval for each stall, so a guest that ran 38% of the time passed the limit of 50%. Fixed in
+  `2da628e`. The table has a busy guest that was stopped once in each 50 ms, as the throttle does, for
+  1.5 s each. The counter still overstates by up to one interval for each stall, as it always did. No
+  test covers this.
+
+  | Time running | Counted on `07eaedc` | On `4933e49` | With the fix |
+  |---|---|---|---|
+  | 60% | 60% | 78% | 62% |
+  | 48% | 59% | 67% | 59% |
+  | 38% | 40% | 56% | 40% |
+  | 28% | 39% | 46% | 40% |
+
+- **F3. `majority-loss` had been lightened without need** (C11). Its failure was the client's, which
+  abandoned deletes. With those repeated, the original hosts suffice.
+
+The fixes of F1 and F2 were written by this review, so their test and the table are their only
+evidence.
+
+## Changes to the checks
+
+| Change | Finding |
+|---|---|
+| A host's probes share a phase | **Less sensitive**, and within G5: each guest still gets 1 Hz. A host's short outage outside maintenance can go unseen, as `docs/checker.md` says |
+| Hosts ahead get pings every 50 ms, not 10 ms | **Less strict** when an announcement is late. A gap that could hide 200 ms still makes the run invalid, but the rate is judged by the median, so up to half of the handoffs may be below 100 Hz. Nothing requires clock samples or another guest's pings in a handoff |
+| Fast probes end with the maintenance, not 100 ms later | Within G4 and G5 |
+| The network sample is whole hosts | **Less sensitive**, and within G5: 100 guests, but on about 5 hosts instead of about 90. Another host that is late to leave a draining network node is seen only at 1 Hz. Pings within a host do pass a network node |
+| Pings serve as clock samples | As strict for gaps, since the timer still fires without a ping. Not so for work (F2) |
+| The client skips a request that has waited for 85% of its timeout | As strict. It ends as `not_connected`, which A1 treats like a timeout, and latency counts from the scheduled time |
+| `fsync` sends no request | As strict. Every write has FUA and bypasses the cache, and a server without FUA is refused |
+| The test of a pending `fsync` has a pending write instead | As strict, as `fsync` can no longer wait for storage |
+| Two tests wait until the storage server has stopped | As strict; it removes a race in their set-up |
+| A handoff test waits 5 s for the predecessor's exit | Looser, since the switch returns earlier. The gate still rejects a node with an old process |
+| C9 | Stricter. It still counts the loss of a majority as isolating every host |
+| C10 | Right: G8 allows 5 s, and the listing is the observation |
+| C11 | See F3. The repeated delete is as strict, as A1 still measures 30 s |
+| C12 | Adds a check. The declared 20 ms is a lighter load, in lab tests below four cores only |
+| The linearizability check's index | The same conditions, with less search |
+
+## Product code
+
+`node/`, `protocol/launcher.py`, `drivers/builtin/driver.py` and `rpc/` were read for a wrong result or a
+lost write, and none was found. These remain; only the first was reproduced.
+
+- A server that allows only P-384, such as PostgreSQL with `ssl_ecdh_curve = secp384r1`, now fails the
+  handshake. The changelog states the restriction.
+- A handoff checks the node agent's reachability at the start of the cordon, which can wait out a
+  failover. A host that is cut off meanwhile is sent the switch and holds its slot, where it used to be
+  released. The upgrade pauses in both cases.
+- `send_kill` and `set_priority` act on a PID. Init reaps a launcher's child, so a PID that is reused
+  before the node agent sees the exit could be made real-time.
+- `set_priority` restores threads, not child processes. A helper that a service forks while it warms up
+  would stay at SCHED_IDLE. No built-in service does that.
+
+On structure: `boost_for_switch` is scheduling, and lives in `protocol/supervised.py`. The four real-time
+levels are defined in three modules, each with its own system call. `ServiceProcess` has `stop`, `halt`,
+`kill` and `send_kill`, whose names do not say which waits for the exit. `lab/scenario.py` (483 lines) and
+`database/client.py` (412) are over 400 lines.
