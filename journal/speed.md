@@ -25,6 +25,7 @@ in use before the upgrade. Runs 2 to 9 had timers around every step.
 | 10 | Upgrade, rollback, upgrade, power loss | | 63.9, 59.9, 59.7 s | 97 ms | Fail: one disk read of 205 ms; 16 late requests after the failover |
 | 11 | Warm-up on any CPU; fewer hosts probed ahead | | 59.0, 48.3, 36.4 s | 87 ms | Pass |
 | 12 | Then Ansible: 1,177 s | | 55.4 s | 95 ms | Fail: G4, one guest at 206 ms |
+| 13 | The [closing check](closing-check.md), with `lab run` | | 81.5 s | 144 ms | Fail: G4, at most 383 ms |
 
 The third figure of runs 10 and 11 has no staging, as the bundle was already there.
 
@@ -41,7 +42,8 @@ thousand processes share the caches, so each wake-up starts cold. The lever is t
 - **Idle wake-ups.** Gateway probes went from 4 to 2 a second, and the lab's init polls with a backoff.
 - **A fast-probed host costs 1.5 cores**, and the network sample as much as four of them. That phase is
   still the machine's peak, and the G4 failures of runs 6, 8, 10 and 12 began in it. Starting the hosts
-  after the network nodes would avoid it, but would add their reboots to a real drain. Not tried.
+  after the network nodes would avoid it, but would add their reboots to a real drain, and the
+  failures of run 13 came 2 s after it. Not tried.
 
 ## One host's critical path
 
