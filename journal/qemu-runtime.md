@@ -132,3 +132,9 @@ such as a disk thread that is reused. In its 214 handoffs, one guest stalled bef
 29 ms.
 
 On 8 cores, one run of `c492171` with 16 guests still failed G4: 112 ms at the median, and at most 727 ms.
+
+## Three more runs on 32 cores
+
+With the source of `de7a29e`, two passed and one was invalid: its probes came every 19.7 ms instead of
+every 10, probably behind the real-time QEMU processes. No ping was lost. The handoff medians were 74, 64
+and 56 ms, and the maxima 109, 117 and 114 ms.

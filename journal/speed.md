@@ -26,6 +26,8 @@ in use before the upgrade. Runs 2 to 9 had timers around every step.
 | 11 | Warm-up on any CPU; fewer hosts probed ahead | | 59.0, 48.3, 36.4 s | 87 ms | Pass |
 | 12 | Then Ansible: 1,177 s | | 55.4 s | 95 ms | Fail: G4, one guest at 206 ms |
 | 13 | The [closing check](closing-check.md), with `lab run` | | 81.5 s | 144 ms | Fail: G4, at most 383 ms |
+| 14 | 2,000 requests/s | | 67.7 s | 130 ms | Pass |
+| 15 | Then a power loss; the same source as run 13 | | 35.4 s | 60 ms | Pass |
 
 The third figure of runs 10 and 11 has no staging, as the bundle was already there.
 
