@@ -1,4 +1,4 @@
-"""Scheduling latency for processes that must not stay real-time."""
+"""Scheduling policies, time slices and CPU affinity."""
 
 import ctypes
 import os
@@ -26,6 +26,11 @@ def shorten_time_slice() -> None:
     libc.check_result(result, "sched_setattr")
 
 
+def set_real_time_priority(thread_id: int, priority: int) -> None:
+    """Make `thread_id` (0: the caller) real-time, but not its children. Raises OSError."""
+    os.sched_setscheduler(thread_id, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
+
+
 def can_boost() -> bool:
     """Return whether a few real-time threads would leave most CPUs to the guests."""
     return len(os.sched_getaffinity(0)) >= _MIN_BOOST_CPU_COUNT
@@ -36,7 +41,7 @@ def boost_thread() -> bool:
     if not can_boost() or os.sched_getparam(0).sched_priority:
         return False
     try:
-        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, _BOOST)
+        set_real_time_priority(0, _BOOST.sched_priority)
     except PermissionError:
         return False
     return True

@@ -1,7 +1,8 @@
 """Real-time priorities of the threads for which the guests' packets and disk requests wait."""
 
 import logging
-import os
+
+from hitless.linux.scheduling import set_real_time_priority
 
 FORWARDER_PRIORITY = 2
 EVENT_LOOP_PRIORITY = 3  # A saturated forwarder on the same core must not delay a handoff.
@@ -14,7 +15,6 @@ def raise_priority(thread_id: int, priority: int) -> None:
     A nice value would not do: it has no effect between sessions or control groups.
     """
     try:
-        policy = os.SCHED_RR | os.SCHED_RESET_ON_FORK
-        os.sched_setscheduler(thread_id, policy, os.sched_param(priority))
+        set_real_time_priority(thread_id, priority)
     except PermissionError:
         _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")

@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import os
 import random
 import socket
 import struct
@@ -20,6 +19,7 @@ from hitless.lab.probes.schedule import align_time, compute_next_due
 from hitless.lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
 from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
 from hitless.lab.probes.worker import ObserverTasks
+from hitless.linux.scheduling import set_real_time_priority
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig
 
@@ -86,8 +86,7 @@ class ProbeShard:
 
     async def use_real_time_priority(self) -> None:
         """Otherwise each ping wakes a hypervisor that preempts this process before the next one."""
-        policy = os.SCHED_RR | os.SCHED_RESET_ON_FORK
-        os.sched_setscheduler(0, policy, os.sched_param(REAL_TIME_PRIORITY))
+        set_real_time_priority(0, REAL_TIME_PRIORITY)
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
         """The periodic probes of `guests` share one phase.
