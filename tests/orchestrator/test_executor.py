@@ -277,12 +277,16 @@ async def test_apply_refuses_a_blocked_or_stale_plan_without_a_record():
         assert cloud.world.journal == []
 
 
+def set_rollback_boundary(cloud, step):
+    bundle = cloud.world.bundles["2"]
+    manifest = msgspec.structs.replace(bundle.manifest, rollback_ends_at=step)
+    cloud.world.bundles["2"] = dataclasses.replace(bundle, manifest=manifest)
+
+
 @on_virtual_loop
 async def test_hold_comes_before_the_manifests_rollback_boundary():
     async with Cloud() as cloud:
-        bundle = cloud.world.bundles["2"]
-        manifest = msgspec.structs.replace(bundle.manifest, rollback_ends_at="role:host")
-        cloud.world.bundles["2"] = dataclasses.replace(bundle, manifest=manifest)
+        set_rollback_boundary(cloud, "role:host")
         await cloud.apply()
         assert (await cloud.wait_for_state("ready_to_finalize")).can_roll_back
         cloud.leaders.kill()
@@ -298,9 +302,7 @@ async def test_hold_comes_before_the_manifests_rollback_boundary():
 @on_virtual_loop
 async def test_leader_that_adopts_a_maintenance_still_keeps_the_last_node():
     async with Cloud() as cloud:
-        bundle = cloud.world.bundles["2"]
-        manifest = msgspec.structs.replace(bundle.manifest, rollback_ends_at="role:control")
-        cloud.world.bundles["2"] = dataclasses.replace(bundle, manifest=manifest)
+        set_rollback_boundary(cloud, "role:control")
         await cloud.apply()
         while not cloud.orchestrator.state.maintenances:
             await asyncio.sleep(0.0005)
