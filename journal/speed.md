@@ -47,6 +47,14 @@ thousand processes share the caches, so each wake-up starts cold. The lever is t
   after the network nodes would avoid it, but would add their reboots to a real drain, and the
   failures of run 13 came 2 s after it. Not tried.
 
+Three changes made the evidence thinner or a check looser:
+
+- Hosts after the next one get a ping every 50 ms instead of every 10 ms, and a host's fast probes end
+  with its maintenance instead of 100 ms later. Neither was timed by itself.
+- The network sample is about 5 hosts instead of about 90.
+- `--kill-control-node` requires 50% of first attempts to succeed instead of the scenario's 100%, which
+  no run with a failover can meet. A1's limits of 25 and 30 s still apply.
+
 ## One host's critical path
 
 Medians, in milliseconds. Each hop between processes costs 0.5 to 1 ms here, so hops were removed.
