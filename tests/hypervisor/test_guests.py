@@ -9,8 +9,9 @@ import pytest
 
 from hitless.cloud.config import HypervisorConfig
 from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
+from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.rpc.peer import RemoteError
-from tests.hypervisor.host import build_spec, run_host
+from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.hypervisor.load import run_checked_load
 from tests.support.waiting import wait_until
 
@@ -55,6 +56,29 @@ async def test_failed_launch_names_its_cause_and_leaves_nothing(tmp_path):
             await host.call_hypervisor(StartGuest(build_spec(0)))
         assert await host.get_guest_states() == {}
         assert list_guest_interfaces() == []
+
+
+def get_scheduling(pid):
+    return os.sched_getparam(pid).sched_priority, os.sched_getaffinity(pid)
+
+
+async def test_guests_are_not_real_time_by_default(host):
+    await host.start_guest(build_spec(0))
+    assert get_scheduling(host.find_guest_pids()["guest-0"]) == (0, os.sched_getaffinity(0))
+
+
+async def test_cpus_and_guest_priority_hold_before_and_after_a_handoff():
+    cpu = max(os.sched_getaffinity(0))
+    config = msgspec.structs.replace(PROCESS_GUESTS, cpus=(cpu,), real_time_guests=True)
+    async with run_host(config) as host:
+        await host.start_guest(build_spec(0))
+        await host.prepare_successor(2)
+        await host.switch_release(2)
+        await host.start_guest(build_spec(1))
+        guest_pids = host.find_guest_pids().values()
+        assert list(map(get_scheduling, guest_pids)) == [(FORWARDER_PRIORITY, {cpu})] * 2
+        for thread_id in os.listdir(f"/proc/{await host.get_hypervisor_pid()}/task"):
+            assert os.sched_getaffinity(int(thread_id)) == {cpu}
 
 
 async def test_delete_frees_the_memory_the_interface_and_every_descriptor(host):

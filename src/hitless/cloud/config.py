@@ -2,7 +2,7 @@
 
 from hitless.compat.membership import NodeDescription
 from hitless.database.config import DatabaseConfig
-from hitless.protocol.configuration import Strict
+from hitless.protocol.configuration import CpuNumber, Strict
 from hitless.rpc.tls import TlsConfig
 
 
@@ -34,6 +34,15 @@ class NetworkConfig(Strict, frozen=True):
 class HypervisorConfig(Strict, frozen=True):
     guest_command: tuple[str, ...]
     runtime: str = "process"
+    cpus: tuple[CpuNumber, ...] = ()  # Of the hypervisor and its guests. Default: the node agent's.
+    # Guests get the forwarder's priority. On a crowded machine this cuts the p99 round trip from
+    # 100 to 5 ms (journal/cpu-scheduling.md). It is off because a guest that spins then holds a CPU
+    # against the host's services; turn it on only for trusted guests.
+    real_time_guests: bool = False
+
+    def __post_init__(self) -> None:
+        if self.real_time_guests and self.runtime != "process":
+            raise ValueError(f"real_time_guests is not supported with runtime={self.runtime!r}")
 
 
 class CloudConfig(Strict, frozen=True):

@@ -11,9 +11,9 @@ from hitless.compat.codec import Codec
 from hitless.compat.link import ConductorLink
 from hitless.compat.member import Member, retry_until_answered
 from hitless.compat.membership import Registration
+from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.service import ServiceContext, StoredEntry
-from hitless.protocol.supervised import boost_for_switch
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless.rpc.tls import create_context

@@ -116,7 +116,10 @@ class Observation:
                 f"{len(silent_ids)} guests did not answer within {START_TIMEOUT_S} s,"
                 f" such as {silent_ids[0]}"
             )
-        if is_partitioned(len(self._description.get_local_nodes("host"))):
+        host_count = len(self._description.get_local_nodes("host"))
+        if is_partitioned(host_count) or (
+            host_count and self._description.scenario.guests.real_time
+        ):
             for shard in self._shards:
                 await shard.call(ProbeShard.use_real_time_priority)
         await self._traffic.call(ApiTraffic.start)

@@ -1,5 +1,6 @@
 """Scheduling policies, time slices and CPU affinity."""
 
+import contextlib
 import ctypes
 import os
 import struct
@@ -63,7 +64,8 @@ def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
 def set_cpus(pid: int, cpus: Collection[int]) -> None:
     """Set the affinity of every thread of `pid`. Raises OSError."""
     for thread_id in _list_threads(pid):
-        os.sched_setaffinity(thread_id, cpus)
+        with contextlib.suppress(ProcessLookupError):  # A thread may exit meanwhile.
+            os.sched_setaffinity(thread_id, cpus)
 
 
 def _list_threads(pid: int) -> list[int]:

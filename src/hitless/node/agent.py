@@ -23,12 +23,13 @@ from hitless.node.services import Services
 from hitless.node.state import NodeState, Selection, StepRecord
 from hitless.node.steps import RUNNING, Steps
 from hitless.protocol import node_messages
+from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
-from hitless.protocol.supervised import boost_for_switch, configure_process
+from hitless.protocol.supervised import configure_process
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context

@@ -12,7 +12,6 @@ from typing import NoReturn, cast
 import msgspec
 import uvloop
 
-from hitless.linux import scheduling
 from hitless.protocol import supervision
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
@@ -20,7 +19,6 @@ from hitless.rpc.channel import Channel, close_descriptors
 from hitless.rpc.tasks import TaskSet, wait_for_descriptor
 
 _RECONNECT_INTERVAL_S = 0.05
-_BOOST_DURATION_S = 0.1
 _CONCURRENT_ACTIONS = ("ping", "query", "retire_peer")
 _decoder = msgspec.msgpack.Decoder(supervision.AgentMessage)
 _log = logging.getLogger(__name__)
@@ -41,12 +39,6 @@ def configure_process(name: str) -> None:
     logging.basicConfig(level=logging.INFO, format=log_format)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-
-
-def boost_for_switch() -> None:
-    """Run ahead of a busy host's guests for the expected length of a switch and its checks."""
-    if scheduling.boost_thread():
-        asyncio.get_running_loop().call_later(_BOOST_DURATION_S, scheduling.end_boost)
 
 
 def _take_token(token: int) -> bool:

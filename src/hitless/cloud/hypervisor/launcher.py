@@ -57,7 +57,8 @@ def get_user_id(address: str) -> int:
     return 0x4000_0000 | int.from_bytes(socket.inet_aton(address)) & 0x3FFF_FFFF
 
 
-def main(runtime: str, paths: Sequence[str]) -> None:
+def main(runtime: str, priority: int, paths: Sequence[str]) -> None:
+    """`priority` is the guests' real-time priority, or 0."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     requests = socket.socket(fileno=0)
     device_directory = os.open("/dev", os.O_PATH)
@@ -69,7 +70,7 @@ def main(runtime: str, paths: Sequence[str]) -> None:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.
             libc.unshare(libc.CLONE_NEWPID)
             if os.fork() == 0:
-                _run_child(channel, device_directory, is_qemu=is_qemu)
+                _run_child(channel, device_directory, priority, is_qemu=is_qemu)
             libc.setns(own_pidfd, libc.CLONE_NEWPID)
 
 
@@ -106,7 +107,9 @@ def _bind_read_only(path: str) -> None:
     libc.mount("", f".{path}", flags=_READ_ONLY | libc.MS_NODEV)
 
 
-def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) -> NoReturn:
+def _run_child(
+    channel: socket.socket, device_directory: int, priority: int, *, is_qemu: bool
+) -> NoReturn:
     try:
         null = os.open("/dev/null", os.O_RDWR)
         for standard_descriptor in (0, 1, 2):
@@ -119,6 +122,8 @@ def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) 
         _create_devices(channel, device_directory, sandbox)
         if is_qemu:
             _prepare_for_qemu()
+        if priority:
+            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(priority))
         _execute_guest(channel, sandbox)
     except Exception as error:
         channel.send(f"{type(error).__name__}: {error}".encode())
@@ -183,4 +188,4 @@ def _execute_guest(channel: socket.socket, sandbox: Sandbox) -> NoReturn:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], sys.argv[2:])
+    main(sys.argv[1], int(sys.argv[2]), sys.argv[3:])

@@ -29,6 +29,7 @@ from hitless.cloud.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless.cloud.service import LISTENER_KEY, AgentBase, adopt_listener
 from hitless.compat.codec import Codec
 from hitless.compat.dispatch import RequestHandlers, create_handler
+from hitless.linux.scheduling import set_cpus
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Listener, Peer, serve
@@ -63,6 +64,16 @@ class HypervisorService(AgentBase):
     async def prepare(self) -> None:
         await super().prepare()
         raise_priority(0, EVENT_LOOP_PRIORITY)
+
+    async def register(self, *, sole: bool) -> None:
+        # Not earlier: the node agent sets the affinity at the end of the warm-up.
+        if self.config.hypervisor and (cpus := self.config.hypervisor.cpus):
+            try:
+                set_cpus(os.getpid(), cpus)
+            except OSError as error:
+                detail = f"hypervisor.cpus={list(cpus)}: {error.strerror}"
+                raise ConfigurationError(f"{self.context.config_path}: {detail}") from None
+        await super().register(sole=sole)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)

@@ -22,7 +22,14 @@ from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
-from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
+from hitless.lab.launcher.units import (
+    BootFile,
+    Unit,
+    compute_serving_nice,
+    count_cpus,
+    select_cpus,
+    select_guest_cpus,
+)
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -247,6 +254,10 @@ def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) 
         )
     else:
         hypervisor = describe_hypervisor(description.scenario.guests.runtime, directory)
+        if description.scenario.guests.real_time:
+            host_count = len(description.get_local_nodes("host"))
+            cpus = select_guest_cpus(topology.get_node_number(node), host_count)
+            hypervisor = msgspec.structs.replace(hypervisor, cpus=cpus, real_time_guests=True)
     conductors = tuple(
         ConductorAddress(peer.name, _format_endpoint(peer, constants.CONDUCTOR_PORT))
         for peer in control_nodes

@@ -10,6 +10,7 @@ _REQUEST_PATH_NICE = -20
 _REQUEST_PATH_ROLES = ("control", "client")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
+_GUEST_CPU_COUNT = 4
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -54,11 +55,23 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     """With more hosts than CPUs, a quarter of the CPUs stands for the control nodes' own machines.
 
     No weight would protect them, or the API's clients, from hundreds of real-time hypervisors.
+    It is the last quarter, because the kernel gives the interrupt of a single-queue disk to the
+    last CPU, and real-time threads there would delay every commit (journal/cpu-scheduling.md).
     """
     cpus = sorted(os.sched_getaffinity(0))
     if not is_partitioned(local_host_count):
         return cpus
     control_count = len(cpus) // 4
     if role in _REQUEST_PATH_ROLES:
-        return cpus[:control_count]
-    return cpus[control_count:] if role == "host" else cpus
+        return cpus[-control_count:]
+    return cpus[:-control_count] if role == "host" else cpus
+
+
+def select_guest_cpus(host_index: int, local_host_count: int) -> tuple[int, ...]:
+    """Return a few CPUs for a host with real-time guests, so that a wake-up searches only those.
+
+    The sets overlap, so that the load of a busy one can move to its neighbours.
+    """
+    cpus = select_cpus("host", local_host_count)
+    first = host_index % len(cpus)
+    return tuple(sorted({cpus[(first + offset) % len(cpus)] for offset in range(_GUEST_CPU_COUNT)}))

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless.lab.checker.limits import PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
@@ -24,7 +25,6 @@ from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig
 
 IDLE_TICK_S = 0.01
-REAL_TIME_PRIORITY = 4  # Above the hypervisors.
 BOOT_PROBE_INTERVAL_S = 0.05
 PINGS_PER_DENIED_PROBE = 10
 MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
@@ -85,8 +85,11 @@ class ProbeShard:
         self._tasks.spawn(self._send_fast_pings())
 
     async def use_real_time_priority(self) -> None:
-        """Otherwise each ping wakes a hypervisor that preempts this process before the next one."""
-        set_real_time_priority(0, REAL_TIME_PRIORITY)
+        """Otherwise each ping wakes a hypervisor that preempts this process before the next one.
+
+        With a higher priority, this process would keep the probed hosts from their CPUs.
+        """
+        set_real_time_priority(0, FORWARDER_PRIORITY)
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
         """The periodic probes of `guests` share one phase.
