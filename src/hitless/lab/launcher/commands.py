@@ -9,7 +9,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from hitless.lab.description import LabError
+from hitless.lab.description import LabDescription, LabError, LabNode
+from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
 
@@ -42,6 +43,18 @@ def compile_library(source_name: str, output_path: Path, *options: str) -> None:
     flags = ("-O2", "-shared", "-fPIC", "-D_GNU_SOURCE", "-Wall", "-Wextra", *options)
     source_path = Path(__file__).with_name(source_name)
     subprocess.run(["gcc", *flags, "-o", output_path, source_path], check=True)
+
+
+def install_library(
+    description: LabDescription, node: LabNode, source_name: str, *options: str
+) -> str:
+    """Compile the library once for the lab, and return its path inside `node`."""
+    path = Path(description.directory, source_name).with_suffix(".so")
+    if not path.exists():
+        compile_library(source_name, path, *options)
+    if not (link := node.config_directory / path.name).exists():
+        os.link(path, link)
+    return f"{NODE_MOUNT}/config/{path.name}"
 
 
 @contextlib.contextmanager

@@ -5,6 +5,8 @@ import signal
 from pathlib import Path
 
 from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
+from hitless.lab.launcher.clock import configure_clock
+from hitless.lab.launcher.commands import install_library
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import BALANCER_ADDRESS
 from hitless.lab.launcher.units import Unit, count_cpus
@@ -83,7 +85,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += ["frontend health", "mode http", f"http-request return status 404 if {is_drained}"]
     lines.append("http-request return status 200")
     lines.append(f"bind {node.addresses['public']}:{_HEALTH_PORT}")
-    return _write_configuration(node, lines)
+    return _write_configuration(description, node, lines)
 
 
 def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
@@ -101,11 +103,15 @@ def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
         "on-marked-down shutdown-sessions"
         for peer in description.get_nodes("control")
     ]
-    return _write_configuration(node, lines)
+    return _write_configuration(description, node, lines)
 
 
-def _write_configuration(node: LabNode, lines: list[str]) -> Unit:
+def _write_configuration(description: LabDescription, node: LabNode, lines: list[str]) -> Unit:
     content = _COMMON_SETTINGS + "\n" + "\n    ".join(lines) + "\n"
     (node.config_directory / "haproxy.cfg").write_text(content)
     command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
-    return Unit("haproxy", command, drain_signal=signal.SIGUSR1)
+    libraries = [install_library(description, node, "monotonic_time.c")]
+    libraries += configure_clock(description, node).values()  # The node's LD_PRELOAD still applies.
+    return Unit(
+        "haproxy", command, {"LD_PRELOAD": ":".join(libraries)}, drain_signal=signal.SIGUSR1
+    )
