@@ -44,6 +44,8 @@ postgresql:
   connect_address: 10.1.0.10:5432
   data_dir: /var/lib/postgresql/cloud
   bin_dir: /usr/lib/postgresql/15/bin
+  # Without it, a failover can lose commits if the old primary is still running.
+  pre_promote: /opt/hitless/current/bin/python3 -Pm hitless.database.fence /etc/patroni/patroni.yml
   use_unix_socket: true
   use_unix_socket_repl: true
   remove_data_directory_on_rewind_failure: true

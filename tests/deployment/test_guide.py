@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.deployment.machines import REPOSITORY, boot_machine
+from tests.support.waiting import block_until
 
 pytestmark = pytest.mark.lab
 NETWORK_NUMBERS = {"management": 1, "tenant": 2, "migration": 3, "storage": 4, "public": 5}
@@ -157,6 +158,21 @@ def disturb_daemons(machines):
     assert host.run_script(list_services) == service_pids
 
 
+def lose_primary(machines):
+    """Only the standbys' units can have revoked the lease and fenced the promotion."""
+    primary = find_primary(machines)
+    primary.run_script("ip link set management down")
+    standbys = [m for name, m in machines.items() if name.startswith("control") and m != primary]
+
+    def is_logged(text, unit):
+        script = f"grep '{text}' /var/log/{unit}.log"
+        return any(machine.try_script(script).stdout for machine in standbys)
+
+    block_until(lambda: is_logged(f"revoked the lease of {primary.name}", "hitless-failure-*"), 60)
+    block_until(lambda: is_logged("database.fence .* exited with 0", "patroni"), 60)
+    machines["operator"].wait_until_succeeds(f"{CLIENT} member list")
+
+
 @pytest.fixture
 def machines(tmp_path):
     names = [f"{role}-{index}" for role, (count, *_) in ROLES.items() for index in range(count)]
@@ -194,3 +210,5 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines):
     # After a cloud upgrade, no service on a host uses the previous installation.
     assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]1'").stdout == ""
     operator.run_script(f"{CLIENT} host drain host-0; ping -c 1 {address}")
+    machines["control-0"].run_script("grep monotonic_time /proc/$(pgrep -nx haproxy)/maps")
+    lose_primary(machines)

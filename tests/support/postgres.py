@@ -52,6 +52,18 @@ class PostgresServer:
     def initialize(self):
         self.run_program("initdb", "--no-sync", "-A", "trust", "-E", "UTF8", self.data_directory)
 
+    def copy_from(self, primary):
+        """Become a standby of `primary`, under the application name of this server's address."""
+        source = f"host=127.0.0.1 port={primary.port} application_name={self.address}"
+        self.run_program(
+            "pg_basebackup", "-d", source, "-D", self.data_directory, "-RN", "-c", "fast"
+        )
+
+    def change_settings(self, **settings):
+        for name, value in settings.items():
+            self.run_sql(f"ALTER SYSTEM SET {name} = '{value}'")
+        self.run_sql("SELECT pg_reload_conf(), pg_sleep(0.3)")
+
     def start(self):
         options = f"-p {self.port} -k '' -h 127.0.0.1 -c fsync=off -c max_connections=300"
         log_path = self.directory / "log"
@@ -73,15 +85,22 @@ class PostgresServer:
         return DatabaseConfig((self.address,), name, "postgres", str(self.directory / "password"))
 
 
-@pytest.fixture(scope="session")
-def postgres_server():
+@contextlib.contextmanager
+def run_server(primary=None):
+    """Yield a new server, or with `primary` a standby of it."""
     server = PostgresServer()
     try:
-        server.initialize()
+        server.copy_from(primary) if primary else server.initialize()
         server.start()
         yield server
     finally:
         server.remove()
+
+
+@pytest.fixture(scope="session")
+def postgres_server():
+    with run_server() as server:
+        yield server
 
 
 @pytest.fixture

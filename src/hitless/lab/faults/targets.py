@@ -146,8 +146,8 @@ class TargetResolver:
         if target.guest:
             hosts = self._find_guest_hosts(target.guest)
             nodes = [node for node in nodes if node.name in hosts]
-        if component in (ORCHESTRATOR, DATABASE) and target.control_node is None:
-            name = await (self._find_primary() if component == DATABASE else self._find_leader())
+        if component in (ORCHESTRATOR, DATABASE, "patroni") and target.control_node is None:
+            name = await (self._find_leader if component == ORCHESTRATOR else self._find_primary)()
             nodes = [node for node in nodes if node.name == name]
         self._generator.shuffle(nodes)
         completed, is_rollback = self._translator.completed_nodes, self._is_rollback()

@@ -146,7 +146,7 @@ def configure_node(
             commands.append(database.BOOT_COMMAND)
             units += [
                 database.configure_etcd(description, credentials, node),
-                database.configure_patroni(description, credentials, node),
+                *database.configure_patroni(description, credentials, node),
                 proxy.configure_api_proxy(description, node, tls),
                 _configure_server(description, credentials, node),
             ]

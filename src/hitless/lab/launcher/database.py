@@ -3,6 +3,7 @@
 import json
 import os
 import pwd
+import shlex
 import shutil
 import signal
 import sys
@@ -10,6 +11,7 @@ import sysconfig
 from pathlib import Path
 from typing import Any
 
+import hitless.database
 from hitless.lab.description import PATRONI_PORT, POSTGRES_PORT, LabDescription, LabNode
 from hitless.lab.launcher.commands import open_descriptor, run_program
 from hitless.lab.launcher.credentials import LabCredentials
@@ -26,6 +28,10 @@ CLOUD_DATABASE = "cloud"  # Each database has an owner of the same name.
 JOURNAL_DATABASE = "journal"
 _DATA_DIRECTORY = "postgres/data"  # Patroni renames it when it rebuilds a replica.
 _CONFIG_DIRECTORY = f"{NODE_MOUNT}/config/patroni"
+_CONFIG_PATH = f"{_CONFIG_DIRECTORY}/patroni.yml"
+# The interpreter and the packages may be under /root, where the postgres user cannot follow a link.
+_RUN_MODULE = (f"{PYTHON_MOUNT}/bin/python{sysconfig.get_python_version()}", "-SP", "-m")
+_AS_POSTGRES = ("setpriv", f"--reuid={POSTGRES_USER}", f"--regid={POSTGRES_USER}", "--init-groups")
 _ETCD_CLIENT_PORT = 2379
 _ETCD_PEER_PORT = 2380
 _SOFT_DELETED_ROWS = """INSERT INTO servers (id, tenant, name, label, priority, deleted_at)
@@ -119,7 +125,8 @@ def _get_cluster_settings(description: LabDescription) -> dict[str, Any]:
 
 def configure_patroni(
     description: LabDescription, credentials: LabCredentials, node: LabNode
-) -> Unit:
+) -> list[Unit]:
+    """Return Patroni and the failure detector."""
     address, directory = node.addresses["management"], node.config_directory / "patroni"
     addresses = [peer.addresses["management"] for peer in description.get_nodes("control")]
     files = {}
@@ -149,26 +156,25 @@ def configure_patroni(
         "postgresql": _get_postgres_settings(credentials, address, files["node"]),
     }
     (directory / "patroni.yml").write_text(json.dumps(settings, indent=2))  # JSON is YAML.
+    shutil.copytree(Path(hitless.database.__file__).parent, directory / "python/hitless/database")
     directory.chmod(0o700)
     for path in (directory, *directory.rglob("*")):
         shutil.chown(path, POSTGRES_USER)
     script = str(Path(__file__).with_name("start_patroni.sh"))
-    # Either may be under /root, as with pyenv, where the postgres user cannot follow a link.
-    python = f"{PYTHON_MOUNT}/bin/python{sysconfig.get_python_version()}"
     packages = os.path.relpath(sysconfig.get_path("purelib"), sys.prefix)
     environment = {
         "HOME": "/run/postgresql",
-        "PYTHONPATH": f"{VENV_MOUNT}/{packages}",
+        "PYTHONPATH": f"{VENV_MOUNT}/{packages}:{_CONFIG_DIRECTORY}/python",
         "LD_LIBRARY_PATH": f"{PYTHON_MOUNT}/lib",
     }
     command = (
         *("sh", script, node.name, f"/service/{settings['scope']}"),
         f"{NODE_MOUNT}/disk/{_DATA_DIRECTORY}",
-        *("setpriv", f"--reuid={POSTGRES_USER}", f"--regid={POSTGRES_USER}", "--init-groups"),
-        *(python, "-SP", "-m", "patroni", f"{_CONFIG_DIRECTORY}/patroni.yml"),
+        *(*_AS_POSTGRES, *_RUN_MODULE, "patroni", _CONFIG_PATH),
     )
+    detector = (*_AS_POSTGRES, *_RUN_MODULE, "hitless.database.failure_detector", _CONFIG_PATH)
     environment |= _get_etcdctl_environment(description, node, TlsConfig(*files["etcd"]))
-    return Unit("patroni", command, environment)
+    return [Unit("patroni", command, environment), Unit("failure_detector", detector, environment)]
 
 
 def _get_etcdctl_environment(
@@ -198,6 +204,7 @@ def _get_postgres_settings(
         "data_dir": f"{NODE_MOUNT}/disk/{_DATA_DIRECTORY}",
         "bin_dir": str(POSTGRES_BIN_DIRECTORY),
         "pgpass": "/run/postgresql/pgpass",
+        "pre_promote": shlex.join((*_RUN_MODULE, "hitless.database.fence", _CONFIG_PATH)),
         "use_unix_socket": True,
         "use_unix_socket_repl": True,
         "remove_data_directory_on_rewind_failure": True,
