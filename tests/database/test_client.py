@@ -5,20 +5,18 @@ import asyncpg
 import msgspec
 import pytest
 
-from hitless.database import client
-from hitless.database.client import BARRIER_CALL, DISCOVERY_TIMEOUT_S, Database
+from hitless.database import primary
+from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
-from tests.support.postgres import PostgresServer, find_free_port
+from hitless.database.primary import DISCOVERY_TIMEOUT_S
+from tests.support.postgres import find_free_port, run_server
 from tests.support.waiting import wait_until
 
 
 @pytest.fixture
 def server():
-    server = PostgresServer()
-    server.initialize()
-    server.start()
-    yield server
-    server.remove()
+    with run_server() as server:
+        yield server
 
 
 @pytest.fixture
@@ -33,8 +31,7 @@ async def database(server):
 
 async def remove_quorum(server):
     """Require a standby that does not exist, as for a deposed primary."""
-    server.run_sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
-    server.run_sql("SELECT pg_reload_conf(), pg_sleep(0.3)")
+    server.change_settings(synchronous_standby_names="absent")
 
 
 async def test_read_without_a_quorum_is_refused(server, database):
@@ -129,8 +126,28 @@ def test_remote_server_without_tls_is_refused():
 async def test_silent_server_is_reported_with_a_cause(database_config):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-        with pytest.raises(DatabaseUnavailableError, match=f"{address}: timeout"):
-            await Database(database_config)._connect(address)
+        database = Database(msgspec.structs.replace(database_config, addresses=(address,)))
+        with pytest.raises(DatabaseUnavailableError, match=f"{address} did not qualify within"):
+            await database.fetch("SELECT 1")
+        await database.close()
+
+
+async def test_server_with_slow_handshakes_is_reached_and_callers_are_refused_meanwhile(server):
+    config = msgspec.structs.replace(server.create_database(), pool_size=2)
+    server.change_settings(pre_auth_delay=2)
+    database, refusals = Database(config), []
+
+    async def count_connections():
+        try:
+            return await database.fetch_value(
+                "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
+            )
+        except DatabaseUnavailableError as error:
+            refusals.append(str(error))
+
+    assert await wait_until(count_connections) >= 2  # The barrier's, and one of the pool.
+    assert "did not qualify" in refusals[0] and "connection timeout" in refusals[-1]
+    await database.close()
 
 
 async def test_statement_error_reaches_the_caller(database):
@@ -171,7 +188,7 @@ async def test_cancelled_wait_of_a_statement_with_a_barrier_is_not_a_success(ser
 
 
 async def test_discovery_notices_a_promotion_while_another_server_is_silent(server, monkeypatch):
-    monkeypatch.setattr(client, "DISCOVERY_TIMEOUT_S", 60)
+    monkeypatch.setattr(primary, "DISCOVERY_TIMEOUT_S", 60)
     config = server.create_database()
     server.stop()
     (server.data_directory / "standby.signal").touch()
