@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import pytest
 
@@ -8,6 +9,8 @@ from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server import election
 from hitless.server.store import JournalStore, PostgresJournal
+from tests.support.postgres import run_server
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -65,6 +68,53 @@ async def test_lease_is_taken_only_after_renewals_stop(store):
     assert winner.result() == epoch + 1
     with pytest.raises(StaleEpochError):
         await store.renew_lease(epoch)
+
+
+@contextlib.asynccontextmanager
+async def open_store(config):
+    database = Database(config)
+    try:
+        await (store := JournalStore(database)).create_tables()
+        yield store
+    finally:
+        await database.close()
+
+
+async def test_leader_keeps_a_current_lease_while_each_commit_takes_a_second():
+    with run_server() as primary, run_server(primary) as standby:
+        config = primary.create_database()
+        async with open_store(config) as store, open_store(config) as follower_store:
+            standby.change_settings(recovery_min_apply_delay="1s")
+            primary.change_settings(
+                synchronous_standby_names="*", synchronous_commit="remote_apply"
+            )
+            keeper = election.LeaseKeeper(store, await election.win_election(store, "a"))
+            renewing = asyncio.create_task(keeper.run())
+            candidate = asyncio.create_task(election.win_election(follower_store, "b"))
+            for _ in range(60):
+                await asyncio.sleep(0.1)
+                assert keeper.is_current
+            assert not candidate.done()
+            renewing.cancel()
+            candidate.cancel()
+
+
+async def test_leader_and_follower_name_the_database_failure():
+    with run_server() as server:
+        async with open_store(server.create_database()) as store:
+            keeper = election.LeaseKeeper(store, await election.win_election(store, "a"))
+            states = [""]
+            tasks = [
+                asyncio.create_task(keeper.run()),
+                asyncio.create_task(election.win_election(store, "b", states.append)),
+            ]
+            await wait_until(lambda: states[-1] == "a holds the lease of epoch 1")
+            server.stop()
+            await wait_until(lambda: not keeper.is_current)
+            assert server.address in keeper.describe_lapse()
+            assert server.address in states[-1]
+            for task in tasks:
+                task.cancel()
 
 
 async def test_unknown_format_version_is_refused(store, database):

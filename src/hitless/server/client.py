@@ -4,6 +4,7 @@ Every command is idempotent, so a request whose outcome is unknown is sent again
 """
 
 import asyncio
+import math
 import ssl
 from collections.abc import AsyncIterator
 from typing import Self, TypeVar
@@ -19,6 +20,7 @@ from hitless.orchestrator.records import Entry, Event, Heartbeat
 from hitless.orchestrator.status import HostStatus, ReleaseStatus, Status
 from hitless.placement.model import Host
 from hitless.protocol.node_api import NodeStatus
+from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import name_files_in_errors
 from hitless.server.config import ClientConfig
 from hitless.server.messages import (
@@ -66,8 +68,11 @@ class OperatorClient:
                 b"Content-Type": b"application/json",
             },
             timeout=_RESPONSE_TIMEOUT_S,
+            # A cancelled request may keep its connection, which must not block later requests.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
             trust_env=False,
         )
+        self._tasks = TaskSet()
 
     async def __aenter__(self) -> Self:
         return self
@@ -76,6 +81,7 @@ class OperatorClient:
         await self.close()
 
     async def close(self) -> None:
+        await self._tasks.cancel()
         await self._http.aclose()
 
     async def get_leader(self) -> LeaderReply:
@@ -185,18 +191,21 @@ class OperatorClient:
         loop = asyncio.get_running_loop()
         deadline = None
         while True:
+            sent_at = math.inf
             try:
                 url = self._leader_url = self._leader_url or await self._find_leader()
+                sent_at = loop.time()
                 response = await self._send_to_leader(url, method, path, content)
                 _check_response(response)
                 return msgspec.json.decode(response.content, type=reply_type)
             except (httpx.TransportError, ConnectionError) as error:
                 self._leader_url = None
-                deadline = deadline or loop.time() + self._retry_timeout_s
+                # A command that runs for hours may see several failovers. Each gets the timeout.
+                if deadline is None or loop.time() - sent_at > self._retry_timeout_s:
+                    deadline = loop.time() + self._retry_timeout_s
                 if loop.time() >= deadline:
-                    raise ConnectionError(
-                        f"{method} {path} failed for {self._retry_timeout_s:g} s: {error}"
-                    ) from None
+                    summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
+                    raise ConnectionError(f"{summary}: {_describe_error(error)}") from None
                 await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _send_to_leader(
@@ -221,11 +230,15 @@ class OperatorClient:
 
         async def query_server(url: str) -> str:
             while True:
+                # httpcore never frees the connection of a request that is cancelled as it ends.
+                reply = await asyncio.shield(self._tasks.spawn(self._query_leadership(url)))
                 try:
-                    _check_response(await self._http.get(f"{url}/v1/leader"))
+                    if isinstance(reply, Exception):
+                        raise reply
+                    _check_response(reply)
                     return url
                 except (httpx.TransportError, ConnectionError) as error:
-                    failures[url] = f"{url}: {str(error) or type(error).__name__}"
+                    failures[url] = f"{url}: {_describe_error(error)}"
                 if failures.keys() == set(self._urls):
                     raise ConnectionError(f"no leader ({'; '.join(sorted(failures.values()))})")
                 await asyncio.sleep(_RETRY_INTERVAL_S)
@@ -237,6 +250,17 @@ class OperatorClient:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _query_leadership(self, url: str) -> httpx.Response | httpx.TransportError:
+        """Returns its error, because it may outlive the search that started it."""
+        try:
+            return await self._http.get(f"{url}/v1/leader")
+        except httpx.TransportError as error:
+            return error
+
+
+def _describe_error(error: Exception) -> str:
+    return str(error) or type(error).__name__
 
 
 def _format_path(*segments: str) -> str:

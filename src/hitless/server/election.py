@@ -5,7 +5,8 @@ clock skew has no effect. A database outage restarts that time, and the leader k
 """
 
 import asyncio
-import contextlib
+import logging
+from collections.abc import Callable
 from typing import NoReturn
 
 from hitless.server.store import JournalStore
@@ -13,21 +14,27 @@ from hitless.server.store import JournalStore
 LEASE_S = 3.0
 _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
+_log = logging.getLogger(__name__)
 
 
-async def win_election(store: JournalStore, name: str) -> int:
+async def win_election(
+    store: JournalStore, name: str, report_state: Callable[[str], None] = lambda _: None
+) -> int:
+    """Return the new epoch. Until then, `report_state` receives why this server does not lead."""
     loop = asyncio.get_running_loop()
     observed, observed_at = None, 0.0
     while True:
         try:
             if (lease := await store.get_lease()) != observed:
                 observed, observed_at = lease, loop.time()
+            report_state(f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}")
             # A lease under this server's own name belongs to its previous process.
             is_free = lease.name in ("", name) or loop.time() - observed_at >= LEASE_S
             if is_free and (epoch := await store.take_lease(lease, name)):
                 return epoch
-        except ConnectionError:
+        except ConnectionError as error:
             observed = None
+            report_state(f"the lease is unavailable: {error}")
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
@@ -37,16 +44,26 @@ class LeaseKeeper:
         self._epoch = epoch
         self._loop = asyncio.get_running_loop()
         self._renewed_at = self._loop.time()
+        self._failure = ""
 
     @property
     def is_current(self) -> bool:
         return self._loop.time() - self._renewed_at < LEASE_S
 
+    def describe_lapse(self) -> str:
+        age_s = self._loop.time() - self._renewed_at
+        cause = self._failure or "the renewal is in progress"
+        return f"its lease of epoch {self._epoch} was last renewed {age_s:.1f} s ago: {cause}"
+
     async def run(self) -> NoReturn:
         """Raises StaleEpochError."""
         while True:
             started_at = self._loop.time()
-            with contextlib.suppress(ConnectionError):
+            try:
                 await self._store.renew_lease(self._epoch)
-                self._renewed_at = started_at
-            await asyncio.sleep(_RENEWAL_INTERVAL_S)
+                self._renewed_at, self._failure = started_at, ""
+            except ConnectionError as error:
+                if not self._failure:
+                    _log.warning("cannot renew the lease of epoch %d: %s", self._epoch, error)
+                self._failure = str(error)
+            await asyncio.sleep(max(started_at + _RENEWAL_INTERVAL_S - self._loop.time(), 0))

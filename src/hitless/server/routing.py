@@ -135,7 +135,7 @@ async def _call_endpoint(
     if (term := leadership.get_term()) is None:
         if endpoint.follower_handler is not None:
             return await endpoint.follower_handler(leadership, request)
-        raise RequestError("not_leader", f"{leadership.config.name} is not the leader")
+        raise RequestError("not_leader", leadership.describe_refusal())
     return await term.run_command(
         endpoint.handler(Call(request, leadership, term, user.name, body))
     )

@@ -67,9 +67,9 @@ class JournalStore:
 
     async def take_lease(self, observed: Lease, name: str) -> int | None:
         """Return the new epoch, or None if the lease has changed since it was `observed`."""
-        rows = await self._database.execute(
+        rows = await self._database.execute_with_barrier(
             "UPDATE leader_lease SET epoch = epoch + 1, name = $1"
-            " WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch",
+            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}",
             name,
             observed.epoch,
             observed.renewal_count,
@@ -77,9 +77,10 @@ class JournalStore:
         return int(rows[0]["epoch"]) if rows else None
 
     async def renew_lease(self, epoch: int) -> None:
-        if not await self._database.execute(
+        """Takes one commit. With a separate barrier, a slow disk would let the lease lapse."""
+        if not await self._database.execute_with_barrier(
             "UPDATE leader_lease SET renewal_count = renewal_count + 1"
-            " WHERE epoch = $1 RETURNING epoch",
+            f" WHERE epoch = $1 RETURNING {BARRIER_CALL}",
             epoch,
         ):
             raise StaleEpochError(f"epoch {epoch} no longer holds the lease")

@@ -1,0 +1,88 @@
+"""The operator's client, against servers that give scripted replies."""
+
+import asyncio
+import contextlib
+import json
+import ssl
+
+import pytest
+
+from hitless.node.certificates import create_authority, issue_certificate, write_credential
+from hitless.server.client import OperatorClient
+from hitless.server.config import ClientConfig
+from tests.support.waiting import wait_until
+
+
+class ScriptedServer:
+    def __init__(self, name):
+        self.name = name
+        self.is_leader = False
+        self.command_count = 0
+        self.command_result = asyncio.Future()  # Whether the running command succeeds.
+
+    async def serve_connection(self, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            while request := await reader.readuntil(b"\r\n\r\n"):
+                succeeds = self.is_leader
+                if succeeds and request.startswith(b"POST"):
+                    self.command_count += 1
+                    succeeds = await self.command_result
+                    self.command_result = asyncio.Future()
+                reply = {"name": self.name, "url": "", "epoch": 1}
+                if not succeeds:
+                    reply = {"code": "not_leader", "message": f"the state of {self.name}"}
+                body = json.dumps(reply)
+                head = f"HTTP/1.1 {200 if succeeds else 503} X\r\nContent-Length: {len(body)}"
+                writer.write(f"{head}\r\n\r\n{body}".encode())
+
+
+@pytest.fixture
+async def servers():
+    return [ScriptedServer(name) for name in "abc"]
+
+
+@pytest.fixture
+async def client(servers, tmp_path):
+    authority = create_authority()
+    credential = issue_certificate(authority, "server", "orchestrator", ["127.0.0.1"])
+    tls = write_credential(tmp_path, "server", credential, authority.certificate)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate, tls.key)
+    listeners = [
+        await asyncio.start_server(server.serve_connection, "127.0.0.1", 0, ssl=context)
+        for server in servers
+    ]
+    urls = tuple(f"https://127.0.0.1:{item.sockets[0].getsockname()[1]}" for item in listeners)
+    (tmp_path / "token").write_text("token")
+    config = ClientConfig(urls, tls.authority, str(tmp_path / "token"))
+    async with OperatorClient(config, retry_timeout_s=1) as client:
+        yield client
+    for listener in listeners:
+        listener.close()
+
+
+async def test_error_has_the_reply_of_each_server(client):
+    with pytest.raises(ConnectionError, match="no leader") as error:
+        await client.get_leader()
+    assert all(f"the state of {name}" in str(error.value) for name in "abc")
+
+
+async def test_searches_for_the_leader_leak_no_connection(servers, client):
+    """A running command searches once a second."""
+    servers[1].is_leader = True
+    for _ in range(300):
+        await client._find_leader()
+    connections = client._http._transport._pool.connections
+    await wait_until(lambda: all(item.is_idle() or item.is_closed() for item in connections), 10)
+
+
+async def test_long_command_follows_a_second_failover(servers, client):
+    server = servers[0]
+    server.is_leader = True
+    command = asyncio.create_task(client.run_host_action("host-0", "drain"))
+    for count, succeeds in enumerate((False, False, True), 1):
+        await wait_until(lambda count=count: server.command_count == count or command.done())
+        await asyncio.sleep(1.2)  # Longer than retry_timeout_s.
+        server.command_result.set_result(succeeds)
+    await command
+    assert server.command_count == 3
