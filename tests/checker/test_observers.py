@@ -131,3 +131,19 @@ def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
         f"guest-{index}": 0.05 for index in range(3, 7)
     }
     assert selector.compute_settings(1) == {}
+
+
+def test_host_keeps_its_probes_between_its_announcement_and_its_maintenance():
+    selector = ProbeSelector(0.01, seed=1)
+    selector.update_guests({"guest-0": ["host-0"], "guest-1": ["host-1"]})
+    plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
+    selector.apply_event(records.OperationStarted(plan, 0))
+    selector.apply_event(records.UpcomingNodes("host", ("host-0", "host-1")))
+    expected = selector.compute_settings(0)["guest-0"]
+
+    selector.apply_event(records.UpcomingNodes("host", ("host-1",)))
+    assert selector.compute_settings(1) == {"guest-0": expected, "guest-1": expected}
+
+    selector.apply_event(records.MaintenanceStarted("host-0", "host", "switch"))
+    selector.apply_event(records.MaintenanceEnded("host-0", "completed"))
+    assert selector.compute_settings(2) == {"guest-1": expected}

@@ -17,6 +17,9 @@ MAX_PAUSE_REACTION_S = 30.0
 MAX_TAKEOVER_S = 5.0
 
 SAMPLING_INTERVAL_S = 0.01  # Of the guest's clock, and of probes from another guest.
+DISK_READ_INTERVAL_S = 0.05
+NETWORK_SAMPLE_SIZE = 100  # Guests with fast probes while a network node is in maintenance.
+MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
 # The process watcher reads start times in ticks of 10 ms, and may notice an exit late. The longest
 # delay that it measured in the run is added to this.
 PROCESS_TIME_TOLERANCE_S = 0.15

@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from hitless.lab.checker.history import Fault
-from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
+from hitless.lab.checker.limits import NETWORK_SAMPLE_SIZE, SAMPLING_INTERVAL_S
 from hitless.lab.checker.timeline import get_fault_end
 from hitless.lab.probes.shard import ProbeSetting
 from hitless.orchestrator import records
@@ -22,14 +22,13 @@ from hitless.orchestrator.plan import Plan
 # late announcement leaves no gap in the evidence.
 LOOKAHEAD_HOST_COUNT = 4
 LOOKAHEAD_INTERVAL_S = 0.05
-NETWORK_SAMPLE_SIZE = 100
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/checker.md).
 FINE_SAMPLE_SIZE = 4
 # A new leader acts before the feed has reconnected, so the network sample is probed from a fault of
 # a control node until the first event that arrives this long after its end.
 FEED_RECOVERY_S = 5.0
-LINGER_S = 0.1  # Bridges the time between a host's leaving the upcoming list and its maintenance.
+LINGER_S = 0.1  # Covers the end of a migration or of a network node's maintenance.
 
 
 class ProbeSelector:
@@ -48,6 +47,7 @@ class ProbeSelector:
         self._started_steps: set[str] = set()
         self._finished_steps: set[str] = set()
         self._upcoming_hosts: list[str] = []
+        self._starting_hosts: list[str] = []  # No longer upcoming, and not yet in maintenance.
         self._roles_in_maintenance: dict[str, str] = {}
         self._rebooting_nodes: set[str] = set()
         self._migrating_guests: dict[str, str] = {}  # By migration ID.
@@ -80,6 +80,7 @@ class ProbeSelector:
                 self._plan, self._holding = plan, False
                 self._started_steps, self._finished_steps = set(), set()
                 self._waiting_nodes.clear()
+                self._starting_hosts = []
                 for item in plan.nodes:
                     self._waiting_nodes[f"role:{item.role}"].add(item.name)
                 self._rebooting_nodes = {n.name for n in plan.nodes if n.strategy == "reboot"}
@@ -89,9 +90,13 @@ class ProbeSelector:
             case records.StepFinished(step=step):
                 self._finished_steps.add(step)
             case records.UpcomingNodes(role="host", nodes=nodes):
+                limit = self._get_host_limit()
+                removed = [host for host in self._list_waiting_hosts()[:limit] if host not in nodes]
+                self._starting_hosts = [*self._starting_hosts, *removed][-limit:]
                 self._upcoming_hosts = list(nodes)
             case records.MaintenanceStarted(node=node, role=role):
                 self._roles_in_maintenance[node] = role
+                self._starting_hosts = [host for host in self._starting_hosts if host != node]
                 self._waiting_nodes[f"role:{role}"].discard(node)
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
@@ -111,21 +116,18 @@ class ProbeSelector:
         """Return the setting for each guest that needs fast probes at the monotonic time `now`."""
         settings: dict[str, ProbeSetting] = {}
         steady_setting = ProbeSetting(self._slow_interval_s, from_peer=True)
-        # A drain needs no lookahead: each migration is announced before it is prepared.
-        waiting = (
-            host
-            for host in self._upcoming_hosts
-            if host not in self._roles_in_maintenance and host not in self._rebooting_nodes
-        )
         if self.feed_faults and self._plan is not None and not self._holding:
             settings |= dict.fromkeys(
                 self._get_network_sample(), ProbeSetting(self._slow_interval_s)
             )
         next_hosts: list[str] = []
-        if self._plan is not None and self._is_role_near("host"):
-            limit = self._plan.policy.max_hosts_in_maintenance
-            next_hosts = list(itertools.islice(waiting, limit))
-            for host in itertools.islice(waiting, LOOKAHEAD_HOST_COUNT):
+        if self._is_role_near("host"):
+            waiting, limit = self._list_waiting_hosts(), self._get_host_limit()
+            lookahead_hosts = waiting[limit : limit + LOOKAHEAD_HOST_COUNT]
+            next_hosts = [*self._starting_hosts, *waiting[:limit]]
+            if self.feed_faults:
+                next_hosts += lookahead_hosts
+            for host in lookahead_hosts:
                 guests = self._guests_by_host[host]
                 settings = dict.fromkeys(guests, self._lookahead_setting) | settings
         if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
@@ -154,6 +156,17 @@ class ProbeSelector:
         """Return the guests of the hosts that are in maintenance or next."""
         hosts = (*self._roles_in_maintenance, *self._upcoming_hosts[:1])
         return sorted(guest for host in hosts for guest in self._guests_by_host.get(host, ()))
+
+    def _get_host_limit(self) -> int:
+        return self._plan.policy.max_hosts_in_maintenance if self._plan else 1
+
+    def _list_waiting_hosts(self) -> list[str]:
+        """A drain needs no lookahead: each migration is announced before it is prepared."""
+        return [
+            host
+            for host in self._upcoming_hosts
+            if host not in self._roles_in_maintenance and host not in self._rebooting_nodes
+        ]
 
     def _is_role_near(self, role: str) -> bool:
         """Whether the role's step runs, or waits only for steps that are at their last node."""

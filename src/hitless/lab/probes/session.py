@@ -20,7 +20,7 @@ from hitless.lab.checker.history import (
     GuestEvidence,
     StatusSample,
 )
-from hitless.lab.checker.limits import SAMPLING_INTERVAL_S
+from hitless.lab.checker.limits import DISK_READ_INTERVAL_S, SAMPLING_INTERVAL_S
 from hitless.lab.guest import protocol
 from hitless.lab.guest.protocol import Operation, Reply
 from hitless.lab.probes.remote import VOLUME_PREFIX_SIZE
@@ -31,7 +31,6 @@ from hitless.rpc.tasks import TaskSet, wait_for_event
 
 BLOCK_COUNT = VOLUME_PREFIX_SIZE // protocol.PAGE_SIZE  # Few, so that most writes overwrite.
 ECHOES_PER_NEW_CONNECTION = 5
-FAST_DISK_READ_INTERVAL_S = 0.05
 STATUS_INTERVAL_S = 0.5
 FINAL_CHECK_TIMEOUT_S = 10
 _TIMER_RESOLUTION_S = 0.002  # uvloop rounds to milliseconds, so a timer can fire early.
@@ -315,7 +314,7 @@ class GuestSession:
             if self._reading_fast:
                 index = self._random.randrange(BLOCK_COUNT)
                 await self._exchange(connection, Operation.READ_BLOCK, index)
-                timeout_s = min(timeout_s, FAST_DISK_READ_INTERVAL_S)
+                timeout_s = min(timeout_s, DISK_READ_INTERVAL_S)
             await wait_for_event(self._data_changed, timeout_s)
         await self._exchange(connection, Operation.CHECK_MEMORY)
         for index in sorted(self._written_blocks) or [0]:

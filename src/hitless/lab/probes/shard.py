@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
-from hitless.lab.checker.limits import PING_TIMEOUT_S
+from hitless.lab.checker.limits import MIN_PEER_AGE_S, PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
 from hitless.lab.guest import protocol
 from hitless.lab.probes.remote import RemoteMachine, read_volume_prefix
@@ -27,7 +27,6 @@ from hitless.rpc.tls import TlsConfig
 IDLE_TICK_S = 0.01
 BOOT_PROBE_INTERVAL_S = 0.05
 PINGS_PER_DENIED_PROBE = 10
-MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nodes.
 MAX_CONCURRENT_STOPS = 50
 # One packet for every guest at once would overflow a link's queue, and lose pings with it.
 _MARKER_BURST_SIZE, _MARKER_BURST_INTERVAL_S = 25, 0.01
@@ -125,6 +124,7 @@ class ProbeShard:
         for session, setting in settings.items():
             if not session.stopping and setting != self._settings.get(session):
                 self._apply_setting(session, setting)
+        self._assign_probers()
         self._setting_changed.set()
 
     async def check_memory(self, guest_id: str) -> None:
@@ -176,8 +176,12 @@ class ProbeShard:
         )
         if not (setting and setting.from_peer):
             self._release_prober(session)
-        elif session not in self._probers and self._is_established(session):
-            self._assign_prober(session)
+
+    def _assign_probers(self) -> None:
+        """Is repeated, as a released prober needs a request to settle, and a new guest some age."""
+        for target, setting in self._settings.items():
+            if setting.from_peer and target not in self._probers and self._is_established(target):
+                self._assign_prober(target)
 
     def _is_established(self, session: GuestSession) -> bool:
         first_reply_at = session.evidence.first_reply_at
@@ -200,10 +204,19 @@ class ProbeShard:
                 and prober.peer_settled.is_set()
                 and self._is_established(prober)
             ):
-                self._probers[target] = self._last_probers[target] = prober
-                prober.set_peer(target.guest)
+                self._set_prober(target, prober)
                 return
             self._idle_probers.append(prober)
+        idle_probers = [item for item in self._idle_probers if self._is_established(item)]
+        if self._probers and idle_probers == [target] and target.peer_settled.is_set():
+            # Only `target` itself is idle, so it takes over from a prober that can then probe it.
+            self._release_prober(other := next(iter(self._probers)))
+            self._idle_probers.remove(target)
+            self._set_prober(other, target)
+
+    def _set_prober(self, target: GuestSession, prober: GuestSession) -> None:
+        self._probers[target] = self._last_probers[target] = prober
+        prober.set_peer(target.guest)
 
     def _release_prober(self, target: GuestSession) -> None:
         if (prober := self._probers.pop(target, None)) is not None:
@@ -222,7 +235,7 @@ class ProbeShard:
         self._apply_setting(session, None)
         for target in [target for target, prober in self._probers.items() if prober is session]:
             self._release_prober(target)
-            self._assign_prober(target)
+        self._assign_probers()
         await session.stop(self._read_volume)
         if prober := self._last_probers.pop(session, None):
             # It answers its probes until the prober has stopped, which takes one request.
@@ -297,6 +310,7 @@ class ProbeShard:
             for session in random.sample(list(self._booting), min(len(self._booting), 100)):
                 self._send_marker(session, _BOOT_ID, protocol.SERVICE_PORT)
             self._receive_replies()
+            self._assign_probers()
             self._sent_counts.append((now, self._sent_count))
             while self._sent_counts[0][0] < now - PING_TIMEOUT_S:
                 self._settled_count = self._sent_counts.popleft()[1]
