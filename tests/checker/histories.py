@@ -117,20 +117,22 @@ def _set_pings(evidence, pings):
     evidence.ping_round_trips = array.array("f", [delay for _, delay in pings]).tobytes()
 
 
-def _add_guest(history, guest_id, number):
+def _add_guest(history, guest_id, number, peer_id):
     address, floating_address = f"10.0.0.{number}", f"100.64.0.{number}"
     guest = Guest(guest_id, "tenant", 8, address, floating_address, "", 0, 2, 1, True, (RULE,))
     history.guests.append(guest)
     evidence = GuestEvidence(guest_id, 0.5, END - 1, nonces={number: 0.5}, raw_port_open=False)
     _set_pings(evidence, [(index / 100, 0.001) for index in range(50, 4900)])
     evidence.statuses = [
-        StatusSample(index / 2, index / 2, True, index * 50, 0.011) for index in range(1, 99)
+        StatusSample(index / 2, index / 2, True, index * 50, 0.011, peer_id, index * 50)
+        for index in range(1, 99)
     ]
     history.evidence.append(evidence)
     for fields in (
         (2, 0.001, ExchangeKind.WRITE_PAGE, 0, 4, 1),
         (3, 0.001, ExchangeKind.WRITE_BLOCK, 0, 0, 2),
         (4, 0.001, ExchangeKind.WRITE_BLOCK, 0, 0, 3),
+        *((index / 20, 0.001, ExchangeKind.READ_BLOCK, 0, 0, 3) for index in range(280, 330)),
         (END - 1, 0.001, ExchangeKind.CHECK_MEMORY, 0, 0, 5),
         (END - 1, 0, ExchangeKind.READ_STORAGE, 0, 0, 3),
     ):
@@ -179,8 +181,8 @@ def create_history():
     roles = {name: name.partition("-")[0] for name in (*hosts, "control-0", "network-0")}
     history = History(run=Run(convert_scenario(SCENARIO), roles, hosts, 0, END, "finalized"))
     history.installed_rules = [InstalledRules(name, [], END) for name in (*hosts, "network-0")]
-    _add_guest(history, "a", 1)
-    _add_guest(history, "b", 2)
+    _add_guest(history, "a", 1, "b")
+    _add_guest(history, "b", 2, "a")
     _add_upgrade(history)
     both_columns = sorted({*OLD_COLUMNS, *NEW_COLUMNS})
     history.schema_samples = [

@@ -292,12 +292,12 @@ def test_defect_is_reported(promise, text, defect):
     [
         ("before the upgrade", lambda h: lose_ping(h, 2.0)),
         (
-            "no fast probe",
+            "could hide",
             lambda h: edit_pings(h, lambda t, delay: None if 15.2 < t < 15.5 else delay),
         ),
-        ("no fast probe", lambda h: edit_pings(h, lambda t, d: None if 24 < t < 25 else d, "b")),
+        ("could hide", lambda h: edit_pings(h, lambda t, d: None if 24 < t < 25 else d, "b")),
         (
-            "median probe interval in a handoff was 20.0 ms",
+            "lacked fast pings from outside",
             lambda h: edit_pings(h, lambda t, d: None if 14 < t < 17 and round(t * 100) % 2 else d),
         ),
         ("not probed", lambda h: h.evidence.pop()),

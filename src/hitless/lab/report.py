@@ -40,6 +40,13 @@ class Pings(msgspec.Struct, frozen=True):
     excused: int = 0  # Of `lost`: sent while a fault hit that guest's data path.
 
 
+class Coverage(msgspec.Struct, frozen=True):
+    """Of one kind of probe. A guest counts once for each maintenance that requires the probe."""
+
+    expected_count: int
+    missing_count: int
+
+
 class ApiFigures(msgspec.Struct, frozen=True):
     request_count: int
     first_attempt_success_ratio: float | None
@@ -75,6 +82,7 @@ class Report(msgspec.Struct, kw_only=True):
     operations: list[Operation] = []
     handoff_pause_ms: Distribution | None = None  # One sample for each guest in each handoff.
     probe_interval_ms: Distribution | None = None  # The mean of each guest in each handoff.
+    probe_coverage: dict[str, Coverage] = {}
     migration_pause_ms: Distribution | None = None
     host_maintenance_ms: Distribution | None = None
     pings: Pings | None = None
@@ -133,6 +141,11 @@ def format_report(report: Report) -> str:
         if item and item.count:
             figures = f"p50 {item.p50:.1f} ms, p99 {item.p99:.1f} ms, max {item.max:.1f} ms"
             rows.append((name, f"{figures} ({item.count:,} samples)"))
+    rows += [
+        ("Missing probes", f"{kind}: {item.missing_count:,} of {item.expected_count:,}")
+        for kind, item in report.probe_coverage.items()
+        if item.missing_count
+    ]
     if report.pings:
         excused = f" ({report.pings.excused:,} under a fault)" if report.pings.excused else ""
         rows.append(("Pings", f"{report.pings.sent:,} sent, {report.pings.lost:,} lost{excused}"))

@@ -102,6 +102,11 @@ class GuestEvidence(msgspec.Struct):
     def get_exchanges(self) -> Iterator[Exchange]:
         return map(Exchange._make, EXCHANGE_ROW.iter_unpack(self.exchanges))
 
+    def get_disk_requests(self) -> Iterator[Exchange]:
+        """They are sent one at a time, so their order is also that of sending."""
+        kinds = (ExchangeKind.WRITE_BLOCK, ExchangeKind.READ_BLOCK)
+        return (item for item in self.get_exchanges() if item.kind in kinds)
+
 
 class ServerState(msgspec.Struct, frozen=True, gc=False):
     """The part of a server record that writes change."""

@@ -2,13 +2,12 @@
 
 import bisect
 import itertools
-import math
-import statistics
 from collections.abc import Iterator, Sequence
 
+from hitless.lab.checker.coverage import MAX_DISK_READ_INTERVAL_S, NEW_GUEST_GRACE_S, ProbeCoverage
 from hitless.lab.checker.faults import FaultModel, overlaps_any
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
-from hitless.lab.checker.history import UNANSWERED, ExchangeKind, GuestEvidence, StatusSample
+from hitless.lab.checker.history import UNANSWERED, ExchangeKind, GuestEvidence
 from hitless.lab.checker.limits import (
     MAX_HANDOFF_PAUSE_S,
     MAX_MIGRATION_PAUSE_S,
@@ -17,15 +16,19 @@ from hitless.lab.checker.limits import (
     SAMPLING_INTERVAL_S,
     WORK_WINDOW_S,
 )
-from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_lifetime
+from hitless.lab.checker.timeline import (
+    Interval,
+    Succession,
+    Timeline,
+    get_lifetime,
+    list_status_periods,
+)
 
 STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.
 MAX_HANDOFF_DURATION_S = 2.0  # How far before the predecessor's exit a handoff can begin.
 # A QEMU handoff includes the replacement of the process, which follows the switch.
 MAX_REPLACEMENT_DELAY_S = 15.0
 REPLACEMENT_WARM_UP_S = 0.05
-NEW_GUEST_GRACE_S = 0.5  # Fast probes of a new guest start within this time of its first reply.
-MAX_PROBE_INTERVAL_RATIO = 1.5  # Of the median handoff's interval to the scenario's.
 
 
 def sum_stalls(times: Sequence[float], round_trips: Sequence[float]) -> float:
@@ -39,13 +42,39 @@ def sum_stalls(times: Sequence[float], round_trips: Sequence[float]) -> float:
     return max(total_s, longest_s)
 
 
-def _get_mean_interval(evidence: GuestEvidence, window: Interval) -> float:
-    """Includes the pings on both sides of `window`. A burst of late pings does not shorten it."""
-    times = evidence.get_pings()[0]
-    times = times[
-        max(bisect.bisect_left(times, window.start) - 1, 0) : bisect.bisect(times, window.end) + 1
-    ]
-    return (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else PING_TIMEOUT_S
+def _get_pings(evidence: GuestEvidence, window: Interval) -> tuple[list[float], list[float]]:
+    """Return the send times and round trips of the pings in `window` and of the one before it."""
+    times, round_trips = evidence.get_pings()
+    first = max(bisect.bisect_left(times, window.start) - 1, 0)
+    last = bisect.bisect_right(times, window.end)
+    delays_s = [value if value >= 0 else PING_TIMEOUT_S for value in round_trips[first:last]]
+    return list(times[first:last]), delays_s
+
+
+def _include_gaps(
+    times: list[float], delays_s: list[float], window: Interval, max_interval_s: float
+) -> tuple[list[float], list[float]]:
+    """Return the pings as if the guest had been stalled in each gap over `max_interval_s`."""
+    starts, durations_s = [], []
+    previous = min([*times[:1], window.start])
+    for sent, delay_s in zip([*times, window.end], [*delays_s, 0], strict=True):
+        starts.append(previous if sent - previous > max_interval_s else sent)
+        durations_s.append(sent + delay_s - starts[-1])
+        previous = sent
+    return starts, durations_s
+
+
+def _get_disk_stall_bound(evidence: GuestEvidence, window: Interval) -> float:
+    """Return the longest gap of the disk requests in `window`, with the read that ends it."""
+    bound_s, idle_since = 0.0, window.start
+    for item in evidence.get_disk_requests():
+        if item.sent > window.end:
+            break
+        if item.sent - idle_since > MAX_DISK_READ_INTERVAL_S:
+            delay_s = item.latency_s if item.kind == ExchangeKind.READ_BLOCK else 0
+            bound_s = max(bound_s, item.sent + delay_s - idle_since)
+        idle_since = max(idle_since, item.sent + item.latency_s)
+    return max(bound_s, window.end - idle_since)
 
 
 class PauseAnalysis:
@@ -53,12 +82,12 @@ class PauseAnalysis:
         self.findings: list[Finding] = []
         self.handoff_pauses_s: list[float] = []
         self.migration_pauses_s: list[float] = []
-        self.probe_intervals_s: list[float] = []  # The mean, for each guest in each handoff.
+        self.coverage = ProbeCoverage(timeline, faults)
         self._timeline = timeline
         self._faults = faults
         self._peer_samples: dict[str, list[tuple[str, Interval, float]]] = {}
         for guest_id, evidence in timeline.evidence.items():
-            for interval, _, sample in _list_periods(evidence.statuses):
+            for interval, _, sample in list_status_periods(evidence.statuses):
                 if sample.peer_max_round_trip_s > MAX_HANDOFF_PAUSE_S:
                     entry = (guest_id, interval, sample.peer_max_round_trip_s)
                     self._peer_samples.setdefault(sample.peer_id, []).append(entry)
@@ -66,8 +95,7 @@ class PauseAnalysis:
             self._analyze_host(host)
         for guest_id in timeline.evidence:
             self._analyze_migrations(guest_id)
-        self._check_network_coverage()
-        self._check_probe_rate()
+        self.findings += self.coverage.list_findings()
 
     def _list_handoffs(self, host: str) -> list[Interval]:
         """Return each requested switch, aborted ones too, and any other that the processes show."""
@@ -120,8 +148,13 @@ class PauseAnalysis:
                 if covered and not overlaps_any(exempt, *handoff):
                     if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
-                    pause_s = sum_stalls(*self._get_probes(guest_id, handoff, MAX_HANDOFF_PAUSE_S))
-                    self.probe_intervals_s.append(_get_mean_interval(evidence, handoff))
+                    pause_s = self._measure_handoff(guest_id, handoff)
+                    window = next((m for m in maintenances if m.overlaps(*handoff)), handoff)
+                    window = Interval(
+                        max(min(window.start, handoff.start), probed.start),
+                        min(window.end, evidence.stopped_at),
+                    )
+                    self.coverage.add_handoff(host, evidence, handoff, window)
                     if self._has_finest_probes(guest_id, handoff):
                         self.handoff_pauses_s.append(pause_s)
                     worst = max(worst, (pause_s, handoff.start, "pings"))
@@ -156,31 +189,42 @@ class PauseAnalysis:
                     max(window.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), window.end
                 )
                 if probed.start < probed.end:  # A virtual machine may migrate while it boots.
-                    round_trips = self._get_probes(guest_id, probed, MAX_MIGRATION_PAUSE_S)[1]
-                    if window.end in switchovers and round_trips:
-                        self.migration_pauses_s.append(max(round_trips))
+                    pause_s = self._measure_migration(guest_id, probed)
+                    if window.end in switchovers and pause_s is not None:
+                        self.migration_pauses_s.append(pause_s)
                 self._check_work(guest_id, window)
             if stalls and (worst := max(stalls))[0] > MAX_MIGRATION_PAUSE_S:
                 detail = f"a migration paused guest {guest_id} for {worst[0] * 1000:.0f} ms"
                 self.findings.append(Finding("G7", worst[1], f"{detail} ({worst[2]})", guest_id))
 
-    def _get_probes(
-        self, guest_id: str, window: Interval, limit_s: float
-    ) -> tuple[Sequence[float], Sequence[float]]:
-        """Return the pings of `window`, and report a gap that could hide a pause of `limit_s`."""
-        times, round_trips = self._timeline.evidence[guest_id].get_pings()
-        first = max(bisect.bisect_left(times, window.start) - 1, 0)
-        last = bisect.bisect_right(times, window.end)
-        sent_times = times[first:last]
-        delays = [value if value >= 0 else PING_TIMEOUT_S for value in round_trips[first:last]]
-        previous = min(sent_times[0], window.start) if sent_times else -math.inf
-        for sent, delay_s in zip([*sent_times, window.end], [*delays, 0], strict=True):
-            if sent - previous > limit_s / 2 and sent - previous + delay_s > limit_s:
-                detail = f"guest {guest_id} got no fast probe for {(sent - previous) * 1000:.0f} ms"
-                self.findings.append(Finding(MISSING_EVIDENCE, sent, detail, guest_id))
-                break
-            previous = sent
-        return sent_times, delays
+    def _measure_handoff(self, guest_id: str, handoff: Interval) -> float:
+        """Return the pause that the pings show, and report gaps that could hide a violation."""
+        evidence = self._timeline.evidence[guest_id]
+        times, delays_s = _get_pings(evidence, handoff)
+        pause_s = sum_stalls(times, delays_s)
+        longest_s = max(_include_gaps(times, delays_s, handoff, self.coverage.max_interval_s)[1])
+        # A stall that fits into a shorter gap could be below the threshold with punctual pings too.
+        min_gap_s = self.coverage.interval_s + STALL_THRESHOLD_S
+        total_s = sum_stalls(*_include_gaps(times, delays_s, handoff, min_gap_s))
+        if pause_s <= MAX_HANDOFF_PAUSE_S < (bound_s := max(longest_s, total_s)):
+            self._report_gaps(guest_id, handoff, "fast pings", bound_s)
+        if not overlaps_any(self._faults.get_disk_windows(guest_id), *handoff):
+            bound_s = _get_disk_stall_bound(evidence, handoff)
+            if bound_s > MAX_HANDOFF_PAUSE_S:
+                self._report_gaps(guest_id, handoff, "disk reads", bound_s)
+        return pause_s
+
+    def _measure_migration(self, guest_id: str, window: Interval) -> float | None:
+        """Return the longest round trip, and report a gap that could hide a violation."""
+        times, delays_s = _get_pings(self._timeline.evidence[guest_id], window)
+        bounds_s = _include_gaps(times, delays_s, window, self.coverage.max_interval_s)[1]
+        if max(delays_s, default=0) <= MAX_MIGRATION_PAUSE_S < max(bounds_s):
+            self._report_gaps(guest_id, window, "fast pings", max(bounds_s))
+        return max(delays_s, default=None)
+
+    def _report_gaps(self, guest_id: str, window: Interval, probes: str, bound_s: float) -> None:
+        detail = f"gaps in the {probes} of guest {guest_id} could hide {bound_s * 1000:.0f} ms"
+        self.findings.append(Finding(MISSING_EVIDENCE, window.start, detail, guest_id))
 
     def _list_long_stalls(
         self, guest_id: str, window: Interval, exempt: list[Interval]
@@ -200,7 +244,7 @@ class PauseAnalysis:
                 and not overlaps_any(exempt, sent, sent + limit_s)
             ):
                 yield delay_s, sent, "pings"
-        for period, _, sample in _list_periods(evidence.statuses):
+        for period, _, sample in list_status_periods(evidence.statuses):
             if (
                 sample.sampled
                 and sample.max_gap_s > limit_s
@@ -231,7 +275,7 @@ class PauseAnalysis:
                 - before.clock_s
                 - (after.work_count - before.work_count) * SAMPLING_INTERVAL_S,
             )
-            for period, before, after in _list_periods(statuses)
+            for period, before, after in list_status_periods(statuses)
             if after.sampled and period.overlaps(*window)
         ]
         if (
@@ -251,34 +295,3 @@ class PauseAnalysis:
                 detail = f"guest {guest_id} did {ratio:.0%} of its work in {WORK_WINDOW_S:g} s"
                 self.findings.append(Finding("G7", first.start, detail, guest_id))
                 return
-
-    def _check_probe_rate(self) -> None:
-        run = self._timeline.run
-        expected_s = max(run.scenario.probes.fast_interval_ms / 1000, SAMPLING_INTERVAL_S)
-        median_s = statistics.median(self.probe_intervals_s or [0])
-        if median_s > MAX_PROBE_INTERVAL_RATIO * expected_s:
-            detail = (
-                f"the median probe interval in a handoff was {median_s * 1000:.1f} ms,"
-                f" expected {expected_s * 1000:g} ms"
-            )
-            self.findings.append(Finding(MISSING_EVIDENCE, run.finished, detail))
-
-    def _check_network_coverage(self) -> None:
-        for maintenance in self._timeline.list_maintenances("network"):
-            window = maintenance.interval.widen(0.05)
-            required_count = (window.end - window.start) / SAMPLING_INTERVAL_S / 4
-            streams = (item.get_pings()[0] for item in self._timeline.evidence.values())
-            if self._timeline.evidence and not any(
-                bisect.bisect(times, window.end) - bisect.bisect(times, window.start)
-                >= required_count
-                for times in streams
-            ):
-                detail = f"no guest got fast probes while {maintenance.node} was in maintenance"
-                self.findings.append(Finding(MISSING_EVIDENCE, maintenance.start, detail))
-
-
-def _list_periods(
-    statuses: list[StatusSample],
-) -> Iterator[tuple[Interval, StatusSample, StatusSample]]:
-    for before, after in itertools.pairwise(statuses):
-        yield Interval(before.time, after.time), before, after

@@ -1,6 +1,7 @@
 """Derives switches and migrations from the process table, and intervals from the journal."""
 
 import dataclasses
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import Fault, History, Process, Run
+from hitless.lab.checker.history import Fault, History, Process, Run, StatusSample
 from hitless.lab.checker.limits import PROCESS_TIME_TOLERANCE_S
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Direction
@@ -36,6 +37,13 @@ def get_lifetime(process: Process) -> Interval:
 
 def get_fault_end(fault: Fault) -> float:
     return math.inf if fault.ended is None else fault.ended
+
+
+def list_status_periods(
+    statuses: list[StatusSample],
+) -> Iterator[tuple[Interval, StatusSample, StatusSample]]:
+    for before, after in itertools.pairwise(statuses):
+        yield Interval(before.time, after.time), before, after
 
 
 @dataclasses.dataclass

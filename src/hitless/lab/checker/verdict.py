@@ -89,7 +89,10 @@ def build_report(history: History) -> Report:
             for item in operations
         ],
         handoff_pause_ms=summarize_values(item * 1000 for item in pauses.handoff_pauses_s),
-        probe_interval_ms=summarize_values(item * 1000 for item in pauses.probe_intervals_s),
+        probe_interval_ms=summarize_values(
+            item * 1000 for item in pauses.coverage.ping_intervals_s
+        ),
+        probe_coverage=pauses.coverage.summarize_counts(),
         migration_pause_ms=summarize_values(item * 1000 for item in pauses.migration_pauses_s),
         host_maintenance_ms=summarize_values((m.end - m.start) * 1000 for m in maintenances),
         pings=guests.count_pings(timeline, faults),
