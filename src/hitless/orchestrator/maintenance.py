@@ -23,6 +23,7 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 
 CORDON_OWNER = "upgrade"
+_MAX_REACHABILITY_AGE_S = 1.0
 DRAIN_SCOPES: dict[Strategy, DrainScope] = {
     "partial_drain": "guests_without_handoff",
     "reboot": "all_guests",
@@ -93,9 +94,13 @@ class NodeMaintenance:
             await self._isolate(is_adopted=is_adopted)
             blockers = await self._check_reachable()
         else:
+            loop = asyncio.get_running_loop()
+            stale_at = loop.time() + _MAX_REACHABILITY_AGE_S
             _, blockers = await run_concurrently(
                 self._isolate(is_adopted=is_adopted), self._check_reachable()
             )
+            if not blockers and loop.time() > stale_at:  # The cordon may wait out a failover.
+                blockers = await self._check_reachable()
         if blockers:
             raise _AbandonedError(*blockers)
         if self._start.strategy == "reboot":

@@ -154,7 +154,8 @@ def configure_node(
     host_count = len(description.get_local_nodes("host"))
     boot = BootFile(
         node.name,
-        compute_serving_nice(node.role, host_count),
+        compute_serving_nice(host_count),
+        node.role == "control",
         select_cpus(node.role, host_count),
         clock.configure_clock(description, node),
         sysctls,

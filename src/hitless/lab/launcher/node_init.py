@@ -153,7 +153,7 @@ def _prioritize_sessions(nice: int, known_names: set[str]) -> set[str]:
     return names
 
 
-def _supervise_units(units: list[_Unit], nice: int) -> None:
+def _supervise_units(units: list[_Unit], nice: int, *, starts_sessions: bool) -> None:
     """Return when a reboot is requested."""
     signals, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
@@ -176,7 +176,7 @@ def _supervise_units(units: list[_Unit], nice: int) -> None:
             # Backs off, since hundreds of nodes that poll use much of a core.
             previous_names, known_names = known_names, _prioritize_sessions(nice, known_names)
             idle_s = min(idle_s * 2, _MAX_PRIORITY_INTERVAL_S)
-            if known_names - previous_names:
+            if starts_sessions or known_names - previous_names:
                 idle_s = _MIN_PRIORITY_INTERVAL_S
         timeout_s = min(idle_s, *(unit.deadline - time.monotonic() for unit in units))
         for descriptor in select.select([signals, *watched], [], [], max(0, timeout_s))[0]:
@@ -213,7 +213,7 @@ def main() -> None:
     _boot_node(boot, boot_id)
     _write_log(f"booted with boot_id={boot_id}")
     units = [_Unit(definition) for definition in boot["units"]]
-    _supervise_units(units, boot["nice"])
+    _supervise_units(units, boot["nice"], starts_sessions=boot["starts_sessions"])
     _write_log("rebooting")
     _stop_processes(units)
     os._exit(REBOOT_EXIT_CODE)

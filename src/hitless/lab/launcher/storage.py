@@ -1,5 +1,6 @@
 """The storage node's NBD servers, which stand in for the customer's SAN."""
 
+from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import list_nbd_ports
@@ -13,7 +14,9 @@ BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY)
 
 def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:
     """Each server has one thread for each connection, which keeps 9,000 within the PID limit."""
-    server = ("nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}")
+    server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
+    if description.scenario.guests.real_time:  # Or a disk read would wait for all of them.
+        server = ["chrt", "--rr", str(FORWARDER_PRIORITY), *server]
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
         'command=exec truncate -s $size "$disk"',

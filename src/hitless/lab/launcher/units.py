@@ -2,11 +2,11 @@
 
 import math
 import os
+import random
 
 import msgspec
 
 HIGHEST_PRIORITY_NICE = -10
-_REQUEST_PATH_NICE = -20
 _REQUEST_PATH_ROLES = ("control", "client")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
@@ -24,6 +24,7 @@ class Unit(msgspec.Struct, frozen=True):
 class BootFile(msgspec.Struct, frozen=True):
     name: str
     nice: int
+    starts_sessions: bool  # At any time, as PostgreSQL does for each connection.
     cpus: list[int]
     environment: dict[str, str]
     sysctls: dict[str, int]
@@ -35,14 +36,12 @@ def count_cpus() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def compute_serving_nice(role: str, local_host_count: int) -> int:
+def compute_serving_nice(local_host_count: int) -> int:
     """Return the nice value of the processes that have finished starting.
 
     In production, the successors that start on one node cannot take another's CPUs. Here a weight
     that grows with the hosts for each CPU (by 1.25 for each nice level) keeps it so.
     """
-    if role in _REQUEST_PATH_ROLES and is_partitioned(local_host_count):
-        return _REQUEST_PATH_NICE  # They share their CPUs with the network and storage nodes.
     weight = max(1, local_host_count * _SERVICES_PER_HOST / count_cpus())
     return max(HIGHEST_PRIORITY_NICE, -round(math.log(weight, 1.25)))
 
@@ -62,16 +61,13 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     if not is_partitioned(local_host_count):
         return cpus
     control_count = len(cpus) // 4
-    if role in _REQUEST_PATH_ROLES:
-        return cpus[-control_count:]
-    return cpus[:-control_count] if role == "host" else cpus
+    return cpus[-control_count:] if role in _REQUEST_PATH_ROLES else cpus[:-control_count]
 
 
 def select_guest_cpus(host_index: int, local_host_count: int) -> tuple[int, ...]:
     """Return a few CPUs for a host with real-time guests, so that a wake-up searches only those.
 
-    The sets overlap, so that the load of a busy one can move to its neighbours.
+    The sets are random, so that two busy hosts seldom share more than one or two.
     """
     cpus = select_cpus("host", local_host_count)
-    first = host_index % len(cpus)
-    return tuple(sorted({cpus[(first + offset) % len(cpus)] for offset in range(_GUEST_CPU_COUNT)}))
+    return tuple(sorted(random.Random(host_index).sample(cpus, min(_GUEST_CPU_COUNT, len(cpus)))))
