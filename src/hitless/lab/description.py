@@ -8,7 +8,8 @@ import msgspec
 from hitless.database.config import DatabaseConfig
 from hitless.lab.guest.protocol import Workload
 from hitless.lab.layout import PlannedGuest, PlannedHost
-from hitless.lab.scenario import Network, Scenario
+from hitless.lab.scenario import Scenario
+from hitless.lab.scenario_values import Network
 
 DESCRIPTION_FILE = "lab.json"
 PRIVATE_NETWORK = "172.20.0.0/16"

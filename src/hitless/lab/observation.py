@@ -31,7 +31,7 @@ from hitless.lab.probes.shard import ProbeSetting, ProbeShard
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import ObserverTasks, Worker
 from hitless.lab.report import FaultOutcome, Report
-from hitless.lab.scenario import DEFAULT_POOL
+from hitless.lab.scenario_values import DEFAULT_POOL
 from hitless.orchestrator.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
 

@@ -6,7 +6,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR
-from hitless.lab.scenario import Action, Fault, Scenario, ScenarioError, Target, Trigger
+from hitless.lab.faults.tables import Action, Fault, Target, Trigger
+from hitless.lab.scenario import Scenario, ScenarioError
 
 _AGENTS = ("compute_agent", "storage_agent", "network_agent")
 _SERVICES = ("api", "scheduler", "conductor", ORCHESTRATOR, "haproxy")

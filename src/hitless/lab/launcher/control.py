@@ -11,7 +11,7 @@ import msgspec
 
 from hitless.lab.description import LabError
 from hitless.lab.launcher.commands import open_descriptor
-from hitless.lab.scenario import Network
+from hitless.lab.scenario_values import Network
 
 LOCK_FILE = "supervisor.lock"  # Holds the supervisor's PID, and is locked while the lab exists.
 LOG_FILE = "supervisor.log"

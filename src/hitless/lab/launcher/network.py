@@ -13,7 +13,7 @@ from pathlib import Path
 from hitless.lab.description import FLOATING_NETWORK, LabDescription, LabNode
 from hitless.lab.launcher import topology
 from hitless.lab.launcher.commands import open_descriptor, run_program
-from hitless.lab.scenario import Network
+from hitless.lab.scenario_values import Network
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
 

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from hitless.lab.description import FIRST_NBD_PORT, LabDescription, LabNode, Role
 from hitless.lab.layout import Layout, PlannedHost
-from hitless.lab.scenario import Network, Scenario
+from hitless.lab.scenario import Scenario
+from hitless.lab.scenario_values import Network
 
 NETWORKS: dict[Network, ipaddress.IPv4Network] = {
     "management": ipaddress.IPv4Network("10.1.0.0/16"),

@@ -12,7 +12,7 @@ from hitless.lab.guests import build_rules
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.shard import ProbeShard
 from hitless.lab.probes.worker import ObserverTasks, Worker
-from hitless.lab.scenario import DEFAULT_POOL
+from hitless.lab.scenario_values import DEFAULT_POOL
 from hitless.rpc.tasks import wait_for_event
 
 INITIAL_BATCH_SIZE = 150

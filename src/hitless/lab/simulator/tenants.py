@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable
 
 from hitless.lab.layout import PlannedGuest
-from hitless.lab.scenario import DEFAULT_POOL
+from hitless.lab.scenario_values import DEFAULT_POOL
 from hitless.lab.simulator import timings
 from hitless.lab.simulator.ledger import SimulatedGuest
 from hitless.lab.simulator.world import World

@@ -1,0 +1,18 @@
+"""The value types and limits that the tables of a scenario share."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+MAX_HOST_COUNT = 10_000
+MAX_GUEST_COUNT = 250_000
+DEFAULT_POOL = "general"
+
+Count = Annotated[int, Meta(ge=0, le=MAX_GUEST_COUNT)]
+PositiveCount = Annotated[int, Meta(ge=1, le=MAX_GUEST_COUNT)]
+Mebibytes = Annotated[int, Meta(ge=1, le=1 << 26)]
+Ratio = Annotated[float, Meta(ge=0, le=1)]
+NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Release = Annotated[int, Meta(ge=1, le=3)]
+Network = Literal["management", "tenant", "migration", "storage", "public"]
