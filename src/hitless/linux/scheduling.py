@@ -56,17 +56,17 @@ def end_boost() -> None:
 def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
     """Change the threads of `pid` that have `old_policy`. Raises OSError."""
     parameter = _BOOST if new_policy == os.SCHED_RR else os.sched_param(0)
-    for thread_id in _list_threads(pid):
+    for thread_id in list_threads(pid):
         if os.sched_getscheduler(thread_id) & ~os.SCHED_RESET_ON_FORK == old_policy:
             os.sched_setscheduler(thread_id, new_policy, parameter)
 
 
 def set_cpus(pid: int, cpus: Collection[int]) -> None:
     """Set the affinity of every thread of `pid`. Raises OSError."""
-    for thread_id in _list_threads(pid):
+    for thread_id in list_threads(pid):
         with contextlib.suppress(ProcessLookupError):  # A thread may exit meanwhile.
             os.sched_setaffinity(thread_id, cpus)
 
 
-def _list_threads(pid: int) -> list[int]:
+def list_threads(pid: int) -> list[int]:
     return [int(name) for name in os.listdir(f"/proc/{pid}/task")]

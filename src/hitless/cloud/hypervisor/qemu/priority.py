@@ -5,6 +5,8 @@ import contextlib
 import os
 import signal
 
+from hitless.linux.scheduling import list_threads
+
 BOOST_DURATION_S = 0.25  # Bounds how long a busy guest can keep a core to itself.
 
 
@@ -27,6 +29,6 @@ def restore_process(pid: int, pidfd: int) -> None:
 def _set_policy(pid: int, pidfd: int, policy: int, priority: int) -> None:
     with contextlib.suppress(OSError):
         signal.pidfd_send_signal(pidfd, 0)  # Otherwise `pid` may belong to another process.
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
+        for thread_id in list_threads(pid):
             with contextlib.suppress(ProcessLookupError):
-                os.sched_setscheduler(int(thread_id), policy, os.sched_param(priority))
+                os.sched_setscheduler(thread_id, policy, os.sched_param(priority))
