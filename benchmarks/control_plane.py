@@ -14,18 +14,16 @@ import multiprocessing
 import random
 import ssl
 import statistics
-import tempfile
 import time
 import uuid
-from pathlib import Path
 
 import uvloop
 
+from benchmarks.database_setup import create_control_plane
 from hitless.cloud.store import desired_state, ledger, operations
 from hitless.compat.schema import BATCH_SEPARATOR
 from hitless.rpc.peer import split_address
-from tests.support.control_plane import ADMIN_TOKEN, ControlPlane
-from tests.support.postgres import PostgresServer
+from tests.support.control_plane import ADMIN_TOKEN
 
 HOST_COUNT = 400
 GUEST_COUNT = 9000
@@ -172,17 +170,9 @@ async def measure_control_plane(cloud):
 
 
 async def run_benchmark():
-    server = PostgresServer()
-    try:
-        server.initialize()
-        server.start()
-        with tempfile.TemporaryDirectory() as directory:
-            cloud = ControlPlane(server.create_database(), Path(directory))
-            await cloud.start()
-            await measure_control_plane(cloud)
-            await cloud.close()
-    finally:
-        server.remove()
+    async with create_control_plane() as cloud:
+        await cloud.start()
+        await measure_control_plane(cloud)
 
 
 if __name__ == "__main__":

@@ -12,13 +12,13 @@ import gc
 import multiprocessing
 import os
 import socket
-import tempfile
 import time
 import uuid
 from pathlib import Path
 
 import uvloop
 
+from benchmarks.database_setup import create_control_plane
 from hitless.cloud.conductor.service import Conductor
 from hitless.cloud.messages import WatchHost, WatchPorts
 from hitless.cloud.service import LISTENER_KEY
@@ -29,8 +29,6 @@ from hitless.protocol.supervised import configure_process
 from hitless.releases.build import get_initial_schema
 from hitless.releases.v1.messages import CODEC
 from hitless.rpc.tls import create_context
-from tests.support.control_plane import ControlPlane
-from tests.support.postgres import PostgresServer
 
 HOST_COUNT = 400
 MEMBER_PROCESS_COUNT = 4
@@ -181,20 +179,14 @@ async def measure_conductors(cloud, conductor_cpu_count):
 
 
 async def run_benchmark(conductor_cpu_count):
-    server = PostgresServer()
-    try:
-        server.initialize()
-        server.start()
-        with tempfile.TemporaryDirectory() as directory:
-            cloud = ControlPlane(server.create_database(), Path(directory))
-            async with cloud.database.transaction(timeout_s=30) as connection:
-                await connection.execute(get_initial_schema(1))
+    async with create_control_plane() as cloud:
+        async with cloud.database.transaction(timeout_s=30) as connection:
+            await connection.execute(get_initial_schema(1))
+        try:
             await measure_conductors(cloud, conductor_cpu_count)
-            await cloud.close()
-    finally:
-        for process in PROCESSES.active_children():
-            process.kill()
-        server.remove()
+        finally:
+            for process in PROCESSES.active_children():
+                process.kill()
 
 
 if __name__ == "__main__":
