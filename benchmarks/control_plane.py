@@ -23,7 +23,7 @@ from benchmarks.database_setup import create_control_plane
 from hitless.cloud.store import desired_state, ledger, operations
 from hitless.compat.schema import BATCH_SEPARATOR
 from hitless.rpc.peer import split_address
-from tests.support.control_plane import ADMIN_TOKEN
+from tests.support.control_plane import ADMIN_TOKEN, cordon_node, uncordon_node
 
 HOST_COUNT = 400
 GUEST_COUNT = 9000
@@ -148,7 +148,7 @@ async def measure_control_plane(cloud):
     await measure_requests(cloud, "mixed load", build_mixed_requests(servers, 15000))
 
     async def cordon_and_uncordon():
-        for operation in (operations.cordon, operations.uncordon):
+        for operation in (cordon_node, uncordon_node):
             await cloud.run_operation(operation, "host-1", "upgrade")
 
     for name, call in {

@@ -9,7 +9,7 @@ from hitless.cloud.api import access, draining, resources
 from hitless.cloud.store import operations
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
 from hitless.rpc.peer import split_address
-from tests.support.control_plane import get_tenant_token
+from tests.support.control_plane import cordon_node, get_tenant_token, uncordon_node
 from tests.support.waiting import wait_until
 
 
@@ -248,14 +248,14 @@ async def test_cordoned_control_node_is_drained_once_requests_stop(cloud, monkey
     async def has_health_status(expected):
         return (await cloud.client.get("/health")).status_code == expected
 
-    await cloud.run_operation(operations.cordon, node, "upgrade")
+    await cloud.run_operation(cordon_node, node, "upgrade")
     await wait_until(lambda: has_health_status(503))
     for _ in range(15):
         assert (await cloud.client.get("/v1/servers")).status_code == 200
         await asyncio.sleep(draining.QUIET_PERIOD_S / 10)
     assert not await cloud.run_operation(operations.is_drained, node)
     await wait_until(lambda: cloud.run_operation(operations.is_drained, node))
-    await cloud.run_operation(operations.uncordon, node, "upgrade")
+    await cloud.run_operation(uncordon_node, node, "upgrade")
     await wait_until(lambda: has_health_status(200))
 
 
@@ -268,7 +268,7 @@ async def test_requests_wait_only_for_a_planned_switchover(
     )
     if outage != "unplanned":
         await cloud.add_node("control-9", "control")
-        await cloud.run_operation(operations.cordon, "control-9", "upgrade")
+        await cloud.run_operation(cordon_node, "control-9", "upgrade")
     await asyncio.sleep(2 * draining.POLL_INTERVAL_S)
     assert (await cloud.client.get("/health")).status_code == 200
 

@@ -9,7 +9,7 @@ import pytest
 from hitless.cloud.messages import ReportPorts, ReportRoutes, WatchRoutes
 from hitless.cloud.store import operations
 from hitless.orchestrator.driver import Move
-from tests.support.control_plane import get_guests, report_guest
+from tests.support.control_plane import get_guests, report_guest, uncordon_node
 
 MIGRATION_COUNT = 10
 VIOLATIONS_SQL = """
@@ -76,7 +76,7 @@ class Actors:
         ]
         if await run_operation(operations.reserve, moves, cordon=source, owner="test") and moves:
             await run_operation(operations.start_migration, moves[0].migration_id, 1, 0)
-        await run_operation(operations.uncordon, source, "test", preferred=True)
+        await run_operation(uncordon_node, source, "test", preferred=True)
         await run_operation(operations.set_preferred, [destination])
 
     async def check_ledger(self):

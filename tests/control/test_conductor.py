@@ -17,7 +17,7 @@ from hitless.cloud.messages import (
 from hitless.cloud.store import operations, probes
 from hitless.cloud.store.ledger import change_ledger
 from hitless.rpc.peer import RemoteError
-from tests.support.control_plane import get_guests, report_guest
+from tests.support.control_plane import cordon_node, get_guests, report_guest, uncordon_node
 
 
 async def test_guest_lifecycle_releases_everything(cloud):
@@ -140,13 +140,13 @@ async def test_network_node_is_drained_once_it_confirms(cloud):
 
     routes = await network.call(WatchRoutes(-1))
     await network.call(ReportRoutes(routes.revision))
-    await cloud.run_operation(operations.cordon, "network-0", "upgrade")
+    await cloud.run_operation(cordon_node, "network-0", "upgrade")
     routes = await network.call(WatchRoutes(routes.revision))
     assert routes.draining
     assert not await cloud.run_operation(operations.is_drained, "network-0")
     await network.call(ReportRoutes(routes.revision))
     assert await cloud.run_operation(operations.is_drained, "network-0")
-    await cloud.run_operation(operations.uncordon, "network-0", "upgrade")
+    await cloud.run_operation(uncordon_node, "network-0", "upgrade")
     assert not (await network.call(WatchRoutes(routes.revision))).draining
 
     await cloud.run_operation(operations.remove_host, "network-0", powered_off=False)

@@ -12,7 +12,7 @@ from hitless.cloud.messages import (
 from hitless.cloud.store import operations
 from hitless.cloud.store.migrations import MigrationRow
 from hitless.orchestrator.driver import Move
-from tests.support.control_plane import get_guests, report_guest
+from tests.support.control_plane import cordon_node, get_guests, report_guest
 
 
 class Fleet:
@@ -117,12 +117,12 @@ async def test_rules_are_not_applied_while_an_outdated_source_forwards(cloud, fl
 @pytest.mark.parametrize("remedy", ["drain", "remove"])
 async def test_silent_network_node_blocks_completion_unless_it_cannot_forward(cloud, fleet, remedy):
     if remedy == "drain":
-        await cloud.run_operation(operations.cordon, "network", "upgrade")
+        await cloud.run_operation(cordon_node, "network", "upgrade")
         await fleet.confirm_routes()
     await fleet.begin_copy()
     await fleet.report(fleet.source, "switched")
     if remedy == "remove":
-        await cloud.run_operation(operations.cordon, "network", "upgrade")  # Never applied.
+        await cloud.run_operation(cordon_node, "network", "upgrade")  # Never applied.
         await fleet.report(fleet.source, "switched")
         assert await fleet.get_phase() == "switched"
         await cloud.run_operation(operations.remove_host, "network", powered_off=True)

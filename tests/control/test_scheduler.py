@@ -3,7 +3,7 @@ import collections
 
 from hitless.cloud.scheduler import Scheduler
 from hitless.cloud.store import operations, scheduling
-from tests.support.control_plane import get_guests
+from tests.support.control_plane import cordon_node, get_guests, uncordon_node
 from tests.support.waiting import wait_until
 
 
@@ -50,11 +50,11 @@ async def test_placement_follows_pool_preference_and_cordon(cloud):
     await cloud.run_operation(operations.set_preferred, ["upgraded"])
     assert await place_server(cloud) == "upgraded"
     for owner in ("upgrade", "operator", "operator"):
-        await cloud.run_operation(operations.cordon, "upgraded", owner)
-    await cloud.run_operation(operations.uncordon, "upgraded", "upgrade")
+        await cloud.run_operation(cordon_node, "upgraded", owner)
+    await cloud.run_operation(uncordon_node, "upgraded", "upgrade")
     assert await place_server(cloud) == "small"
     assert await place_server(cloud, host="upgraded") is None
-    await cloud.run_operation(operations.uncordon, "upgraded", "operator", preferred=False)
+    await cloud.run_operation(uncordon_node, "upgraded", "operator", preferred=False)
     assert await place_server(cloud) == "small"
 
 
@@ -62,7 +62,7 @@ async def test_placement_waits_for_an_uncommitted_cordon(cloud):
     await cloud.add_node("host-0")
     server = await cloud.create_server()
     async with cloud.database.transaction() as connection:
-        await operations.cordon(connection, "host-0", "upgrade")
+        await cordon_node(connection, "host-0", "upgrade")
         scheduler = asyncio.create_task(cloud.schedule_guests())
         await wait_until(lambda: cloud.database.fetch("SELECT FROM pg_locks WHERE NOT granted"))
     await scheduler

@@ -18,6 +18,7 @@ from hitless.cloud.messages import (
 )
 from hitless.cloud.scheduler import schedule_guests
 from hitless.cloud.service import LISTENER_KEY
+from hitless.cloud.store import operations
 from hitless.compat.link import ConductorLink
 from hitless.compat.membership import NodeDescription, Registration
 from hitless.database.client import Database
@@ -41,6 +42,14 @@ def get_tenant_token(tenant):
 class MemoryDescriptorStore(dict):
     def store(self, key, metadata, descriptors):
         self[key] = StoredEntry(metadata, descriptors)
+
+
+async def cordon_node(connection, node, owner):
+    await connection.execute(operations.CORDON_AND_DESCRIBE_SQL, [node], None, owner)
+
+
+async def uncordon_node(connection, node, owner, *, preferred=None):
+    await connection.execute(operations.SET_CORDON_SQL, node, owner, False, preferred)
 
 
 class ControlPlane:

@@ -62,16 +62,6 @@ WITH released AS (
 SELECT id FROM released"""
 
 
-async def cordon(connection: Connection, node: str, owner: str) -> None:
-    await connection.execute(SET_CORDON_SQL, node, owner, True, None)
-
-
-async def uncordon(
-    connection: Connection, node: str, owner: str, *, preferred: bool | None = None
-) -> None:
-    await connection.execute(SET_CORDON_SQL, node, owner, False, preferred)
-
-
 def decode_cordoned_host(content: str, owner: str) -> Host | None:
     """Return the host after CORDON_AND_DESCRIBE_SQL, or None unless only that has changed it."""
     revision, host = msgspec.json.decode(content, type=tuple[int | None, Host | None])
