@@ -90,3 +90,20 @@ With those changes, seven small scenarios ran once each on 8 cores. Two were inv
 network sample lacked a peer for 14 to 96 ms. Their probers had just been deleted by the scenario's churn, or
 they had just become old enough for one. The rule now allows 150 ms for an assignment, and with it none of
 the seven histories lacks any probe.
+
+## The work counter
+
+A stall completed the current 10 ms interval, so a guest that was stopped for 56% of the time still passed
+G7's 50%. Now only the sleep that the guest had intended counts, up to that interval's end. The table has a
+guest that wakes every millisecond, stopped once in each 50 ms for 1.5 s, one run each.
+
+| Time running | Counted on `4933e49`'s rule | Before this change | Now |
+|---|---|---|---|
+| 60% | 78% | 61% | 60% |
+| 48% | 66% | 59% | 48% |
+| 44% | 62% | 59% | 44% |
+| 36% | 54% | 39% | 36% |
+| 28% | 46% | 39% | 29% |
+
+`test_mostly_stopped_guest_counts_under_half_of_its_work` has the rows of 44% and 36%. An idle guest can
+still be credited up to one interval for each stall, since it would have slept through that time anyway.

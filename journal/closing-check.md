@@ -77,8 +77,8 @@ A separate script, which uses none of the checks, compared the record with the s
 - **F2. G7's work counter had become less strict** in `337aaa7`. It credited the running time and a whole
   interval for each stall, so a guest that ran 38% of the time passed the limit of 50%. Fixed in
   `2da628e`. The table has a busy guest that was stopped once in each 50 ms, as the throttle does, for
-  1.5 s each. The counter still overstates by up to one interval for each stall, as it always did. No
-  test covers this.
+  1.5 s each. The counter still overstates by up to one interval for each stall, as it always did. That
+  was [fixed and tested later](checker.md#the-work-counter).
 
   | Time running | Counted on `07eaedc` | On `4933e49` | With the fix |
   |---|---|---|---|

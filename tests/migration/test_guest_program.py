@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 
 import pytest
 
@@ -38,6 +39,31 @@ async def test_stopped_guest_reports_the_gap(cluster):
     await asyncio.sleep(0.3)
     os.kill(pid, signal.SIGCONT)
     assert (await connection.get_status()).max_gap_ns > 0.25e9
+
+
+def throttle_process(pid, running_ratio, period_count):
+    """Stop `pid` once in each 50 ms. A late stop lengthens its whole period."""
+    for _ in range(period_count):
+        continued_at = time.monotonic()
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.05 * running_ratio)
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep((time.monotonic() - continued_at) * (1 / running_ratio - 1))
+    os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("running_ratio", [0.36, 0.44])
+async def test_mostly_stopped_guest_counts_under_half_of_its_work(cluster, running_ratio):
+    workload = Workload(dirty_mib_per_s=128, working_set_ratio=0.5)  # Wakes every millisecond.
+    connection, pid = await start_guest(cluster, workload)
+    await connection.call(Operation.SET_SAMPLING, 10_000)
+    before = await connection.get_status()
+
+    await asyncio.to_thread(throttle_process, pid, running_ratio, 30)
+
+    after = await connection.get_status()
+    ratio = (after.work_count - before.work_count) * 1e7 / (after.clock_ns - before.clock_ns)
+    assert 0 < ratio < 0.5
 
 
 async def test_disk_error_is_reported(cluster):

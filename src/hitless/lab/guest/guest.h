@@ -81,6 +81,7 @@ struct state {
 };
 
 extern struct state *state;
+extern uint64_t wake_due_ns; /* When the event loop next has work of its own. */
 extern bool standalone;
 
 /* main.c */

@@ -16,6 +16,7 @@
 
 struct state *state;
 bool standalone;
+uint64_t wake_due_ns;
 static const char *user_data = "";
 static bool was_timer_last; /* Whether the timer caused the latest wake-up. */
 
@@ -97,7 +98,7 @@ static void set_timer(uint64_t now_ns, uint64_t due_ns) {
 static _Noreturn void run_event_loop(void) {
     for (;;) {
         if (park_requested && !is_disk_busy()) park();
-        uint64_t due_ns = run_background_work();
+        uint64_t due_ns = wake_due_ns = run_background_work();
         if (!park_requested) start_disk_request();
         uint64_t now_ns = get_clock_ns();
         if (due_ns > now_ns) set_timer(now_ns, due_ns);

@@ -21,9 +21,14 @@ void sample_clock(uint64_t now_ns) {
     uint64_t interval_ns = state->sampling_interval_ns, gap_ns = now_ns - state->sampled_ns;
     if (!interval_ns) return;
     struct status *status = &state->status;
-    /* A stall counts as one interval, which includes the incomplete one before it. */
-    if (gap_ns > interval_ns + STALL_THRESHOLD_NS) state->work_credit_ns = 0;
-    state->work_credit_ns += gap_ns < interval_ns ? gap_ns : interval_ns;
+    uint64_t credit_ns = gap_ns < interval_ns ? gap_ns : interval_ns;
+    if (gap_ns > interval_ns + STALL_THRESHOLD_NS) {
+        /* Of a stall, only the intended sleep counts, and it at most completes the interval. */
+        uint64_t sleep_ns = wake_due_ns > state->sampled_ns ? wake_due_ns - state->sampled_ns : 0;
+        credit_ns = state->work_credit_ns < interval_ns ? interval_ns - state->work_credit_ns : 0;
+        if (sleep_ns < credit_ns) credit_ns = sleep_ns;
+    }
+    state->work_credit_ns += credit_ns;
     status->work_count += state->work_credit_ns / interval_ns;
     state->work_credit_ns %= interval_ns;
     if (gap_ns > status->max_gap_ns) status->max_gap_ns = gap_ns;
