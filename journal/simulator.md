@@ -56,3 +56,17 @@ steps.
 
 The latest runs are in `docs/simulator.md`. `example.toml` was added as a third small scenario after
 the 40-host ones had missed the goal, so "three within 15%" holds only up to 16 hosts.
+
+## Not modelling `has_switched`
+
+A real migration yields most of its bandwidth at its switchover, and a simulated one 0.12 s later, when it
+ends. Reporting the switchover in the simulator changed the simulated makespans of seed 12 as below, which is
+less than the calibration's error, so it was not kept. `tests/orchestrator/drain/test_admission.py` covers
+the planner's use of the field; the crash schedules do not.
+
+| Scenario | Without | With |
+|---|---|---|
+| `drain-serial.toml` | 39.9 s | 39.0 s |
+| `drain-mixed.toml` | 42.1 s | 41.6 s |
+| `drain.toml` | 99.2 s | 100.8 s |
+| `morrow-drain.toml` | 23,198 s | 23,146 s |
