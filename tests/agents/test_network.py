@@ -248,6 +248,36 @@ def test_query_detects_damage_and_audit_repairs_it(overlay, damage, monkeypatch)
     assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT)
 
 
+@pytest.mark.parametrize(
+    "damage",
+    [
+        "delete element {map} {{ 100.64.0.2 }}",
+        "delete element {map} {{ 100.64.0.2 }}; add element {map} {{ 100.64.0.2 : 10.128.0.9 }}",
+        "add element {map} {{ 100.64.9.9 : 10.128.9.9 }}",
+        "add element {map} {{ * : 10.128.0.2 }}",
+        "flush map {map}",
+        "flush ruleset",
+    ],
+)
+def test_network_node_detects_and_repairs_a_damaged_map(overlay, damage, monkeypatch):
+    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
+    monkeypatch.setattr(gateway_agent.GatewayNetworkAgent, "audit_delay_s", 0.1)
+    gateway = overlay.gateways[0]
+    gateway.switch_agent(gateway.prepare_agent(1))
+    block_until(lambda: len(gateway.list_generations()) == 1)
+    # Another table's object of the same name must not count.
+    name = f"{gateway.list_generations()[0]}inbound"
+    gateway.execute("nft", f"add table inet other; add set inet other {name} {{ type mark; }}")
+    assert gateway.query_problems() == ()
+
+    gateway.execute("nft", damage.format(map=f"inet hitless {name}"))
+    assert gateway.query_problems() != ()
+    overlay.update_routes()
+    block_until(lambda: gateway.query_problems() == ())
+    overlay.route_through(11)
+    assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
+
+
 def test_network_node_switches_9000_guests(overlay):
     gateway = overlay.gateways[0]
     suffixes = [f"{index // 256}.{index % 256}" for index in range(256, 9256)]

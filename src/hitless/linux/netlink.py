@@ -1,4 +1,4 @@
-"""A blocking rtnetlink client. A socket stays in the network namespace that it was opened in."""
+"""A blocking netlink client. A socket stays in the network namespace that it was opened in."""
 
 import os
 import socket
@@ -70,8 +70,8 @@ def parse_attributes(content: bytes, offset: int = 0) -> dict[int, bytes]:
 
 
 class Netlink:
-    def __init__(self) -> None:
-        self.socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)
+    def __init__(self, protocol: int = socket.NETLINK_ROUTE) -> None:
+        self.socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, protocol)
         self.socket.setsockopt(_SOL_NETLINK, _NETLINK_CAP_ACK, 1)
 
     def __enter__(self) -> "Netlink":

@@ -52,7 +52,7 @@ def _is_local_address(address: str) -> bool:
 
 class GatewayNetworkAgent(NetworkAgent):
     own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
-    # Reading back 9,000 guests blocks route changes for about 0.2 s. The audit also deletes the
+    # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
     # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
     audit_delay_s = 3.0
 

@@ -13,7 +13,9 @@ import socket
 from collections.abc import Callable
 
 from hitless.cloud.network.ruleset import (
+    ADDRESS_MAP_TYPE,
     TABLE,
+    TABLE_NAME,
     Ruleset,
     build_commands,
     find_differences,
@@ -81,7 +83,7 @@ class Generation:
         commit_count = self._nftables.get_commit_count()
         if commit_count == self._verified_commit_count:
             return
-        installed = parse_ruleset(self._nftables.list_objects(f"table {TABLE}"))
+        installed = self._read_table()
         differences = list(find_differences(installed, self._loaded))
         if self.active:
             differences += find_differences(installed, self._base)
@@ -103,6 +105,16 @@ class Generation:
         self.verify()
         for prefix in list(filter(_is_abandoned, self._others)):
             self._commit_without_rule_change(build_commands(self._others.pop(prefix), Ruleset()))
+
+    def _read_table(self) -> Ruleset:
+        """A network node's maps are large, so it reads only its own, and without libnftables."""
+        if {item.data_type for item in self._loaded.sets.values()} != {ADDRESS_MAP_TYPE}:
+            return parse_ruleset(self._nftables.list_objects(f"table {TABLE}"))
+        installed = parse_ruleset(self._nftables.list_without_elements(TABLE_NAME))
+        for name in installed.sets.keys() & self._loaded.sets.keys():
+            elements = map(" : ".join, self._nftables.read_address_map(TABLE_NAME, name))
+            installed.add_set(name, installed.sets[name].data_type, elements)
+        return installed
 
     def _commit_without_rule_change(self, commands: list[str]) -> None:
         self._nftables.commit(commands)

@@ -5,7 +5,9 @@ import hashlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-TABLE = "inet hitless"
+TABLE_NAME = "hitless"
+TABLE = f"inet {TABLE_NAME}"
+ADDRESS_MAP_TYPE = "ipv4_addr : ipv4_addr"
 
 
 class Hook(NamedTuple):

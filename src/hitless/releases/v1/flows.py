@@ -12,7 +12,7 @@ from hitless.cloud.network.layout import (
     format_rule,
     get_valid_rules,
 )
-from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, Ruleset
 
 
 def build_filter(prefix: str, ports: Collection[Port]) -> Ruleset:
@@ -35,8 +35,8 @@ def build_translation(prefix: str, config: NetworkConfig, addresses: dict[str, s
     ruleset = Ruleset()
     outbound = (f"{private} : {floating}" for private, floating in addresses.items())
     inbound = (f"{floating} : {private}" for private, floating in addresses.items())
-    ruleset.add_set(f"{prefix}outbound", "ipv4_addr : ipv4_addr", outbound)
-    ruleset.add_set(f"{prefix}inbound", "ipv4_addr : ipv4_addr", inbound)
+    ruleset.add_set(f"{prefix}outbound", ADDRESS_MAP_TYPE, outbound)
+    ruleset.add_set(f"{prefix}inbound", ADDRESS_MAP_TYPE, inbound)
     ruleset.add_chain(
         prefix + ENTRY_CHAIN,
         f"iifname {OVERLAY} ip daddr != {config.private_network}"

@@ -12,7 +12,7 @@ from hitless.cloud.network.layout import (
     format_rule,
     get_valid_rules,
 )
-from hitless.cloud.network.ruleset import Ruleset, compute_digest
+from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, Ruleset, compute_digest
 
 
 def add_policy_chain(ruleset: Ruleset, prefix: str, rules: Iterable[SecurityRule]) -> str:
@@ -42,7 +42,7 @@ def build_translation(prefix: str, config: NetworkConfig, addresses: dict[str, s
     ruleset = Ruleset()
     pairs = [f"{private} : {floating}" for private, floating in addresses.items()]
     pairs += [f"{floating} : {private}" for private, floating in addresses.items()]
-    ruleset.add_set(f"{prefix}aliases", "ipv4_addr : ipv4_addr", pairs)
+    ruleset.add_set(f"{prefix}aliases", ADDRESS_MAP_TYPE, pairs)
     ruleset.add_chain(
         prefix + ENTRY_CHAIN,
         f"ip daddr {config.private_network} accept",

@@ -13,7 +13,7 @@ from hitless.cloud.network.layout import (
     build_common_filter,
     get_valid_rules,
 )
-from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, Ruleset
 from hitless.releases.v2.flows import add_policy_chain
 
 _PROTOCOL_NUMBERS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
@@ -50,8 +50,8 @@ def build_translation(prefix: str, config: NetworkConfig, addresses: dict[str, s
     ruleset = Ruleset()
     sources = (f"{private} : {floating}" for private, floating in addresses.items())
     destinations = (f"{floating} : {private}" for private, floating in addresses.items())
-    ruleset.add_set(f"{prefix}sources", "ipv4_addr : ipv4_addr", sources)
-    ruleset.add_set(f"{prefix}destinations", "ipv4_addr : ipv4_addr", destinations)
+    ruleset.add_set(f"{prefix}sources", ADDRESS_MAP_TYPE, sources)
+    ruleset.add_set(f"{prefix}destinations", ADDRESS_MAP_TYPE, destinations)
     ruleset.add_chain(f"{prefix}to_guest", f"ip daddr set ip daddr map @{prefix}destinations")
     ruleset.add_chain(
         f"{prefix}from_guest",
