@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import random
 import ssl
 
 import pytest
@@ -16,6 +17,7 @@ from tests.support.waiting import wait_until
 class ScriptedServer:
     def __init__(self, name):
         self.name = name
+        self._generator = random.Random(name)
         self.is_leader = False
         self.command_count = 0
         self.command_result = asyncio.Future()  # Whether the running command succeeds.
@@ -31,6 +33,8 @@ class ScriptedServer:
                 reply = {"name": self.name, "url": "", "epoch": 1}
                 if not succeeds:
                     reply = {"code": "not_leader", "message": f"the state of {self.name}"}
+                for _ in range(self._generator.randrange(8)):  # Varies the order of the replies.
+                    await asyncio.sleep(0)
                 body = json.dumps(reply)
                 head = f"HTTP/1.1 {200 if succeeds else 503} X\r\nContent-Length: {len(body)}"
                 writer.write(f"{head}\r\n\r\n{body}".encode())

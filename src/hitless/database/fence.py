@@ -13,6 +13,7 @@ import contextlib
 import shlex
 import ssl
 import sys
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -106,6 +107,16 @@ async def wait_for_fence(
         await asyncio.gather(*votes, return_exceptions=True)
 
 
+def _read_state(store: ClusterStore) -> ClusterState:
+    """Retries, because a refusal excludes this member from elections for the lease's duration."""
+    deadline = time.monotonic() + FENCE_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(ConnectionError):
+            return store.read_state()
+        time.sleep(_RECONNECT_INTERVAL_S)
+    return store.read_state()
+
+
 def _create_connector(user: Superuser) -> Connect:
     context = ssl.create_default_context(cafile=user.sslrootcert)
     return lambda address: asyncpg.connect(
@@ -119,7 +130,7 @@ def main() -> None:
     config = load_patroni_config(sys.argv[1])
     connect = _create_connector(config.postgresql.authentication.superuser)
     try:
-        state = ClusterStore(config).read_state()
+        state = _read_state(ClusterStore(config))
         state.addresses[config.name] = config.postgresql.connect_address
         asyncio.run(wait_for_fence(state, config.name, connect))
     except (ConnectionError, FenceError) as error:

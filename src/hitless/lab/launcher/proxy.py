@@ -59,7 +59,7 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
         "option idle-close-on-response",
         "option httpchk GET /health",
         f"http-after-response set-header Connection close if {is_drained}",
-        "timeout queue 2s",  # Outlasts a planned switchover (journal/switchover.md).
+        "timeout queue 2300ms",  # Outlasts a planned switchover (journal/switchover.md).
         f"fullconn {_FULL_LOAD_REQUEST_COUNT}",
         "retry-on conn-failure",
         "http-reuse always",
