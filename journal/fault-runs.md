@@ -206,7 +206,7 @@ C7, U1 and the late start of A2's 60 s have since been undone (C9).
   60 such jumps at 400 requests/s, two of them failed three requests with `outcome_unknown`, within 5 ms;
   on `07eaedc`, three failed six. The explanation that fits: HAProxy 2.6 derives its timers from the wall
   clock, and misses a jump that comes while it is busy, so they all expire. It is not fixed, and the
-  checker still reports it.
+  checker still reports it. It was [fixed later](clock-steps.md).
 
 ## On ten machines
 
