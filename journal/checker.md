@@ -89,7 +89,16 @@ In `crash.toml`, which had passed, 25 of 51 lacked a peer's pings.
 With those changes, seven small scenarios ran once each on 8 cores. Two were invalid, as 2 and 3 guests of the
 network sample lacked a peer for 14 to 96 ms. Their probers had just been deleted by the scenario's churn, or
 they had just become old enough for one. The rule now allows 150 ms for an assignment, and with it none of
-the seven histories lacks any probe.
+the seven histories lacks any probe. A prober's pause in its own migration or QEMU handoff was then excluded
+too: the promises permit it, and it would otherwise decide the rate of a short period.
+
+**Cost: two cores no longer give enough evidence.** `tests/lab/test_runs.py` passes on 8 cores. On two, in one
+run of each variant, 3 of its 5 tests passed:
+
+| Probe shards | The other two tests |
+|---|---|
+| Normal priority, as now | Both invalid. About 30% of the network sample had pings less often than every 30 ms, for a declared 20 ms |
+| Real-time priority (not kept) | Pings were punctual. One failed G4 with 348 ms; in the other a host's fast probes began up to 700 ms late |
 
 ## The work counter
 

@@ -98,7 +98,7 @@ evidence.
 | Change | Finding |
 |---|---|
 | A host's probes share a phase | **Less sensitive**, and within G5: each guest still gets 1 Hz. A host's short outage outside maintenance can go unseen, as `docs/checker.md` says |
-| Hosts ahead get pings every 50 ms, not 10 ms | **Less strict** when an announcement is late. A gap that could hide 200 ms still makes the run invalid, but the rate is judged by the median, so up to half of the handoffs may be below 100 Hz. Nothing requires clock samples or another guest's pings in a handoff |
+| Hosts ahead get pings every 50 ms, not 10 ms | **Less strict** when an announcement is late. A gap that could hide 200 ms still makes the run invalid, but the rate is judged by the median, so up to half of the handoffs may be below 100 Hz. Nothing requires clock samples or another guest's pings in a handoff. Both were [changed later](checker.md#requiring-each-kind-of-probe) |
 | Fast probes end with the maintenance, not 100 ms later | Within G4 and G5 |
 | The network sample is whole hosts | **Less sensitive**, and within G5: 100 guests, but on about 5 hosts instead of about 90. Another host that is late to leave a draining network node is seen only at 1 Hz. Pings within a host do pass a network node |
 | Pings serve as clock samples | As strict for gaps, since the timer still fires without a ping. Not so for work (F2) |
@@ -131,4 +131,4 @@ lost write, and none was found. These remain; only the first was reproduced.
 On structure: `boost_for_switch` is scheduling, and lives in `protocol/supervised.py`. The four real-time
 levels are defined in three modules, each with its own system call. `ServiceProcess` has `stop`, `halt`,
 `kill` and `send_kill`, whose names do not say which waits for the exit. `lab/scenario.py` (483 lines) and
-`database/client.py` (412) are over 400 lines.
+`database/client.py` (412) are over 400 lines. The former was split later.

@@ -53,6 +53,11 @@ def hide_pause_before_slow_ping(history):
     remove_pings(history, 15.095, 15.175)
 
 
+def hide_pause_behind_one_skipped_ping(history):
+    pause_guest(history, 15.1, 0.205)
+    remove_pings(history, 15.095, 15.105)
+
+
 def hide_pause_in_two_gaps(history):
     remove_pings(history, 15.1, 15.22)
     remove_pings(history, 15.5, 15.62)
@@ -87,6 +92,7 @@ def test_intact_history_lacks_no_probe():
     ("text", "defect"),
     [
         ("pings of guest a could hide 250 ms", hide_pause_before_slow_ping),
+        ("pings of guest a could hide 215 ms", hide_pause_behind_one_skipped_ping),
         ("pings of guest a could hide 242 ms", hide_pause_in_two_gaps),
         ("pings of guest b could hide 610 ms", hide_pause_in_migration),
         (
@@ -157,6 +163,19 @@ def test_guest_whose_prober_is_deleted_needs_another_within_150_ms(deleted_at, i
     coverage = build_report(history).probe_coverage
 
     assert coverage.get("handoff_peer_pings") == (Coverage(1, 1) if is_expected else None)
+
+
+@pytest.mark.parametrize(("replaced_at", "missing_count"), [(15.3, 0), (26, 1)])
+def test_prober_need_not_send_while_its_own_process_is_replaced(replaced_at, missing_count):
+    history = create_history()
+    history.processes[-2].exited, history.processes[-1].started = replaced_at, replaced_at - 0.1
+    edit_statuses(history, "b", 15, 15.5, max_gap_s=0.19)
+    for sample in get_evidence(history, "b").statuses[30:]:
+        sample.peer_sent_count -= 19
+
+    coverage = build_report(history).probe_coverage
+
+    assert coverage["handoff_peer_pings"].missing_count == missing_count
 
 
 def test_network_maintenance_requires_the_probes_of_its_whole_sample():

@@ -17,7 +17,7 @@ from hitless.lab.checker.limits import (
     PING_TIMEOUT_S,
     SAMPLING_INTERVAL_S,
 )
-from hitless.lab.checker.timeline import Interval, Timeline, list_status_periods
+from hitless.lab.checker.timeline import Interval, Timeline, get_lifetime, list_status_periods
 from hitless.lab.report import Coverage
 
 NEW_GUEST_GRACE_S = 0.5  # Fast probes of a new guest start within this time of its first reply.
@@ -110,9 +110,14 @@ class ProbeCoverage:
 
     def _add_peer_periods(self, prober: GuestEvidence) -> None:
         """A sample follows each change of peer, so a period's peer is that of its first sample."""
+        chain = self._timeline.guest_chains.get(prober.guest_id, [])
+        replacement_times = [get_lifetime(item).end for item in chain[:-1]]
         for period, before, after in list_status_periods(prober.statuses):
+            duration_s = after.clock_s - before.clock_s
+            if any(map(period.widen(self._timeline.tolerance_s).contains, replacement_times)):
+                duration_s -= after.max_gap_s  # Its own pause, which G4 or G7 permits and limits.
             sent_count = after.peer_sent_count - before.peer_sent_count
-            mean_interval_s = (after.clock_s - before.clock_s) / (sent_count + 1)
+            mean_interval_s = duration_s / (sent_count + 1)
             if before.peer_id and mean_interval_s <= self.max_interval_s:
                 self._peer_periods[before.peer_id].append(period)
                 if period.contains(prober.stopped_at):
