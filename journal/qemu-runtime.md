@@ -138,3 +138,46 @@ On 8 cores, one run of `c492171` with 16 guests still failed G4: 112 ms at the m
 With the source of `de7a29e`, two passed and one was invalid: its probes came every 19.7 ms instead of
 every 10, probably behind the real-time QEMU processes. No ping was lost. The handoff medians were 74, 64
 and 56 ms, and the maxima 109, 117 and 114 ms.
+
+## The pause by phase
+
+One guest on four cores of an 8-core machine, pinged every 2 ms, with another lab on two other cores. The times
+come from QEMU's trace events (`-msg timestamp=on -trace vm_state_notify` and others), and are medians of 12
+handoffs. Without tracing, two such series had medians of 51 and 54 ms.
+
+| From the stop until | Time | Spent on |
+|---|---|---|
+| Saving starts | 0.2 ms | Stopping the virtual CPU, flushing the disk |
+| The state is saved | 3.5 ms | The devices' state; loading overlaps it from 1.2 ms |
+| The state is loaded | 7.1 ms | Of that, about 1.3 ms for virtio-net and 0.8 ms for the power management device |
+| The guest runs | 8.4 ms | The hypervisor's exchange of the processes, and `cont` |
+| The first ping is answered | 49.9 ms | Translating about 4,000 blocks, at 10 µs each |
+
+In one handoff without KASLR, the 3,403 blocks before the reply were all distinct, and belonged to about 400
+kernel functions, none with over 60. By their order, about 1,400 served a timer tick, kernel threads and GRO.
+The other 2,000 receive a datagram, wake the guest program and send the reply.
+
+**The floor is about 29 ms**: the stop, and those 2,000 blocks, if the guest did nothing else first. With no stop
+at all, an unmodified guest would still need 41 ms. Only the 8.4 ms would remain under KVM, which is not
+measured. So the goal of 25 ms cannot be met under emulation, and the product was not changed.
+
+| Tried | Result |
+|---|---|
+| `suppress-vmdesc=on` | 49.7 ms, with a range of 33 to 63 ms: within the noise |
+| That, and no HPET, SMM, USB, VMware port, i8042 or legacy virtio | The guest runs after 7.8 instead of 8.4 ms; the pause is 49.0 instead of 49.4 ms. Not worth a different machine |
+| `-overcommit mem-lock=on`, against the page faults that take 11% | Not measured: the machine does not permit a higher `RLIMIT_MEMLOCK` |
+
+### `scenarios/qemu.toml` on 8 cores, again
+
+One run each. No ping was lost. With 16 guests the machine had under 5% idle time and 20 to 50 runnable tasks
+during the switches, and the guests were too slow to ping each other at 100 Hz.
+
+| Guests | Probe shards | Handoff: median, maximum | Probe interval: median, maximum | Result |
+|---|---|---|---|---|
+| 16 | Normal priority | 110, 473 ms | 10.0, 12.2 ms | G4 |
+| 16 | Real-time | 145, 764 ms | 9.9, 11.6 ms | G4 |
+| 4 | Normal priority | 61, 104 ms | 10.0, 13.0 ms | Pass |
+| 4 | Real-time | 63, 111 ms | 10.0, 12.6 ms | Pass |
+
+The earlier interval of 19.7 ms did not recur, although the shards were below QEMU's real-time threads. Its
+cause is not established.
