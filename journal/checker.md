@@ -77,8 +77,8 @@ its execution and of the relay. They do not bound a stall of its disk, so reads 
 | 1% however the misses are spread | A shard's delay hits all guests of one host, which are 4 to 33% of a small run. So one maintenance may lack probes, if it has at most half of the guests |
 
 The rules found that the observers did lose evidence. In the history of the closing check's 400-host run,
-307 of 8,996 guests lacked a peer's pings for part of their host's maintenance, and 181 lacked clock samples.
-In `crash.toml`, which had passed, 25 of 51 lacked a peer's pings.
+282 of 8,996 guests lacked a peer's pings for part of their host's maintenance, and 172 lacked clock samples.
+In `crash.toml`, which had passed, 25 of 51 lacked a peer's pings by the rule's first draft.
 
 | Cause | Change |
 |---|---|
@@ -99,6 +99,8 @@ run of each variant, 3 of its 5 tests passed:
 |---|---|
 | Normal priority, as now | Both invalid. About 30% of the network sample had pings less often than every 30 ms, for a declared 20 ms |
 | Real-time priority (not kept) | Pings were punctual. One failed G4 with 348 ms; in the other a host's fast probes began up to 700 ms late |
+
+With the earlier checker, on `1182a64`, 4 of the 5 passed there; in the fifth a fault never fired.
 
 ## The work counter
 
