@@ -1,7 +1,6 @@
 import os
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from hitless.protocol.node_api import NodeRefusedError
@@ -69,14 +68,8 @@ async def test_switch_reports_the_exit_code_of_a_successor_that_failed_after_its
     assert {item.release for item in (await node.wait_until_settled()).values()} == {"1"}
 
 
-async def test_idle_successors_have_the_node_agents_cpus_and_policy(stopped_node):
-    node, cpus = stopped_node, os.sched_getaffinity(0)
-    config = msgspec.structs.replace(node.config, warm_up_cpus=(min(cpus),))
-    (node.directory / "node.toml").write_bytes(msgspec.toml.encode(config))
-    await node.start(node.build_bundle("1"))
-
+async def test_idle_successors_have_the_node_agents_policy(node):
     await prepare_release(node, LAUNCHER)
 
     processes = (await node.client.get_status(node.name)).processes
-    settings = [(os.sched_getaffinity(p.pid), os.sched_getscheduler(p.pid)) for p in processes]
-    assert settings == [(cpus, os.SCHED_OTHER)] * 6
+    assert [os.sched_getscheduler(process.pid) for process in processes] == [os.SCHED_OTHER] * 6

@@ -1,9 +1,15 @@
 """The built-in cloud's configuration: one TOML file on each node, read by all its services."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from hitless.compat.membership import NodeDescription
 from hitless.database.config import DatabaseConfig
-from hitless.protocol.configuration import CpuNumber, Strict
+from hitless.protocol.configuration import Strict
 from hitless.rpc.tls import TlsConfig
+
+CpuNumber = Annotated[int, Meta(ge=0, le=8191)]
 
 
 class ConductorAddress(Strict, frozen=True):

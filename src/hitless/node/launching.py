@@ -61,10 +61,10 @@ async def _run_launcher(
             first = components[0]
             launcher = spawn_command(config, release, first, first.launcher, input_socket.fileno())
         timer = asyncio.get_running_loop().call_later(
-            MAX_LOW_PRIORITY_S, lambda: set_priority(config, launcher.pid, is_low=False)
+            MAX_LOW_PRIORITY_S, lambda: set_priority(launcher.pid, is_low=False)
         )
         try:
-            set_priority(config, launcher.pid, is_low=True)
+            set_priority(launcher.pid, is_low=True)
             connection.setblocking(False)
             async with asyncio.timeout(first.start_timeout_s):
                 for _ in requests:

@@ -4,14 +4,13 @@ import contextlib
 import os
 from pathlib import Path
 
-from hitless.linux.scheduling import replace_policy, set_cpus
-from hitless.protocol.configuration import NodeConfig
+from hitless.linux.scheduling import replace_policy
 
 MAX_LOW_PRIORITY_S = 5.0  # A busy node must still get ready.
 _NICE_INCREMENT = _MAX_NICE = 19
 
 
-def set_priority(config: NodeConfig, pid: int, *, is_low: bool) -> None:
+def set_priority(pid: int, *, is_low: bool) -> None:
     """Lower the priority of the session leader `pid`, or give it the node agent's.
 
     Whatever the nice values, a process that wakes up waits for the end of the current time slice,
@@ -23,9 +22,6 @@ def set_priority(config: NodeConfig, pid: int, *, is_low: bool) -> None:
     policies = (os.SCHED_OTHER, os.SCHED_IDLE) if is_low else (os.SCHED_IDLE, os.SCHED_OTHER)
     with contextlib.suppress(OSError):
         replace_policy(pid, *policies)
-    with contextlib.suppress(OSError):
-        if config.warm_up_cpus:
-            set_cpus(pid, config.warm_up_cpus if is_low else os.sched_getaffinity(0))
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PGRP, pid, nice)
         # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.

@@ -254,7 +254,7 @@ class ProcessSupervisor:
     async def _warm_up(self, process: ServiceProcess, *, is_ahead: bool) -> None:
         def change_priority(is_low: bool) -> None:
             if not process.exited.is_set():
-                set_priority(self._config, process.record.pid, is_low=is_low)
+                set_priority(process.record.pid, is_low=is_low)
 
         change_priority(is_ahead and process.is_supervised)
         if not process.is_supervised:

@@ -7,7 +7,6 @@ import msgspec
 
 from hitless.rpc.tls import TlsConfig
 
-CpuNumber = Annotated[int, msgspec.Meta(ge=0, le=8191)]
 T = TypeVar("T")
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 MAX_TOML_BYTES = 16 << 20
@@ -52,5 +51,4 @@ class NodeConfig(Strict, frozen=True):
     state_directory: str = "/var/lib/hitless"
     runtime_directory: str = "/run/hitless"  # Emptied by a reboot.
     boot_id_file: str = "/proc/sys/kernel/random/boot_id"
-    warm_up_cpus: tuple[CpuNumber, ...] = ()  # Default: its own.
     variables: dict[str, str] = {}  # Further {placeholders} for the manifest's commands.

@@ -63,17 +63,13 @@ class HypervisorService(AgentBase):
 
     async def prepare(self) -> None:
         await super().prepare()
-        raise_priority(0, EVENT_LOOP_PRIORITY)
-
-    async def register(self, *, sole: bool) -> None:
-        # Not earlier: the node agent sets the affinity at the end of the warm-up.
         if self.config.hypervisor and (cpus := self.config.hypervisor.cpus):
             try:
                 set_cpus(os.getpid(), cpus)
             except OSError as error:
                 detail = f"hypervisor.cpus={list(cpus)}: {error.strerror}"
                 raise ConfigurationError(f"{self.context.config_path}: {detail}") from None
-        await super().register(sole=sole)
+        raise_priority(0, EVENT_LOOP_PRIORITY)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)

@@ -199,8 +199,6 @@ def _configure_node_agent(
         ),
         state_directory=str(node.state_directory),
         boot_id_file=BOOT_ID_FILE,
-        # Any idle CPU of the machine, also one that is set aside for the control nodes.
-        warm_up_cpus=tuple(sorted(os.sched_getaffinity(0))),
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
     )
     config_path = _write_toml(directory / "node.toml", config)
