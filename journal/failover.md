@@ -64,3 +64,24 @@ of a core.
 An earlier pair at 500 requests/s took 22.4 and 11.0 s. A new etcd leader restarts the lease's age, which is the
 likely cause of the runs of 11 s. At 2,000 requests/s this machine is nearly saturated, so the backlog
 still takes most of the 30 s.
+
+## Both standbys stall
+
+A backend that waits for a quorum does not notice that its client has gone. With both WAL receivers
+stopped, such backends took all 393 free connection slots within 52 s. That blocks no recovery, because
+WAL senders have their own slots, and the hook and the detector need none on the old primary. One run each:
+
+| Then | The database answers |
+|---|---|
+| The standbys go on | After 0.5 s |
+| The primary loses power after 52 s, and the standbys go on | After 9.4 s |
+| The same after 80 or 94 s | Not while the primary is off; 21 s after its boot |
+
+In the last case Patroni had dropped both standbys from the voters, at `wal_sender_timeout`, so it rightly
+promotes neither.
+
+## Runs under faults
+
+Seeds 1 to 30 of `chaos-small.toml` ran once each, on three successive states of these changes, and all
+passed. Their longest write outage was 13.7 s. So did `failover`, `old-disk`, `majority-loss`,
+`leader-stopped`, `crash`, `reboot-all` and `patroni-stopped`. The same model wrote the changes and ran these.
