@@ -2,6 +2,7 @@
 
 The work [up to `07eaedc`](#up-to-07eaedc) made 400 hosts finish at all, in 83 s. The later work is below.
 [ablations.md](ablations.md) has its alternated comparisons, and what each change gains by itself.
+[cpu-scheduling.md](cpu-scheduling.md) came last, and has the cause of the G4 failures below.
 
 ## Every run after `07eaedc`
 

@@ -4,6 +4,7 @@ import dataclasses
 import msgspec
 import pytest
 
+from hitless.lab.simulator.driver import SimulatedDriver
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import RefusedError
@@ -126,6 +127,25 @@ async def test_straggler_holds_the_cap_and_the_pause_ends_by_itself(component):
         cloud.continue_components(straggler)
         await cloud.wait_for_state("finalized", timeout_s=30)
         assert cloud.list_pause_reasons() == {"member_unreachable"}
+
+
+@on_virtual_loop
+async def test_host_that_is_cut_off_during_a_slow_cordon_does_not_hold_its_slot(monkeypatch):
+    cordon, cut_off_hosts = SimulatedDriver.cordon, []
+
+    async def cordon_slowly(driver, node, owner):
+        if node in cloud.hosts and not cut_off_hosts:
+            cut_off_hosts.append(node)
+            await asyncio.sleep(5)
+            cloud.stop_component(node, "node_agent")
+        await cordon(driver, node, owner)
+
+    monkeypatch.setattr(SimulatedDriver, "cordon", cordon_slowly)
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await asyncio.sleep(120)
+        ended = cloud.list_records(records.MaintenanceEnded)
+        assert [item.result for item in ended if item.node in cut_off_hosts] == ["abandoned"]
 
 
 @on_virtual_loop

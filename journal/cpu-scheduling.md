@@ -1,0 +1,79 @@
+# Who waits for a CPU at Morrow's size
+
+## Problem
+
+Four of nine 400-host runs broke G4, and the [guess](speed.md) was that the machine was saturated. That
+was only half right: the failures also came with idle CPUs.
+
+- **They need no upgrade.** The fast probes of seven hosts, which is the load of the network nodes' phase,
+  gave longest round trips of 175 to 809 ms on a lab that did nothing else.
+- **A scheduler trace** (`perf record -e sched:sched_switch -e sched:sched_wakeup`) of that phase had 4.5 idle
+  cores. Guests, the only normal threads in the data path, waited for up to 118 ms on one CPU behind the
+  real-time probes and the forwarders of *other* hosts. A real-time thread returns to its last CPU whatever
+  normal threads queue there, and those move slowly.
+- **The disk's one interrupt** was on CPU 31, among the hosts' CPUs, where its completions waited too. That
+  explains the disk reads of over 200 ms and most of the API's stalls.
+
+A real host has one forwarder and its own CPUs, so both are faults of the lab's model.
+
+## Options
+
+One running lab, with priorities and affinities changed every 5 s, in turn. Each figure is 3 s of those
+seven hosts' probes, about 50,000 pings. The groups of rows are separate series.
+
+| Variant | Busy cores | Round trip p99, ms | API p99, ms |
+|---|---|---|---|
+| As before: probes real-time 4, forwarders 2, guests normal | 28.0, 28.4 | 88, 252 | 179, 154 |
+| Guests with a 0.3 ms time slice | 28.3, 28.1 | 82, 61 | 147, 106 |
+| Probes on four CPUs of their own | 28.0, 28.1 | 53, 70 | 49, 107 |
+| Guests real-time 2 | 28.3, 28.5 | 54, 82 | 497, 155 |
+| Nothing real-time; the probes fall to half their rate | 21.5, 21.9 | 63, 62 | 26, 19 |
+| | | | |
+| Each host on four CPUs | 26.4, 25.2 | 1,555, 308 | 196, 26 |
+| Forwarders and guests `SCHED_BATCH` | 20.4, 21.8 | 89, 111 | 23, 21 |
+| | | | |
+| As before | 28.4, 28.3, 27.6 | 121, 98, 54 | 33, 45, 17 |
+| Guests real-time 2, each host on four CPUs | 24.4, 22.9, 22.8 | 22, 38, 45 | 493, 578, 35 |
+| | | | |
+| As before, but nothing real-time on CPU 31; so are the rows below | 26.9, 25.1, 27.9 | 48, 33, 57 | 41, 9, 21 |
+| Probes real-time 2, each host on six CPUs | 26.3, 26.7, 26.5 | 68, 51, 57 | 16, 14, 18 |
+| Probes, forwarders and guests all real-time 2 | 27.8, 25.7, 28.7 | 20, 6, 46 | 17, 25, 19 |
+| That, each host on two CPUs | 23.0, 22.0, 20.9 | 6, 14, 30 | 12, 16, 10 |
+| **That, each host on four CPUs** | 23.4, 24.2, 23.5 | 4.3, 4.5, 4.8 | 29, 12, 12 |
+| That, each host on six CPUs | 24.0, 25.4, 25.8 | 4.5, 4.9, 4.9 | 13, 100, 21 |
+
+Neither half works alone. One priority makes the data path a single queue in which nobody is preempted, and
+a few CPUs for each host save three or four cores of wake-ups. Hence `hypervisor.real_time_guests` and
+`hypervisor.cpus`, which `guests.real_time` sets in the lab. The storage server gets the same priority.
+
+**This changes `morrow.toml`.** Its limits, workload and probes are the same, but its guests no longer wait for
+their own host's agents and successors either. Other scenarios and `handoff_pause --busy` still show that.
+It stays off elsewhere: with 1 ms probes at 40 hosts, four CPUs are too few (p99 72 ms against 16, one run each).
+
+## The API
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| The control nodes get the CPU with the disk's interrupt | The table above | | |
+| Successors warm up on their own node's CPUs only | p99 of three operations on one lab, not alternated | 42, 76, 62 ms | 33, 61, 39 ms |
+| A network node reads its maps through netlink | One comparison of 18,000 elements, with one generation loaded | 160 ms | 50 ms |
+| | The network nodes' phase of an upgrade, not alternated | 7.8, 15.3, 17.7 s | 3.6, 4.2, 2.8 s |
+
+Network and storage nodes left the control CPUs in the same series, which is why that phase had grown from about
+7 s; the control nodes then needed no special nice value. Neither was timed by itself.
+
+With only hosts switching, p99 is about 20 ms against 12 to 15 before the upgrade, which is already the
+target's 1.5 times. The rest comes in five seconds: the control nodes' switch with 1,600 reconnections, then
+the network nodes beside the backfill. Requests wait mostly for WAL flushes, on the disk that all nodes
+share. Spreading those seconds would trade makespan for latency, and was not tried.
+
+## Tried without a gain
+
+- **Closing the nftables sockets in `stop`.** About 2% of the network agents take 300 ms to exit: closing such a
+  socket waits for the RCU grace period of any recent commit in the namespace. The guess was that this commit
+  is the successor's activation. It is a tenant's change, so the wait only moved from the gate into the switch.
+- **A terse `list table`** still fetches the elements in nftables 1.0.6 (65 ms); `list ruleset` does not (23 ms).
+- **WAL segments written ahead by hand**, since a write to a sparse one waits for a kernel worker that may be on a
+  host's CPU: API p99 16, 28, 23 ms against 59, 62, 23 under the probes, but no clear gain in an upgrade.
+- **For the 1 ms probes at 40 hosts:** a short time slice for guests (p99 40, 20 ms), real-time guests on ten
+  CPUs (18, 112) and no boost during a switch (37, 99). The machine slowed down meanwhile; none reached 10 ms.
