@@ -44,3 +44,22 @@ changes it and forces a full read-back.
 - With a 1,450-byte interface on the host, a 1,468-byte datagram from outside was lost: "fragmentation
   needed" quotes the translated header. Every hop behind the NAT now has an MTU of 1,500.
 - A guest interface that was still down failed the whole route batch. Such a route is now skipped.
+
+## A route change could drop a packet in flight
+
+`test_network_node_switches_9000_guests` lost one probe in two CI-style runs, and in one of 260 repetitions.
+Tracing `skb:kfree_skb` showed the drop in `vxlan_xmit`, with the reason `TUNNEL_TXINFO`, while the *predecessor*
+was adding routes. The switch had nothing to do with it.
+
+The tunnel address is a property of the route. A forwarded packet uses its next hop's cached route without a
+reference until it is queued. Any route change in the namespace invalidates that cache, and a second packet on
+another CPU then replaces the entry. The first one gets no reference, leaves without a route, and has no tunnel
+address. So each create, delete or migration could lose another guest's packet (G5), more often at higher rates.
+
+| Option | Outcome |
+|---|---|
+| A forwarding database instead of tunnel routes | Not built: a second table to keep equal in every release |
+| A realm on the policy rule that the reverse lookup matches | Kept. The kernel then allocates a route for each packet |
+
+`test_route_changes_drop_no_concurrent_packet` sends 200,000 packets from four processes during route changes. It
+lost 141, 145 and 133 before. The kernel needs `CONFIG_IP_ROUTE_CLASSID`, or it ignores the realm.

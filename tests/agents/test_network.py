@@ -1,5 +1,7 @@
 import contextlib
 import socket
+import subprocess
+import sys
 import time
 
 import msgspec
@@ -288,6 +290,34 @@ def test_network_node_switches_9000_guests(overlay):
         gateway.switch_agent(gateway.prepare_agent(2))
         block_until(lambda: gateway.query_problems() == ())
     assert gateway.execute("ip", "route", "list", "table", "100").count("encap") == 9003
+
+
+FLOOD_PROGRAM = """
+import socket, sys
+sender = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(int(sys.argv[2])):
+    sender.sendto(b"", (sys.argv[1], 9))
+"""
+
+
+def test_route_changes_drop_no_concurrent_packet(overlay):
+    gateway, host, sender_count, packet_count = overlay.gateways[0], overlay.hosts[0], 4, 50_000
+    address = overlay.guests[0].floating_address
+    overlay.route_through(11)
+    assert overlay.client.is_answered(address)
+    host.execute(
+        "nft",
+        "add table inet test;"
+        " add chain inet test count { type filter hook prerouting priority 0; };"
+        " add rule inet test count udp dport 9 counter drop",
+    )
+    command = [sys.executable, "-c", FLOOD_PROGRAM, address, str(packet_count)]
+    senders = [overlay.client.call(subprocess.Popen, command) for _ in range(sender_count)]
+    while any(sender.poll() is None for sender in senders):
+        gateway.configure(*["route add blackhole 10.9.9.9", "route delete 10.9.9.9"] * 500)
+
+    expected_text = f"packets {sender_count * packet_count} "
+    assert expected_text in host.execute("nft", "list table inet test")
 
 
 def test_interface_that_is_down_does_not_block_other_ports(overlay):

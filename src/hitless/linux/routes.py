@@ -37,7 +37,7 @@ _RTN_UNICAST, _RTN_BLACKHOLE = 1, 6
 _RTPROT_STATIC, _RT_SCOPE_NOWHERE = 4, 255
 _RTNH_F_ONLINK, _RTM_F_CLONED = 0x4, 0x200
 _LWTUNNEL_ENCAP_IP, _LWTUNNEL_IP_ID, _LWTUNNEL_IP_DST, _LWTUNNEL_IP_SRC = 2, 1, 2, 3
-_FRA_SRC, _FRA_IIFNAME, _FRA_PRIORITY, _FR_ACT_TO_TBL = 2, 3, 6, 1
+_FRA_SRC, _FRA_IIFNAME, _FRA_PRIORITY, _FRA_FLOW, _FR_ACT_TO_TBL = 2, 3, 6, 11, 1
 _IFLA_ADDRESS, _IFLA_LINKINFO, _IFLA_INFO_KIND, _IFLA_INFO_DATA = 1, 18, 1, 2
 _IFLA_VXLAN_LEARNING, _IFLA_VXLAN_PORT, _IFLA_VXLAN_COLLECT_METADATA = 7, 15, 25
 _NDA_DST, _NDA_LLADDR, _NUD_PERMANENT = 1, 2, 0x80
@@ -165,7 +165,13 @@ def _parse_next_hop(interface_index: int, attributes: dict[int, bytes]) -> NextH
 
 
 def ensure_policy_rule(
-    netlink: Netlink, priority: int, table_id: int, *, interface: str = "", source: str = ""
+    netlink: Netlink,
+    priority: int,
+    table_id: int,
+    *,
+    interface: str = "",
+    source: str = "",
+    realm: int = 0,
 ) -> None:
     """Look up packets that arrive on `interface`, or come from the CIDR `source`, in `table_id`."""
     attributes, source_length = pack_attribute(_FRA_PRIORITY, U32.pack(priority)), "0"
@@ -174,6 +180,8 @@ def ensure_policy_rule(
     if source:
         address, source_length = source.split("/")
         attributes += pack_attribute(_FRA_SRC, socket.inet_aton(address))
+    if realm:
+        attributes += pack_attribute(_FRA_FLOW, U32.pack(realm))
     # fib_rule_hdr has the layout of rtmsg, with the action in the type field.
     fields = (0, int(source_length), 0, table_id, 0, 0, _FR_ACT_TO_TBL, 0)
     payload = ROUTE_HEADER.pack(socket.AF_INET, *fields) + attributes

@@ -46,6 +46,9 @@ HOST_MAC, GATEWAY_MAC = bytes.fromhex("02686c000001"), bytes.fromhex("02686c0000
 AUDIT_INTERVAL_S = 15.0
 _OVERLAY_NEXT_HOP = "169.254.100.1"  # Resolves to the other role's MAC address.
 _OVERLAY_MTU = 1500
+# With a realm on its reverse path, a packet to the overlay gets an uncached route. Any route change
+# can release a cached one, and the tunnel address with it, in flight (journal/flow-generations.md).
+_REALM = 1
 _SYSCTLS = {
     "ip_forward": "1",
     "conf/all/rp_filter": "0",  # A reply may pass another network node than its request.
@@ -173,7 +176,7 @@ class NetworkAgent(AgentBase, abc.ABC):
             self.netlink, OVERLAY, self.own_mac, _OVERLAY_MTU, VXLAN_PORT
         )
         set_permanent_neighbour(self.netlink, self._overlay_index, _OVERLAY_NEXT_HOP, self.peer_mac)
-        ensure_policy_rule(self.netlink, 100, GUEST_TABLE_ID, interface=OVERLAY)
+        ensure_policy_rule(self.netlink, 100, GUEST_TABLE_ID, interface=OVERLAY, realm=_REALM)
         self.guest_table.replace({self.config.network.private_network: ()})
         self.configure_role()
         for name, value in _SYSCTLS.items():
