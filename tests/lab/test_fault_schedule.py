@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from hitless.lab.faults.catalog import list_faults
 from hitless.lab.faults.events import EventTranslator, LabEvent
 from hitless.lab.faults.schedule import FaultSchedule, Injection
-from hitless.lab.faults.tables import Fault, RandomFaults, Trigger
 from hitless.lab.scenario import ScenarioError, load_scenario
+from hitless.lab.scenario_faults import Fault, RandomFaults, Trigger
 from tests.support.lab import SCENARIO_DIRECTORY
 
 

@@ -111,7 +111,7 @@ async def test_leader_and_follower_name_the_database_failure():
             await wait_until(lambda: states[-1] == "a holds the lease of epoch 1")
             server.stop()
             await wait_until(lambda: not keeper.is_current)
-            assert server.address in keeper.describe_lapse()
+            assert server.address in keeper.describe_expiry()
             assert server.address in states[-1]
             for task in tasks:
                 task.cancel()

@@ -148,7 +148,8 @@ class Database:
             # More at once could all time out on a busy machine.
             attempt_count = min(missing_count, _WARM_CONNECTION_COUNT)
             attempts = (
-                self._wait_for_attempt(primary, DISCOVERY_TIMEOUT_S) for _ in range(attempt_count)
+                self._wait_for_connection(primary, DISCOVERY_TIMEOUT_S)
+                for _ in range(attempt_count)
             )
             if failure := max(await asyncio.gather(*attempts)):
                 raise DatabaseUnavailableError(failure)
@@ -243,12 +244,12 @@ class Database:
             while primary.idle:
                 if not (connection := primary.idle.pop()).is_closed():
                     return connection
-            if failure := await self._wait_for_attempt(primary, deadline - loop.time()):
+            if failure := await self._wait_for_connection(primary, deadline - loop.time()):
                 self._tasks.spawn(primary.pass_barrier())  # Detects a lost primary.
                 raise DatabaseUnavailableError(failure)
         raise DatabaseUnavailableError(f"lost the primary at {primary.address}")
 
-    async def _wait_for_attempt(self, primary: Primary, timeout_s: float) -> str:
+    async def _wait_for_connection(self, primary: Primary, timeout_s: float) -> str:
         """Return "" once `primary` has another idle connection, or else the cause."""
         if not primary.late_attempts:
             attempt = self._tasks.spawn(self._add_connection(primary))

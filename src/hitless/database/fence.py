@@ -47,7 +47,7 @@ def _parse_upstream(conninfo: str) -> str:
     return f"{options.get('host')}:{options.get('port')}"
 
 
-async def _find_objection(member: Any, candidate: Any, candidate_address: str) -> str:
+async def _find_blocker(member: Any, candidate: Any, candidate_address: str) -> str:
     """Return why `member` has, or may still acknowledge, WAL that `candidate` lacks; else ""."""
     is_standby, conninfo, has_receiver, sender = await member.fetchrow(_UPSTREAM_SQL)
     if not is_standby:
@@ -70,7 +70,7 @@ async def wait_for_fence(
     sync = state.sync
     if sync.leader in (None, name):  # No other primary has had synchronous standbys since.
         return
-    objections = dict.fromkeys(sync.members - {name}, "did not answer")
+    blockers = dict.fromkeys(sync.members - {name}, "did not answer")
     required_count = sync.quorum + (name not in sync.members)
 
     async def wait_for_vote(member_name: str) -> None:
@@ -81,16 +81,16 @@ async def wait_for_fence(
                         (member := await connect(state.addresses[member_name])).terminate
                     )
                     stack.callback((candidate := await connect(state.addresses[name])).terminate)
-                    while reason := await _find_objection(member, candidate, state.addresses[name]):
-                        objections[member_name] = reason
+                    while reason := await _find_blocker(member, candidate, state.addresses[name]):
+                        blockers[member_name] = reason
                         await asyncio.sleep(_POLL_INTERVAL_S)
-                    del objections[member_name]
+                    del blockers[member_name]
                     return
             except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
-                objections[member_name] = f"did not answer: {error!r}"
+                blockers[member_name] = f"did not answer: {error!r}"
                 await asyncio.sleep(_RECONNECT_INTERVAL_S)
 
-    voters = objections.keys() & state.addresses.keys()
+    voters = blockers.keys() & state.addresses.keys()
     votes = [asyncio.create_task(wait_for_vote(voter)) for voter in voters]
     try:
         if len(votes) >= required_count:
@@ -99,7 +99,7 @@ async def wait_for_fence(
                 for _ in range(required_count):
                     await next(results)
                 return
-        reasons = "; ".join(" ".join(item) for item in sorted(objections.items()))
+        reasons = "; ".join(" ".join(item) for item in sorted(blockers.items()))
         raise FenceError(f"{name} needs {required_count} other members to be fenced: {reasons}")
     finally:
         for task in votes:
@@ -107,7 +107,7 @@ async def wait_for_fence(
         await asyncio.gather(*votes, return_exceptions=True)
 
 
-def _read_state(store: ClusterStore) -> ClusterState:
+def _read_state_with_retries(store: ClusterStore) -> ClusterState:
     """Retries, because a refusal excludes this member from elections for the lease's duration."""
     deadline = time.monotonic() + FENCE_TIMEOUT_S
     while time.monotonic() < deadline:
@@ -130,7 +130,7 @@ def main() -> None:
     config = load_patroni_config(sys.argv[1])
     connect = _create_connector(config.postgresql.authentication.superuser)
     try:
-        state = _read_state(ClusterStore(config))
+        state = _read_state_with_retries(ClusterStore(config))
         state.addresses[config.name] = config.postgresql.connect_address
         asyncio.run(wait_for_fence(state, config.name, connect))
     except (ConnectionError, FenceError) as error:

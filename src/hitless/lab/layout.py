@@ -10,8 +10,8 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hitless.lab.faults.tables import AddedHost
 from hitless.lab.scenario import AntiAffinityGroups, Scenario, ScenarioError
+from hitless.lab.scenario_faults import AddedHost
 
 T = TypeVar("T")
 

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from hitless.lab.faults.tables import Action, Fault, RandomFaults, Target
+from hitless.lab.scenario_faults import Action, Fault, RandomFaults, Target
 from hitless.lab.scenario_values import (
     DEFAULT_POOL,
     MAX_GUEST_COUNT,

@@ -18,23 +18,23 @@ _log = logging.getLogger(__name__)
 
 
 async def win_election(
-    store: JournalStore, name: str, report_state: Callable[[str], None] = lambda _: None
+    store: JournalStore, name: str, report_reason: Callable[[str], None] = lambda _: None
 ) -> int:
-    """Return the new epoch. Until then, `report_state` receives why this server does not lead."""
+    """Return the new epoch. Until then, `report_reason` receives why this server does not lead."""
     loop = asyncio.get_running_loop()
     observed, observed_at = None, 0.0
     while True:
         try:
             if (lease := await store.get_lease()) != observed:
                 observed, observed_at = lease, loop.time()
-            report_state(f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}")
+            report_reason(f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}")
             # A lease under this server's own name belongs to its previous process.
             is_free = lease.name in ("", name) or loop.time() - observed_at >= LEASE_S
             if is_free and (epoch := await store.take_lease(lease, name)):
                 return epoch
         except ConnectionError as error:
             observed = None
-            report_state(f"the lease is unavailable: {error}")
+            report_reason(f"the lease is unavailable: {error}")
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
@@ -50,7 +50,7 @@ class LeaseKeeper:
     def is_current(self) -> bool:
         return self._loop.time() - self._renewed_at < LEASE_S
 
-    def describe_lapse(self) -> str:
+    def describe_expiry(self) -> str:
         age_s = self._loop.time() - self._renewed_at
         cause = self._failure or "the renewal is in progress"
         return f"its lease of epoch {self._epoch} was last renewed {age_s:.1f} s ago: {cause}"

@@ -129,7 +129,7 @@ class Leadership:
         self.create_driver = create_driver
         self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
         self._term: Term | None = None
-        self._follower_state = "it is connecting to the journal database"
+        self._follower_reason = "it is connecting to the journal database"
 
     def get_term(self) -> Term | None:
         term = self._term
@@ -139,9 +139,9 @@ class Leadership:
     def describe_refusal(self) -> str:
         """Return why `get_term` returns None."""
         if (term := self._term) is None or term.has_ended:
-            reason = self._follower_state
+            reason = self._follower_reason
         elif not term.lease.is_current:
-            reason = term.lease.describe_lapse()
+            reason = term.lease.describe_expiry()
         else:
             reason = f"it has won epoch {term.epoch}, and has yet to load the journal and fence"
         return f"{self.config.name} is not the leader: {reason}"
@@ -149,18 +149,18 @@ class Leadership:
     async def run(self) -> NoReturn:
         await self._create_tables()
         while True:
-            epoch = await win_election(self.store, self.config.name, self._set_follower_state)
+            epoch = await win_election(self.store, self.config.name, self._set_follower_reason)
             _log.info("%s is the leader of epoch %d", self.config.name, epoch)
             self._term = Term(self, epoch)
             try:
                 await self._term.run()
             except StaleEpochError as error:
                 _log.warning("%s is no longer the leader: %s", self.config.name, error)
-                self._set_follower_state(str(error))
+                self._set_follower_reason(str(error))
             await asyncio.sleep(0.1)
 
-    def _set_follower_state(self, state: str) -> None:
-        self._follower_state = state
+    def _set_follower_reason(self, reason: str) -> None:
+        self._follower_reason = reason
 
     async def _create_tables(self) -> None:
         while True:
@@ -170,5 +170,5 @@ class Leadership:
                 return self.has_tables.set()
             except ConnectionError as error:
                 _log.warning("waiting for the journal database: %s", error)
-                self._set_follower_state(f"the journal database is unavailable: {error}")
+                self._set_follower_reason(f"the journal database is unavailable: {error}")
                 await asyncio.sleep(0.5)

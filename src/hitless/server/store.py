@@ -77,7 +77,7 @@ class JournalStore:
         return int(rows[0]["epoch"]) if rows else None
 
     async def renew_lease(self, epoch: int) -> None:
-        """Takes one commit. With a separate barrier, a slow disk would let the lease lapse."""
+        """Takes one commit. With a separate barrier, a slow disk would let the lease expire."""
         if not await self._database.execute_with_barrier(
             "UPDATE leader_lease SET renewal_count = renewal_count + 1"
             f" WHERE epoch = $1 RETURNING {BARRIER_CALL}",

@@ -12,7 +12,6 @@ from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults import node_faults
 from hitless.lab.faults.events import LabEvent
 from hitless.lab.faults.schedule import Injection
-from hitless.lab.faults.tables import Fault, Target
 from hitless.lab.faults.targets import WHOLE_NODE, ProcessHandles, TargetResolver
 from hitless.lab.launcher import readiness
 from hitless.lab.launcher.control import ControlRequest, send_request
@@ -20,6 +19,7 @@ from hitless.lab.launcher.lifecycle import add_host
 from hitless.lab.layout import PlannedGuest
 from hitless.lab.observation import Observation
 from hitless.lab.operator import ScenarioOperator
+from hitless.lab.scenario_faults import Fault, Target
 from hitless.lab.scenario_values import Network
 
 Heal = Callable[[], Awaitable[None]]

@@ -6,8 +6,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR
-from hitless.lab.faults.tables import Action, Fault, Target, Trigger
 from hitless.lab.scenario import Scenario, ScenarioError
+from hitless.lab.scenario_faults import Action, Fault, Target, Trigger
 
 _AGENTS = ("compute_agent", "storage_agent", "network_agent")
 _SERVICES = ("api", "scheduler", "conductor", ORCHESTRATOR, "haproxy")

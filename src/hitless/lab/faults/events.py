@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.lab.faults.tables import EventName, Operation, Trigger
+from hitless.lab.scenario_faults import EventName, Operation, Trigger
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import NodePlan, Plan
 

@@ -8,7 +8,7 @@ from typing import Literal, get_args
 import msgspec
 
 from hitless.lab.description import LabDescription, LabError
-from hitless.lab.faults.tables import Fault, Trigger
+from hitless.lab.scenario_faults import Fault, Trigger
 from hitless.lab.scenario_values import Network
 
 DeclaredAction = Literal["power_loss", "partition_network", "sigstop", "sigkill"]

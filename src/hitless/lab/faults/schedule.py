@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from hitless.lab.faults.events import EventTranslator, LabEvent, match_trigger
-from hitless.lab.faults.tables import EventName, Fault
 from hitless.lab.report import FaultOutcome
+from hitless.lab.scenario_faults import EventName, Fault
 from hitless.orchestrator.records import Event
 from hitless.rpc.tasks import Signal, TaskSet
 

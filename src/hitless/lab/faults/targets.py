@@ -11,8 +11,8 @@ from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
-from hitless.lab.faults.tables import Fault, Target
 from hitless.lab.processes import LabProcess, list_node_processes
+from hitless.lab.scenario_faults import Fault, Target
 from hitless.server.client import OperatorClient
 
 WHOLE_NODE = "node"  # As a component: every process of the node but its guests.

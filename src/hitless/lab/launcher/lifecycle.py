@@ -17,7 +17,6 @@ from pathlib import Path
 import msgspec
 
 from hitless.lab.description import LabDescription, LabError, load_description, save_description
-from hitless.lab.faults.tables import AddedHost
 from hitless.lab.guest.program import build_guest_files
 from hitless.lab.guests import create_initial_guests
 from hitless.lab.launcher import configuration, control, readiness
@@ -41,6 +40,7 @@ from hitless.lab.launcher.preflight import check_machine
 from hitless.lab.launcher.topology import create_node
 from hitless.lab.layout import Layout, expand_scenario, plan_added_host
 from hitless.lab.scenario import Scenario
+from hitless.lab.scenario_faults import AddedHost
 from hitless.linux import libc
 from hitless.rpc.tasks import wait_for_descriptor
 

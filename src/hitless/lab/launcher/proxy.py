@@ -111,7 +111,8 @@ def _write_configuration(description: LabDescription, node: LabNode, lines: list
     (node.config_directory / "haproxy.cfg").write_text(content)
     command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
     libraries = [install_library(description, node, "monotonic_time.c")]
-    libraries += configure_clock(description, node).values()  # The node's LD_PRELOAD still applies.
+    if skew_library := configure_clock(description, node).get("LD_PRELOAD"):  # It still applies.
+        libraries.append(skew_library)
     return Unit(
         "haproxy", command, {"LD_PRELOAD": ":".join(libraries)}, drain_signal=signal.SIGUSR1
     )

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from hitless.lab.faults.catalog import list_faults
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
 from hitless.lab.faults.schedule import FaultSchedule, Injection
-from hitless.lab.faults.tables import Fault, Target
 from hitless.lab.layout import plan_added_host
+from hitless.lab.scenario_faults import Fault, Target
 from hitless.lab.simulator import timings
 from hitless.lab.simulator.leaders import Leaders
 from hitless.lab.simulator.node import SimulatedNode
