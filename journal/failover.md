@@ -36,8 +36,10 @@ in either. The proxies' queue timeout rose from 2 to 2.3 s to keep its margin. S
 old primary reports that it has stopped was rejected: it may have stopped after the comparison.
 
 The member that etcd records as the last primary is not fenced, so that a crashed PostgreSQL restarts
-without waiting. That leaves one case: a successor whose Patroni stops in the second before it records
-itself, and whose predecessor then wins the next election.
+without waiting. At first that left one case: a successor whose Patroni stops in the second before it records
+itself, and whose predecessor then wins the next election. The [closing check](closing-check.md) lost 91 of 100
+commits that way. So the hook now writes its own key, `promoted`, in a transaction that requires its term of the
+leader key, and the exemption holds only while that key names no other member.
 
 ## The lease
 

@@ -16,9 +16,9 @@ def servers():
         yield {"old": old, "candidate": candidate, "other": other}
 
 
-def fence(servers, name="candidate", voters="candidate,other", quorum=1, timeout_s=1):
+def fence(servers, name="candidate", voters="candidate,other", quorum=1, timeout_s=1, promoted=""):
     addresses = {key: server.address for key, server in servers.items()}
-    state = ClusterState(name, "1", SyncState("old", voters, quorum), addresses)
+    state = ClusterState(name, "1", SyncState("old", voters, quorum), addresses, promoted=promoted)
     return wait_for_fence(
         state, name, lambda address: asyncpg.connect(f"postgres://postgres@{address}"), timeout_s
     )
@@ -66,3 +66,11 @@ async def test_only_the_last_primary_and_a_sole_voter_need_no_other_member(serve
     await fence(servers, voters="candidate", quorum=0)
     with pytest.raises(FenceError, match="other follows"):
         await fence(servers, voters="other", quorum=0)
+
+
+async def test_last_primary_is_fenced_once_another_member_was_promoted(servers):
+    await fence(servers, "old", promoted="old")
+    servers["candidate"].run_sql("SELECT pg_promote()")
+    follow(servers["other"], servers["candidate"])
+    with pytest.raises(FenceError, match="candidate is a primary"):
+        await fence(servers, "old", promoted="candidate")

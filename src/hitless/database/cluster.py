@@ -1,4 +1,4 @@
-"""Reads Patroni's configuration file, and the cluster's state that Patroni keeps in etcd."""
+"""Patroni's configuration file, and the cluster's state in etcd."""
 
 import http.client
 import ssl
@@ -45,6 +45,7 @@ class _KeyValue(msgspec.Struct):
     key: bytes
     value: bytes = b""
     lease: str = ""
+    create_revision: str = ""
 
 
 class _Member(msgspec.Struct):
@@ -68,6 +69,8 @@ class ClusterState(NamedTuple):
     leader_lease: str
     sync: SyncState
     addresses: dict[str, str]  # HOST:PORT of each member's PostgreSQL.
+    leader_revision: str = ""  # Identifies the leader's term.
+    promoted: str = ""  # The last member that the fence let pass. Patroni's `sync.leader` lags.
 
 
 def load_patroni_config(path: str) -> PatroniConfig:
@@ -108,7 +111,21 @@ class ClusterStore:
             if key.startswith("members/")
         }
         addresses = {name: urlsplit(url).netloc for name, url in urls.items() if url}
-        return ClusterState(leader.value.decode(), leader.lease, sync, addresses)
+        promoted = items.get("promoted", absent).value.decode()
+        return ClusterState(
+            leader.value.decode(), leader.lease, sync, addresses, leader.create_revision, promoted
+        )
+
+    def record_promotion(self, state: ClusterState) -> bool:
+        """Set `promoted` to the leader of `state`. Return False if its term has ended."""
+        same_term = {
+            "key": f"{self._prefix}leader".encode(),
+            "target": "CREATE",
+            "create_revision": state.leader_revision,
+        }
+        put = {"key": f"{self._prefix}promoted".encode(), "value": state.leader.encode()}
+        reply = self._call("kv/txn", compare=[same_term], success=[{"request_put": put}])
+        return bool(reply.get("succeeded"))
 
     def get_lease_age_s(self, lease: str) -> int:
         """Return the whole seconds since its renewal or etcd's last election, or 0 if expired."""
@@ -119,7 +136,7 @@ class ClusterStore:
     def revoke_lease(self, lease: str) -> None:
         self._call("lease/revoke", ID=lease)
 
-    def _call(self, method: str, **fields: str | bytes) -> dict[str, Any]:
+    def _call(self, method: str, **fields: object) -> dict[str, Any]:
         errors = []
         for connection in self._connections:
             try:

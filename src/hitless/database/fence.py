@@ -15,7 +15,7 @@ import ssl
 import sys
 import time
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, TypeVar
 
 import asyncpg
 
@@ -35,6 +35,7 @@ SELECT pg_is_in_recovery(), current_setting('primary_conninfo'),
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walreceiver'),
     (SELECT sender_host || ':' || sender_port FROM pg_stat_wal_receiver)"""
 _POSITION_SQL = "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())"
+T = TypeVar("T")
 Connect = Callable[[str], Awaitable[Any]]
 
 
@@ -68,8 +69,8 @@ async def wait_for_fence(
 ) -> None:
     """Return once the member `name` may be promoted. Raises FenceError."""
     sync = state.sync
-    if sync.leader in (None, name):  # No other primary has had synchronous standbys since.
-        return
+    if sync.leader is None or (sync.leader == name and state.promoted in ("", name)):
+        return  # No other primary has had synchronous standbys since.
     blockers = dict.fromkeys(sync.members - {name}, "did not answer")
     required_count = sync.quorum + (name not in sync.members)
 
@@ -107,14 +108,14 @@ async def wait_for_fence(
         await asyncio.gather(*votes, return_exceptions=True)
 
 
-def _read_state_with_retries(store: ClusterStore) -> ClusterState:
+def _call_with_retries(function: Callable[[], T]) -> T:
     """Retries, because a refusal excludes this member from elections for the lease's duration."""
     deadline = time.monotonic() + FENCE_TIMEOUT_S
     while time.monotonic() < deadline:
         with contextlib.suppress(ConnectionError):
-            return store.read_state()
+            return function()
         time.sleep(_RECONNECT_INTERVAL_S)
-    return store.read_state()
+    return function()
 
 
 def _create_connector(user: Superuser) -> Connect:
@@ -130,9 +131,14 @@ def main() -> None:
     config = load_patroni_config(sys.argv[1])
     connect = _create_connector(config.postgresql.authentication.superuser)
     try:
-        state = _read_state_with_retries(ClusterStore(config))
+        store = ClusterStore(config)
+        state = _call_with_retries(store.read_state)
         state.addresses[config.name] = config.postgresql.connect_address
         asyncio.run(wait_for_fence(state, config.name, connect))
+        if state.leader != config.name or not _call_with_retries(
+            lambda: store.record_promotion(state)
+        ):
+            raise FenceError(f"{config.name} does not hold the leader key")
     except (ConnectionError, FenceError) as error:
         sys.exit(f"ERROR: the promotion is refused: {error}")
 
