@@ -178,6 +178,19 @@ def test_prober_need_not_send_while_its_own_process_is_replaced(replaced_at, mis
     assert coverage["handoff_peer_pings"].missing_count == missing_count
 
 
+def test_one_of_two_network_maintenances_without_fast_pings_is_invalid():
+    def keep_slow_ping(time, delay):
+        return None if 16.9 < time < 18.1 and abs(time - 17.5) > 0.001 else delay
+
+    history = create_history()
+    add_maintenance(history, "network-0", 17, 18)
+    for guest_id in "ab":
+        edit_pings(history, keep_slow_ping, guest_id)
+    report = build_report(history)
+    assert report.result == "invalid"
+    assert "only 0 guests got fast pings while network-0" in str(report.invalid_reasons)
+
+
 def test_network_maintenance_requires_the_probes_of_its_whole_sample():
     history = create_history()
     add_maintenance(history, "network-0", 17, 18)

@@ -48,6 +48,7 @@ class ProbeCoverage:
         declared_s = timeline.run.scenario.probes.fast_interval_ms / 1000
         self.interval_s = max(declared_s, SAMPLING_INTERVAL_S)
         self.max_interval_s = MAX_INTERVAL_RATIO * self.interval_s
+        self._findings: list[Finding] = []
         self._expected_counts = Counter[str]()
         # By kind, and then by the maintenance's start and node.
         self._missing_counts: dict[str, Counter[tuple[float, str]]] = defaultdict(Counter)
@@ -90,6 +91,7 @@ class ProbeCoverage:
         }
 
     def list_findings(self) -> Iterator[Finding]:
+        yield from self._findings
         for kind, item in self.summarize_counts().items():
             maintenances = self._missing_counts[kind]
             limit = MAX_MISSING_RATIO if len(maintenances) > 1 else MAX_SINGLE_MISSING_RATIO
@@ -144,6 +146,9 @@ class ProbeCoverage:
             and not overlaps_any(self._faults.get_network_windows(item.guest_id), *window)
         ]
         pinged = [_get_ping_interval(item, window) <= self.max_interval_s for item in guests]
+        if sum(pinged) < min(len(guests), NETWORK_SAMPLE_SIZE) * (1 - MAX_SINGLE_MISSING_RATIO):
+            detail = f"only {sum(pinged)} guests got fast pings while {node} was in maintenance"
+            self._findings.append(Finding(MISSING_EVIDENCE, window.start, detail))
         peer_pinged = [
             _is_covered(window, self._peer_periods[item.guest_id])
             for item in guests
