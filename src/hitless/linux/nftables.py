@@ -20,6 +20,7 @@ _ADDRESS_ELEMENT = struct.Struct("=H10x4s8x4s")
 _GETGEN_REQUEST = struct.pack("=IHHII4x", 20, _NFT_MSG_GETGEN, NLM_F_REQUEST, 0, 0)
 _OUTPUT_FLAGS = 1 << 4 | 1 << 7  # NFT_CTX_OUTPUT_JSON and NFT_CTX_OUTPUT_NUMERIC_PROTO.
 _OUTPUT_TERSE = 1 << 11
+_MAX_READ_ATTEMPTS = 5
 _MAX_ERROR_LENGTH = 500
 
 
@@ -68,14 +69,12 @@ class Nftables:
             + pack_attribute(_NFTA_SET_ELEM_LIST_TABLE, f"{table}\0".encode())
             + pack_attribute(_NFTA_SET_ELEM_LIST_SET, f"{name}\0".encode())
         )
-        try:
-            content = b"".join(
-                parse_attributes(payload, len(_INET_HEADER))[_NFTA_SET_ELEM_LIST_ELEMENTS]
-                for payload in self._netlink.dump(_NFT_MSG_GETSETELEM, request)
-            )
-            elements = list(_ADDRESS_ELEMENT.iter_unpack(content))
-        except (OSError, struct.error) as error:
-            raise NftablesError(f"cannot read map {name}: {error}") from None
+        # After a large commit the kernel resizes the hash table. A dump meanwhile repeats some
+        # elements and omits others, and is not flagged as interrupted.
+        for _ in range(_MAX_READ_ATTEMPTS):
+            elements = self._dump_elements(request, name)
+            if len(set(elements)) == len(elements):
+                break
         if any(length != _ADDRESS_ELEMENT.size for length, _, _ in elements):
             raise NftablesError(f"map {name} has an element that is not a pair of addresses")
         return [(socket.inet_ntoa(key), socket.inet_ntoa(value)) for _, key, value in elements]
@@ -87,6 +86,16 @@ class Nftables:
         if struct.unpack_from("=H", reply, 4)[0] != _NFT_MSG_NEWGEN:
             raise NftablesError("the kernel refused NFT_MSG_GETGEN; CAP_NET_ADMIN is required")
         return int.from_bytes(parse_attributes(reply, len(_GETGEN_REQUEST))[_NFTA_GEN_ID])
+
+    def _dump_elements(self, request: bytes, name: str) -> list[tuple[int, bytes, bytes]]:
+        try:
+            content = b"".join(
+                parse_attributes(payload, len(_INET_HEADER))[_NFTA_SET_ELEM_LIST_ELEMENTS]
+                for payload in self._netlink.dump(_NFT_MSG_GETSETELEM, request)
+            )
+            return list(_ADDRESS_ELEMENT.iter_unpack(content))
+        except (OSError, struct.error) as error:
+            raise NftablesError(f"cannot read map {name}: {error}") from None
 
     def _list(self, selector: str, output_flags: int) -> list[dict[str, Any]]:
         output = self._run(f"list {selector}", output_flags)
