@@ -24,6 +24,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from hitless.linux import fuse, libc, tun
+from hitless.linux.scheduling import shorten_time_slice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
 
 READY = b"ready"
@@ -122,8 +123,10 @@ def _run_child(
         _create_devices(channel, device_directory, sandbox)
         if is_qemu:
             _prepare_for_qemu()
-        if priority:
+        elif priority:
             os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(priority))
+        else:  # A guest that wakes up must not queue behind a burst of the host's services.
+            shorten_time_slice()
         _execute_guest(channel, sandbox)
     except Exception as error:
         channel.send(f"{type(error).__name__}: {error}".encode())

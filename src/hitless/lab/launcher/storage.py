@@ -4,7 +4,7 @@ from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import list_nbd_ports
-from hitless.lab.launcher.units import Unit
+from hitless.lab.launcher.units import Unit, is_partitioned
 
 _VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
 _EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
@@ -15,7 +15,9 @@ BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY)
 def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:
     """Each server has one thread for each connection, which keeps 9,000 within the PID limit."""
     server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
-    if description.scenario.guests.real_time:  # Or a disk read would wait for all of them.
+    # A real SAN does not wait for the hosts' real-time threads.
+    host_count = len(description.get_local_nodes("host"))
+    if description.scenario.guests.real_time or is_partitioned(host_count):
         server = ["chrt", "--rr", str(FORWARDER_PRIORITY), *server]
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
