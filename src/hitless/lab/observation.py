@@ -20,7 +20,7 @@ from hitless.lab.checker.history import (
 from hitless.lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_S
 from hitless.lab.checker.verdict import build_report
 from hitless.lab.description import LabDescription, LabError, load_description
-from hitless.lab.launcher.units import is_partitioned, select_cpus
+from hitless.lab.launcher.units import count_cpus, select_cpus
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.database import DatabaseObserver
@@ -41,6 +41,8 @@ EXCHANGES_PER_SHARD_PER_S = 1000
 FAST_PINGS_PER_SHARD_PER_S = 5000
 _EXTRA_EXCHANGES_PER_ECHO_INTERVAL = 3  # A status, a page, and a share of the new connections.
 START_TIMEOUT_S = 60
+# With fewer CPUs, real-time probes would delay the guests (journal/checker.md).
+_MIN_REAL_TIME_CPU_COUNT = 8
 
 
 class Counters(NamedTuple):
@@ -117,7 +119,7 @@ class Observation:
                 f" such as {silent_ids[0]}"
             )
         host_count = len(self._description.get_local_nodes("host"))
-        if is_partitioned(host_count) or (
+        if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT or (
             host_count and self._description.scenario.guests.real_time
         ):
             for shard in self._shards:
@@ -156,6 +158,9 @@ class Observation:
             node.name in nodes for node in self._description.get_nodes("control")
         ):
             self._selector.feed_faults[fault_id] = fault
+        if disk != "intact":
+            network_nodes = {node.name for node in self._description.get_nodes("network")}
+            self._selector.reverted_nodes |= network_nodes.intersection(nodes)
         if action in ("restart_with_release", "drain_host", "reboot"):  # Outside any plan.
             self._selector.manual_nodes[fault_id] = list(nodes)
             self._selection_changed.set()

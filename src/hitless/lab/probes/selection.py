@@ -55,6 +55,8 @@ class ProbeSelector:
         self._recent_settings: dict[str, tuple[ProbeSetting, float]] = {}
         self._waiting_nodes: dict[str, set[str]] = defaultdict(set)  # By the name of their step.
         self._holding = False
+        # Network nodes with an old or empty disk, whose second upgrade no step announces.
+        self.reverted_nodes: set[str] = set()
 
     def update_guests(self, changes: Mapping[str, list[str]], machine: str = "") -> None:
         """`changes` has all the hosts of `machine` on which each of its guests has a process."""
@@ -100,6 +102,8 @@ class ProbeSelector:
                 self._waiting_nodes[f"role:{role}"].discard(node)
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
+                if result == "completed":
+                    self.reverted_nodes.discard(node)
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
                 for guest_id in self._guests_by_host.get(node, ()):
                     self._recent_settings.pop(guest_id, None)
@@ -130,7 +134,11 @@ class ProbeSelector:
             for host in lookahead_hosts:
                 guests = self._guests_by_host[host]
                 settings = dict.fromkeys(guests, self._lookahead_setting) | settings
-        if self._is_role_near("network") or "network" in self._roles_in_maintenance.values():
+        if (
+            self._is_role_near("network")
+            or "network" in self._roles_in_maintenance.values()
+            or (self.reverted_nodes and not self._holding)
+        ):
             sample_setting = steady_setting._replace(has_local_peer=True)
             settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
         manual_nodes = itertools.chain(*self.manual_nodes.values())
