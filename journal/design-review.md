@@ -75,3 +75,23 @@ thirty names that were metaphors or bare verbs were replaced.
 - `scenarios/reboot-all.toml` passes with a first-attempt success ratio of 0.75. In one run on a
   loaded machine 451 of 2,072 requests were refused, so planned reboots of control nodes are far
   from the default of 0.99.
+
+## Second review: the changes from `1182a64` to `8107682`
+
+Again a model that wrote none of the code read the source of those changes, and then every page of the
+manual. It ran none of that code for the review, and found no wrong result. No source file exceeded 400 lines and no
+function 70, and the only new textual duplicate was in a test.
+
+| Finding | Outcome |
+|---|---|
+| `lab.scenario` and `lab.faults` imported each other | The fault tables are `lab/scenario_faults.py` |
+| The lab installs only `hitless.database` beside Patroni, so one import from outside it would have refused every promotion there | import-linter enforces it |
+| Metaphors and vague names, such as `objections`, `describe_lapse` and `follower_state` | Renamed, but for `silent` in `database/primary.py` |
+| HAProxy preloaded the value of every variable of the clock's environment | Only `LD_PRELOAD` |
+| The second reachability check after a slow cordon had no test | Added |
+| PyYAML came only through Patroni | Declared |
+| A deployment takes `monotonic_time.c` and the two start scripts from `lab/launcher/` | **Left**: production files in the lab's package |
+| The manual lacked the `promoted` key, two kernel requirements and the defaults of the hypervisor's new keys | Added |
+
+It missed three defects that were found otherwise: the fence's [exemption of the last primary](failover.md),
+a map's dump during the resizing of its hash table, and a single network node's maintenance without fast pings.

@@ -137,7 +137,8 @@ On 8 cores, one run of `c492171` with 16 guests still failed G4: 112 ms at the m
 
 With the source of `de7a29e`, two passed and one was invalid: its probes came every 19.7 ms instead of
 every 10, probably behind the real-time QEMU processes. No ping was lost. The handoff medians were 74, 64
-and 56 ms, and the maxima 109, 117 and 114 ms.
+and 56 ms, and the maxima 109, 117 and 114 ms. A fourth run, under the checker that
+[requires each kind of probe](checker.md#requiring-each-kind-of-probe), passed with a median of 66.6 ms and a maximum of 98.0 ms.
 
 ## The pause by phase
 
