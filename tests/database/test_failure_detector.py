@@ -76,7 +76,7 @@ def test_lease_is_revoked_only_once_the_primary_accepts_no_connection(etcd, stor
     assert store.read_state().leader == "primary"
 
     assert revoke_lost_leader(store, "standby")
-    assert store.read_state() == ("", "", SyncState(), {})
+    assert store.read_state() == ("", "", SyncState(), {}, "", "")
     assert not revoke_lost_leader(store, "standby")
 
 

@@ -9,7 +9,6 @@ import pytest
 
 from hitless.cloud.config import HypervisorConfig
 from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
-from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.rpc.peer import RemoteError
 from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.hypervisor.load import run_checked_load
@@ -67,18 +66,23 @@ async def test_guests_are_not_real_time_by_default(host):
     assert get_scheduling(host.find_guest_pids()["guest-0"]) == (0, os.sched_getaffinity(0))
 
 
-async def test_cpus_and_guest_priority_hold_before_and_after_a_handoff():
-    cpu = max(os.sched_getaffinity(0))
-    config = msgspec.structs.replace(PROCESS_GUESTS, cpus=(cpu,), real_time_guests=True)
+async def test_hypervisor_and_guests_have_their_own_cpus_before_and_after_a_handoff():
+    cpu, guest_cpu = min(os.sched_getaffinity(0)), max(os.sched_getaffinity(0))
+    config = msgspec.structs.replace(PROCESS_GUESTS, cpus=(cpu,), guest_cpus=(guest_cpu,))
     async with run_host(config) as host:
         await host.start_guest(build_spec(0))
         await host.prepare_successor(2)
         await host.switch_release(2)
         await host.start_guest(build_spec(1))
-        guest_pids = host.find_guest_pids().values()
-        assert list(map(get_scheduling, guest_pids)) == [(FORWARDER_PRIORITY, {cpu})] * 2
+        assert list(map(get_scheduling, host.find_guest_pids().values())) == [(0, {guest_cpu})] * 2
         for thread_id in os.listdir(f"/proc/{await host.get_hypervisor_pid()}/task"):
             assert os.sched_getaffinity(int(thread_id)) == {cpu}
+
+
+async def test_launch_on_absent_cpus_names_the_key():
+    async with run_host(msgspec.structs.replace(PROCESS_GUESTS, guest_cpus=(8191,))) as host:
+        with pytest.raises(RemoteError, match=r"hypervisor.guest_cpus=\[8191\]"):
+            await host.call_hypervisor(StartGuest(build_spec(0)))
 
 
 async def test_delete_frees_the_memory_the_interface_and_every_descriptor(host):

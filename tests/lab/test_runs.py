@@ -27,12 +27,6 @@ def test_two_upgrades_in_a_row(tmp_path):
     assert (report["pings"]["lost"], report["api"]["refused_count"], report["pauses"]) == (0, 0, [])
 
 
-def test_upgrade_with_real_time_guests(tmp_path):
-    load = SMALL_LOAD | {"guests": SMALL_LOAD["guests"] | {"real_time": True}}
-    report = run_scenario_file(write_scenario(tmp_path, "smoke", **load), tmp_path)
-    assert report["pings"]["lost"] == 0
-
-
 def test_rollback_after_activation_and_second_upgrade(tmp_path):
     report = run_scenario_file(write_scenario(tmp_path, "rollback", **SMALL_LOAD), tmp_path)
     assert list_operations(report) == [("upgrade", 2), ("rollback", 1), ("upgrade", 2)]

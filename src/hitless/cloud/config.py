@@ -40,15 +40,11 @@ class NetworkConfig(Strict, frozen=True):
 class HypervisorConfig(Strict, frozen=True):
     guest_command: tuple[str, ...]
     runtime: str = "process"
-    cpus: tuple[CpuNumber, ...] = ()  # Of the hypervisor and its guests. Default: the node agent's.
-    # Guests get the forwarder's priority. On a crowded machine this cuts the p99 round trip from
-    # 100 to 5 ms (journal/cpu-scheduling.md). It is off because a guest that spins then holds a CPU
-    # against the host's services; turn it on only for trusted guests.
-    real_time_guests: bool = False
-
-    def __post_init__(self) -> None:
-        if self.real_time_guests and self.runtime != "process":
-            raise ValueError(f"real_time_guests is not supported with runtime={self.runtime!r}")
+    # Separate sets keep guests from waiting behind real-time threads. With hundreds of hypervisors
+    # on one machine that cuts the p99 round trip from 100 to 10 ms (journal/cpu-scheduling.md). A
+    # host with one hypervisor seldom needs them, so by default each process inherits its CPUs.
+    cpus: tuple[CpuNumber, ...] = ()
+    guest_cpus: tuple[CpuNumber, ...] = ()
 
 
 class CloudConfig(Strict, frozen=True):

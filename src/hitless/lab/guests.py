@@ -102,7 +102,7 @@ async def create_initial_guests(
         async with asyncio.TaskGroup() as tasks:
             for _ in range(_CONNECTION_COUNT):
                 tasks.create_task(create_guests())
-    except* LabError as errors:
+    except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` would wrap it again.
         raise errors.exceptions[0] from None
     return tuple(guests[plan.name] for plan in layout.guests)
 

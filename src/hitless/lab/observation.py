@@ -118,10 +118,7 @@ class Observation:
                 f"{len(silent_ids)} guests did not answer within {START_TIMEOUT_S} s,"
                 f" such as {silent_ids[0]}"
             )
-        host_count = len(self._description.get_local_nodes("host"))
-        if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT or (
-            host_count and self._description.scenario.guests.real_time
-        ):
+        if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
             for shard in self._shards:
                 await shard.call(ProbeShard.use_real_time_priority)
         await self._traffic.call(ApiTraffic.start)
@@ -252,7 +249,8 @@ class Observation:
     async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
         prefix = self._description.client.command_prefix
         # A guest's probe does much of its host's work, in the sender's system call.
-        role = "host" if factory in (ProbeShard, ProcessWatcher) else "client"
+        roles: dict[object, str] = {ProbeShard: "probe", ProcessWatcher: "host"}
+        role = roles.get(factory, "client")
         cpus = select_cpus(role, len(self._description.get_local_nodes("host")))
         worker: Worker[T] = await Worker.start(prefix, cpus, factory, *arguments)
         self._workers.append(worker)

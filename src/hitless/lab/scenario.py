@@ -177,7 +177,6 @@ class FlowRuleCount(Strict, frozen=True):
 class Guests(Strict, frozen=True):
     sizes: tuple[GuestSize, ...]
     runtime: Literal["process", "qemu"] = "process"
-    real_time: bool = False  # See HypervisorConfig.real_time_guests.
     dirty_rates: tuple[DirtyRate, ...] = (DirtyRate(share=1, mib_per_s=0.05),)
     named_guests: tuple[NamedGuest, ...] = ()
     anti_affinity_groups: tuple[AntiAffinityGroups, ...] = ()
@@ -187,8 +186,6 @@ class Guests(Strict, frozen=True):
     flow_rules_per_guest: tuple[FlowRuleCount, ...] = (FlowRuleCount(share=1, count=5),)
 
     def __post_init__(self) -> None:
-        if self.real_time and self.runtime != "process":
-            raise ValueError(f"real_time is not supported with runtime={self.runtime!r}")
         _check_shares("dirty_rates", (item.share for item in self.dirty_rates))
         _check_shares("flow_rules_per_guest", (item.share for item in self.flow_rules_per_guest))
         names = [guest.name for guest in self.named_guests]

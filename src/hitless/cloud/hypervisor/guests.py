@@ -85,10 +85,8 @@ class GuestTable:
         self.removal_allowed = asyncio.Event()
         self._command = command
         self._store = context.service.descriptors
-        is_real_time = bool(
-            context.config.hypervisor and context.config.hypervisor.real_time_guests
-        )
-        self._launcher = LauncherClient(self.runtime_name, command, is_real_time=is_real_time)
+        cpus = context.config.hypervisor.guest_cpus if context.config.hypervisor else ()
+        self._launcher = LauncherClient(self.runtime_name, command, cpus)
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
         self._executor = ThreadPoolExecutor(max_workers=1)

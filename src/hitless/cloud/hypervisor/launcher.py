@@ -58,8 +58,7 @@ def get_user_id(address: str) -> int:
     return 0x4000_0000 | int.from_bytes(socket.inet_aton(address)) & 0x3FFF_FFFF
 
 
-def main(runtime: str, priority: int, paths: Sequence[str]) -> None:
-    """`priority` is the guests' real-time priority, or 0."""
+def main(runtime: str, cpus: Sequence[int], paths: Sequence[str]) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     requests = socket.socket(fileno=0)
     device_directory = os.open("/dev", os.O_PATH)
@@ -71,7 +70,7 @@ def main(runtime: str, priority: int, paths: Sequence[str]) -> None:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.
             libc.unshare(libc.CLONE_NEWPID)
             if os.fork() == 0:
-                _run_child(channel, device_directory, priority, is_qemu=is_qemu)
+                _run_child(channel, device_directory, cpus, is_qemu=is_qemu)
             libc.setns(own_pidfd, libc.CLONE_NEWPID)
 
 
@@ -109,7 +108,7 @@ def _bind_read_only(path: str) -> None:
 
 
 def _run_child(
-    channel: socket.socket, device_directory: int, priority: int, *, is_qemu: bool
+    channel: socket.socket, device_directory: int, cpus: Sequence[int], *, is_qemu: bool
 ) -> NoReturn:
     try:
         null = os.open("/dev/null", os.O_RDWR)
@@ -120,11 +119,11 @@ def _run_child(
         channel.close()
         channel = socket.socket(fileno=moved)
         sandbox = Sandbox(*marshal.loads(channel.recv(MAX_REQUEST_BYTES)))
+        if cpus:
+            _set_guest_cpus(cpus)
         _create_devices(channel, device_directory, sandbox)
         if is_qemu:
             _prepare_for_qemu()
-        elif priority:
-            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(priority))
         else:  # A guest that wakes up must not queue behind a burst of the host's services.
             shorten_time_slice()
         _execute_guest(channel, sandbox)
@@ -132,6 +131,13 @@ def _run_child(
         channel.send(f"{type(error).__name__}: {error}".encode())
     finally:
         os._exit(1)
+
+
+def _set_guest_cpus(cpus: Sequence[int]) -> None:
+    try:
+        os.sched_setaffinity(0, cpus)
+    except OSError as error:
+        raise ValueError(f"hypervisor.guest_cpus={cpus}: {error.strerror}") from None
 
 
 def _prepare_for_qemu() -> None:
@@ -191,4 +197,4 @@ def _execute_guest(channel: socket.socket, sandbox: Sandbox) -> NoReturn:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], int(sys.argv[2]), sys.argv[3:])
+    main(sys.argv[1], list(map(int, sys.argv[2].split())), sys.argv[3:])

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import hitless
 from hitless.cloud.hypervisor import launcher, transfer
-from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.rpc.peer import RemoteError
 
 _IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
@@ -22,10 +21,9 @@ def _build_launch_error(reply: bytes) -> RemoteError:
 
 
 class LauncherClient:
-    def __init__(self, runtime: str, command: Sequence[str], *, is_real_time: bool) -> None:
+    def __init__(self, runtime: str, command: Sequence[str], cpus: Sequence[int]) -> None:
         """The files that `command` names by absolute path become visible to the guests."""
-        priority = FORWARDER_PRIORITY if is_real_time else 0
-        self._arguments = [runtime, str(priority), *filter(os.path.isabs, command)]
+        self._arguments = [runtime, " ".join(map(str, cpus)), *filter(os.path.isabs, command)]
         self._requests: socket.socket | None = None
         self._idle_timer: asyncio.TimerHandle | None = None
         self._lock = asyncio.Lock()

@@ -28,7 +28,6 @@ from hitless.lab.launcher.units import (
     compute_serving_nice,
     count_cpus,
     select_cpus,
-    select_guest_cpus,
 )
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
@@ -253,10 +252,12 @@ def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) 
         )
     else:
         hypervisor = describe_hypervisor(description.scenario.guests.runtime, directory)
-        if description.scenario.guests.real_time:
-            host_count = len(description.get_local_nodes("host"))
-            cpus = select_guest_cpus(topology.get_node_number(node), host_count)
-            hypervisor = msgspec.structs.replace(hypervisor, cpus=cpus, real_time_guests=True)
+        host_count = len(description.get_local_nodes("host"))
+        hypervisor = msgspec.structs.replace(
+            hypervisor,
+            cpus=tuple(select_cpus("hypervisor", host_count)),
+            guest_cpus=tuple(select_cpus("guest", host_count)),
+        )
     conductors = tuple(
         ConductorAddress(peer.name, _format_endpoint(peer, constants.CONDUCTOR_PORT))
         for peer in control_nodes

@@ -17,7 +17,7 @@ def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Un
     server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
     # A real SAN does not wait for the hosts' real-time threads.
     host_count = len(description.get_local_nodes("host"))
-    if description.scenario.guests.real_time or is_partitioned(host_count):
+    if is_partitioned(host_count):
         server = ["chrt", "--rr", str(FORWARDER_PRIORITY), *server]
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),

@@ -2,7 +2,6 @@
 
 import math
 import os
-import random
 
 import msgspec
 
@@ -10,7 +9,7 @@ HIGHEST_PRIORITY_NICE = -10
 _REQUEST_PATH_ROLES = ("control", "client")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
-_GUEST_CPU_COUNT = 4
+_CROWDED_HOSTS_PER_CPU = 4
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -61,13 +60,12 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     if not is_partitioned(local_host_count):
         return cpus
     control_count = len(cpus) // 4
-    return cpus[-control_count:] if role in _REQUEST_PATH_ROLES else cpus[:-control_count]
-
-
-def select_guest_cpus(host_index: int, local_host_count: int) -> tuple[int, ...]:
-    """Return a few CPUs for a host with real-time guests, so that a wake-up searches only those.
-
-    The sets are random, so that two busy hosts seldom share more than one or two.
-    """
-    cpus = select_cpus("host", local_host_count)
-    return tuple(sorted(random.Random(host_index).sample(cpus, min(_GUEST_CPU_COUNT, len(cpus)))))
+    if role in _REQUEST_PATH_ROLES:
+        return cpus[-control_count:]
+    if local_host_count >= _CROWDED_HOSTS_PER_CPU * len(cpus):
+        # A guest must not wait behind other hosts' forwarders. It still competes with the agents.
+        if role in ("hypervisor", "probe"):
+            return cpus[: -2 * control_count]
+        if role in ("guest", "storage"):
+            return cpus[-2 * control_count : -control_count]
+    return cpus[:-control_count]
