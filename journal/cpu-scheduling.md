@@ -16,7 +16,7 @@ was only half right: the failures also came with idle CPUs.
 
 A real host has one forwarder and its own CPUs, so both are faults of the lab's model.
 
-## Options
+## First design: real-time guests
 
 One running lab, with priorities and affinities changed every 5 s, in turn. Each figure is 3 s of those
 seven hosts' probes, about 50,000 pings. The groups of rows are separate series.
@@ -43,18 +43,49 @@ seven hosts' probes, about 50,000 pings. The groups of rows are separate series.
 | That, each host on six CPUs | 24.0, 25.4, 25.8 | 4.5, 4.9, 4.9 | 13, 100, 21 |
 
 Neither half works alone. One priority makes the data path a single queue in which nobody is preempted, and
-a few CPUs for each host save three or four cores of wake-ups. Hence `hypervisor.real_time_guests` and
-`hypervisor.cpus`, which `guests.real_time` sets in the lab. The storage server gets the same priority.
+a few CPUs for each host save three or four cores of wake-ups. `d5d22a5` has this design, as a key of the hypervisor
+that `morrow.toml` turned on. Alternated with `1182a64` on a separate machine:
 
-**This changes `morrow.toml`.** Its limits, workload and probes are the same, but its guests no longer wait for
-their own host's agents and successors either. Other scenarios and `handoff_pause --busy` still show that.
-It stays off elsewhere: with 1 ms probes at 40 hosts, four CPUs are too few (p99 72 ms against 16, one run each).
+| Commit | Result | Makespan, s | Longest handoff pause, ms | API p99 (before), ms |
+|---|---|---|---|---|
+| `1182a64` | fail, fail, fail (G4) | 49.7, 40.2, 36.7 | 773, 335, 398 | 1,369 (12), 61 (13), 86 (11) |
+| `d5d22a5` | pass, pass, pass | 55.6, 38.8, 36.3 | 89, 41, 27 | 61 (12), 73 (10), 37 (9) |
+
+Two more runs passed on the first machine, in 41.2 s and, with a rollback, 40.3 s. The makespan did not improve.
+
+**The [closing check](closing-check.md) rejected it**: a real-time guest cannot be delayed by its own host's agents and
+successors, so the scenario had become less strict about G4, with a setting that no public cloud could use.
+
+## Second design: separate CPUs
+
+With normal guests again and all the other changes, two runs of upgrade, rollback and upgrade both **failed** G4: four
+guests at 214 to 251 ms, and then, with a time slice of 0.3 ms for guests, three disk reads of 231 to 246 ms. A
+third run is void, since a second lab was started beside it by mistake.
+
+So guests keep their priority, and get CPUs on which no forwarder runs. Agents and successors use all 24 CPUs that
+the control nodes leave. The same method as above, in two series:
+
+| CPUs of hypervisors and probes / of guests | Round trip p99, ms | Longest, ms | API p99, ms |
+|---|---|---|---|
+| The same 24 | 110, 74, 112 | 387, 228, 383 | 42, 16, 31 |
+| Only the probes apart, on 4 | 37, 71, 55 | 78, 247, 330 | 22, 15, 13 |
+| 14 / 10 | 18, 18, 29 | 41, 40, 64 | 186, 99, 360 |
+| 16 / 8 | 9, 11, 9 | 20, 46, 26 | 83, 99, 125 |
+| | | | |
+| 16 / 8 | 10, 10, 9 | 54, 23, 29 | 56, 56, 83 |
+| 18 / 6 | 10, 8, 8 | 37, 62, 30 | 49, 30, 37 |
+| 19 / 5 | 12, 10, 20 | 43, 48, 164 | 43, 43, 49 |
+| **16 / 8, and the storage server with the guests** | 10, 10, 9 | 42, 36, 27 | 10, 21, 14 |
+
+The storage server shares a file system with the databases; presumably its kernel workers ran on the real-time CPUs.
+Hence `hypervisor.cpus` and `hypervisor.guest_cpus`. The real-time key was removed, and `morrow.toml` is unchanged.
+Labs with under four hosts for each CPU are not split, as their guests may be busy; that was not measured.
 
 ## The API
 
 | Change | Measured | Before | After |
 |---|---|---|---|
-| The control nodes get the CPU with the disk's interrupt | The table above | | |
+| The control nodes get the CPU with the disk's interrupt | The first table | | |
 | Successors warm up on their own node's CPUs only | p99 of three operations on one lab, not alternated | 42, 76, 62 ms | 33, 61, 39 ms |
 | A network node reads its maps through netlink | One comparison of 18,000 elements, with one generation loaded | 160 ms | 50 ms |
 | | The network nodes' phase of an upgrade, not alternated | 7.8, 15.3, 17.7 s | 3.6, 4.2, 2.8 s |

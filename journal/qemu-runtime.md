@@ -182,3 +182,6 @@ during the switches, and the guests were too slow to ping each other at 100 Hz.
 
 The earlier interval of 19.7 ms did not recur, although the shards were below QEMU's real-time threads. Its
 cause is not established.
+
+On `9ccf8ca`, whose shards are real-time from 8 CPUs on, one run on 32 cores passed: handoff pause p50 55 ms and
+at most 107 ms, migration pause at most 168 ms, and none of 21,507 pings lost.
