@@ -1,11 +1,116 @@
 # Closing check
 
 A model that had written none of the product ran the promise check after the last fixes, and reviewed the
+changes since `1182a64`. The promises are those of [guarantees.md](../docs/guarantees.md), and the
+eight-hour window (S2). The review found one loss of acknowledged commits and one weakened check; both
+are fixed. The [previous round](#the-previous-round) follows this one, and earlier runs are in
+[fault-runs.md](fault-runs.md).
+
+## Runs under faults
+
+Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, and 20 named scenarios: the previous round's 18,
+`clock-steps` and `patroni-stopped`. Each ran once on each source, alone on a virtual machine of 8 cores. No
+run's mean steal time was over 10%.
+
+| Source | Runs | Attempted | Passed | Failed | Invalid |
+|---|---|---|---|---|---|
+| `8107682` | Seeds | 30 | 26 | 0 | 4 (seeds 11, 16, 22 and 26; F7) |
+| `8107682` | Named scenarios | 20 | 20 | 0 | 0 |
+| `f649c12` with real-time probes, as an experiment | Seeds | 30 | 30 | 0 | 0, but see F8 |
+| `e7c4474`, after the fixes of F4 to F8 | Seeds | 30 | 30 | 0 | 0 |
+| `e7c4474` | Named scenarios | 20 | 20 | 0 | 0 |
+| **`9ccf8ca`, the final source** | Seeds | 30 | 30 | 0 | 0 |
+| **`9ccf8ca`** | Named scenarios | 20 | 20 | 0 | 0 |
+
+| On `9ccf8ca` | Seeds | Named scenarios |
+|---|---|---|
+| API requests | 175,000 | 114,402 |
+| Pings; those lost, all within a fault's recovery bound | 4,313,566; 28,722 | 1,146,992; 16,306 |
+| Longest handoff pause | 18 ms | 173 ms ([below](#what-remains)) |
+| Longest migration pause | 92 ms | 39 ms |
+| Longest write outage | 13.5 s | 44.5 s, with two control nodes off for 40 s |
+| Longest leader takeover | 3.4 s | 3.5 s |
+| Required probes that were missing | 0 of 8,011 | 16 of 5,597 |
+
+A separate script, which uses none of the checks, compared those 50 histories with the promises that no fault
+suspends. It reports a stale block and stale API reads that are inserted into a history.
+
+| Promise | Evidence | Mismatches |
+|---|---|---|
+| G1, G6 | The nonces, counters and connections of 2,873 guests | 0 |
+| G2 | 49,002 page reads, and 3,734 checks of all pages | 0 |
+| G3 | 226,427 block reads, after 97,242 acknowledged writes | 0 |
+| G8 | 430,078 probes of a denied port | 0 |
+| A2, A3 | 40,460 updates; 315,174 returned records, each against every earlier reply | 0 |
+
+The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
+`machines.toml`, `handoff.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts.
+
+## At Morrow's size
+
+This round's run has yet to be made.
+
+## Defects found
+
+- **F4. Acknowledged commits were lost** (A2). The fence exempted the member that etcd recorded as the last
+  primary. After a switchover, the successor's Patroni was stopped before it had recorded itself, and the
+  other standby was cut from etcd during the next election. The predecessor won it and was promoted
+  unfenced, and 91 of 100 commits were lost, at the first attempt. [Fixed](failover.md) in `9f8ed1d`. Test:
+  the second in `tests/lab/test_live_primary.py`.
+- **F5. The check of the network sample had become weaker** in `64e2bb4`. One maintenance may lack probes
+  if it has at most half of the guests, so a network node's whole maintenance could pass without a fast
+  ping. The earlier checker called that invalid. Fixed in `fb098c5`: each needs half of its sample.
+- **F6. A map that was read back right after a large commit could differ from the kernel's.** 16 of 160
+  dumps of 9,000 or 18,000 elements had duplicates, and 15 of them lacked as many elements. libnftables gave
+  wrong contents in 4 of 30. The explanation that fits is a resizing of the hash table during the dump. The
+  effect was a false mismatch, and a retry. With `75b05bf`, 0 of 160 reads were wrong.
+- **F7. The probes lacked CPU on 8 cores.** During the handoffs they missed ticks, with gaps of up to 40 ms
+  and mean intervals of up to 23 ms, and the stricter checker rightly voided four seeds. Since `e7c4474`
+  they are real-time from 8 CPUs on. No limit changed.
+- **F8. One network node's maintenance had almost no fast pings** in seeds 2, 9 and 18, which F5 had hidden.
+  It was a second upgrade, which no step announces. Since `e7c4474` the sample is probed from the moment
+  that a network node loses its disk, and no seed lacks a probe.
+
+The fixes of F7 and F8 were written by this review. They add probes and change no check.
+
+## Changes to the checks
+
+| Change | Finding |
+|---|---|
+| `morrow.toml` with real-time guests | **Less strict, and withdrawn.** No work of the upgrade at normal priority could delay such a guest, and the setting was only for trusted guests, which Morrow's are not |
+| A crowded lab's guests have [other CPUs](cpu-scheduling.md) than its hypervisors and probes | As strict in its limits, load, seed and probes: the scenario's file is that of `1182a64`. Guests still compete with agents and warm-ups. The earlier layout broke 200 ms with no upgrade running, by its author's measurements, which this review did not repeat. **It no longer shows** a guest that waits behind its own hypervisor, which is the default, or storage that lacks CPU |
+| What shows that default | Every lab with under four hosts for each CPU, and `handoff_pause --busy`. Two upgrades of 3 hosts with 22 guests each passed on 8 cores, once on `8107682` and three times on `e7c4474`, with pauses of at most 25 ms. Nothing shows it at 400 hosts |
+| The probes' priority is the forwarders', not above them | As strict. A late probe leaves a gap, which is charged to the guest |
+| Gaps are charged to the guest, and each kind of probe is required | Stricter, but for F5. One host's maintenance may still lack a kind of probe, and a mean interval of 15 ms counts as 100 Hz |
+| No peer is required for a new guest, or for 0.15 s after its prober's delete; a prober's own pause is excluded | Right. The pings from outside still bound each pause |
+| The work counter | Stricter: it never credits more than before. Stalls that are too short to count as one are still credited |
+| A network node reads its maps through netlink | The same comparison. It skips only the elements of other generations, which it deletes by name |
+
+## What remains
+
+`database/`, `server/election.py`, `server/store.py` and the realm of the overlay's rule were read for a wrong
+result or a lost write, and only F4 was found. Of these, the first two were observed.
+
+- In `node-agent-killed`, a successor was killed just after it had taken over. That is a hypervisor's
+  restart, and paused two guests for 173 ms. Such a restart [has taken 207 ms](../docs/hypervisor.md#measured-pauses),
+  so that timing can break G4.
+- In the same scenario, on `e7c4474` and on `9ccf8ca`, 8 guests in one maintenance lacked a peer and clock
+  samples. On the former, their host came right after one whose switch had been repeated.
+- A disk write that stalls in a handoff is no violation, and no read is sent behind it. Only the reads of the
+  host's other guests would show the stall.
+- The fence verifies the host name in a member's certificate, and Patroni's `verify-ca` does not. A certificate
+  without the node's address would block each failover. Those of the deployment guide have it.
+- The operator's client renews its 45 s only after a request that lasted as long. So it gives up at once on
+  a second failover that comes 45 s after the first, but less than that after the repeated request.
+
+## The previous round
+
+A model that had written none of the product ran the promise check after the last fixes, and reviewed the
 changes since `07eaedc`. The runs under faults passed, and the run at Morrow's size failed G4.
 Earlier runs are in [fault-runs.md](fault-runs.md). The promises are those of
 [guarantees.md](../docs/guarantees.md), and the eight-hour window (S2).
 
-## Runs under faults
+### Runs under faults
 
 The runs of `make chaos`, which are seeds 1 to 30 of `chaos-small.toml`, and the 18 named scenarios.
 Each ran once on each commit, alone on a virtual machine of 8 cores. No run's mean steal time was over 8%.
@@ -26,7 +131,7 @@ A seed does not fix the timing, so seed 12's later pass is weak evidence; its te
 Not run: `chaos.toml`, `machines.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts. The
 forward clock jump that can break A1 (U7) is still open, and did not show in these runs.
 
-## At Morrow's size: failed
+### At Morrow's size: failed
 
 `hitless lab run scenarios/morrow.toml` ran once on `809e68b`, which has the source of `a64c610`, alone on
 the 32-vCPU machine. **It failed G4**, and was not repeated. It had no other violation and no missing
@@ -64,7 +169,7 @@ A separate script, which uses none of the checks, compared the record with the s
 | Rule changes | Applied within 5 s | 187, each in effect, within 0.9 s |
 | Hosts in maintenance; services at the end | 1; release 2 | 1; all 1,615 on release 2 |
 
-## Defects found
+### Defects found
 
 - **F1. The API showed a rule change as applied while packets still passed the old rules** (G8). In seed
   12, with 1% steal time, a migration's source was cut from the management network from 17.5 to 20.3 s.
@@ -93,7 +198,7 @@ A separate script, which uses none of the checks, compared the record with the s
 The fixes of F1 and F2 were written by this review, so their test and the table are their only
 evidence.
 
-## Changes to the checks
+### Changes to the checks
 
 | Change | Finding |
 |---|---|
@@ -113,7 +218,7 @@ evidence.
 | C12 | Adds a check. The declared 20 ms is a lighter load, in lab tests below four cores only |
 | The linearizability check's index | The same conditions, with less search |
 
-## Product code
+### Product code
 
 `node/`, `protocol/launcher.py`, `drivers/builtin/driver.py` and `rpc/` were read for a wrong result or a
 lost write, and none was found. These remain; only the first was reproduced.
