@@ -81,6 +81,13 @@ The storage server shares a file system with the databases; presumably its kerne
 Hence `hypervisor.cpus` and `hypervisor.guest_cpus`. The real-time key was removed, and `morrow.toml` is unchanged.
 Labs with under four hosts for each CPU are not split, as their guests may be busy; that was not measured.
 
+## The guests' time slice
+
+A guest that wakes up should not queue behind a burst of agents, which have 0.3 ms in the lab. Its gain is **not
+established**: the first table suggests one, and the run after it still failed. It costs nothing measurable. In nine
+alternated pairs of `handoff_pause --guests 200`, the median of the longest pauses was 44 ms with it and 46 ms without.
+One run on the 32-core machine had 121 ms with it, and 61 ms without a switch.
+
 ## The API
 
 | Change | Measured | Before | After |
