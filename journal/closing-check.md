@@ -3,8 +3,9 @@
 A model that had written none of the product ran the promise check after the last fixes, and reviewed the
 changes since `1182a64`. The promises are those of [guarantees.md](../docs/guarantees.md), and the
 eight-hour window (S2). The review found one loss of acknowledged commits and one weakened check; both
-are fixed. The [previous round](#the-previous-round) follows this one, and earlier runs are in
-[fault-runs.md](fault-runs.md).
+are fixed. The runs under faults then passed. **The run at Morrow's size kept every guest and API promise,
+and failed O4** by one pause without a fault. The [previous round](#the-previous-round) follows this one, and
+earlier runs are in [fault-runs.md](fault-runs.md).
 
 ## Runs under faults
 
@@ -46,9 +47,44 @@ suspends. It reports a stale block and stale API reads that are inserted into a 
 The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
 `machines.toml`, `handoff.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts.
 
-## At Morrow's size
+## At Morrow's size: failed O4
 
-This round's run has yet to be made.
+`hitless lab run scenarios/morrow.toml` ran once on `f1ad69c`, which has the source of `9ccf8ca`, alone on the
+32-vCPU machine. **It failed O4**, which permits no pause in a run without faults, and was not repeated. It
+had no other violation, and enough evidence.
+
+23 s into the upgrade, network-2's agent did not answer its node agent's ping in 2 s. The upgrade paused for
+5.9 s, resumed by itself, and switched that node at the second attempt. The agent was neither restarted nor
+dead. The switches of network-1 and network-5 took 11.7 and 5.9 s, and the network nodes' phase 34 s.
+
+The explanation that fits is a lack of CPU; no scheduler trace was taken. In that phase about 5% of the CPU was
+idle, 3 to 7% was stolen, and 80 to 700 tasks were runnable. Network nodes have normal priority, and may
+run on the 16 CPUs of the real-time hypervisors and probes, where guests [used to wait](cpu-scheduling.md).
+The pause is the right reaction to a silent agent, but a run with 400 hosts on one machine does not pass reliably.
+
+| Measure | Result |
+|---|---|
+| Makespan | 109.1 s |
+| Host in maintenance | p50 152 ms, p99 711 ms |
+| Handoff pause | p50 12 ms, p99 75 ms, max 154 ms |
+| Pings lost | 0 of 2,983,247 |
+| Requests refused | 0 of 66,134 |
+| API p99 | 110 ms; 54 ms before the upgrade |
+| Of 8,994 guests in a handoff, those that lacked fast pings; a peer; clock samples | 22; 5; 19 |
+
+The separate scripts found:
+
+| Evidence | Recorded |
+|---|---|
+| API load during the upgrade | 501.5 requests a second, and 27.5 creates a minute |
+| Longest delays in a guest's own host's maintenance | A ping 96 ms, a disk read 135 ms, a write 35 ms, and 77 ms between two pings |
+| Longest delays at other times | A ping 362 ms, against 53 ms before the upgrade, and a disk read 259 ms |
+| Mismatches in 263,329 block reads, 130,414 page reads, 9,063 memory checks and 166,134 returned records | 0 |
+| Second nonces, broken connections and answered denied probes, of 9,064 guests | 0 |
+| Hosts in maintenance; services at the end | 1; all 1,615 on release 2 |
+
+507 pings of 64 guests took over 200 ms, all in the network nodes' phase. G4 holds only because none of those
+guests' hosts was in maintenance at that moment, so it has little margin on this machine.
 
 ## Defects found
 
