@@ -81,6 +81,22 @@ The storage server shares a file system with the databases; presumably its kerne
 Hence `hypervisor.cpus` and `hypervisor.guest_cpus`. The real-time key was removed, and `morrow.toml` is unchanged.
 Labs with under four hosts for each CPU are not split, as their guests may be busy; that was not measured.
 
+**Whole runs do not confirm it.** Two passed on the first machine, with longest pauses of 39 and 34 ms. The closing
+run there failed O4 while the machine was slow: a network node's agent, which may land on the real-time CPUs,
+missed a ping. On the separate machine, one run of each, alternated, all six failed:
+
+| Option | `e7c4474`, without the split | `9ccf8ca`, with it |
+|---|---|---|
+| `--kill-control-node` | Members sent no heartbeat; vCPUs waited 2,073 s | G4, up to 1,483 ms, and 3,540 pings lost; waited 16 s |
+| `--requests-per-s 2000` | Timed out; waited 4,185 s | A compute agent's check timed out, and the upgrade paused; waited 82 s |
+| None | G4, up to 1,502 ms, and 138 pings lost; waited 251 s | S1: one host's new compute agent was not seen; longest pause 49 ms; waited 74 s |
+
+Only the first two findings of each run were kept, so no cause is known. The split's runs had little steal. It may
+starve the agents, which can be placed on CPUs that real-time threads fill, and it may be worse there than the first
+design, which passed five of five. S1 may be the watcher's miss of a reused PID [again](speed.md#later-wrong-guesses).
+Next: keep the agents off the real-time CPUs, and keep each failed run's whole report. The gate's message in the second
+row listed four components of release 2 as the evidence of another release, and needs mending too.
+
 ## The guests' time slice
 
 A guest that wakes up should not queue behind a burst of agents, which have 0.3 ms in the lab. Its gain is **not
