@@ -1,6 +1,5 @@
 """Runs the programs that the lab is built from."""
 
-import asyncio
 import contextlib
 import os
 import shlex
@@ -13,29 +12,43 @@ from hitless.lab.description import LabDescription, LabError, LabNode
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
+from hitless.rpc.tasks import wait_for_descriptor
 
 
 async def run_program(*command: str | Path, lines: Iterable[str] = (), **options: Any) -> str:
     """Run `command` with `lines` as its input, and return its output. Raises LabError."""
-    process = await asyncio.create_subprocess_exec(
-        *command,
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.STDOUT,
-        **options,
-    )
-    try:
-        output, _ = await process.communicate("".join(f"{line}\n" for line in lines).encode())
-    finally:
-        if process.returncode is None:
-            process.kill()
-            await process.wait()
+    # Not `asyncio.create_subprocess_exec`: in Python 3.11 it never returns if `asyncio.run`
+    # cancels all tasks while it connects its pipes (journal/flaky-tests.md).
+    with (
+        open(os.memfd_create("stdin"), "w+b") as stdin,
+        open(os.memfd_create("stdout"), "w+b") as stdout,
+    ):
+        stdin.write("".join(f"{line}\n" for line in lines).encode())
+        stdin.seek(0)
+        with subprocess.Popen(
+            command, stdin=stdin, stdout=stdout, stderr=stdout, **options
+        ) as process:
+            try:
+                await wait_for_exit(process.pid)
+            finally:
+                process.kill()  # No effect after its exit.
+        stdout.seek(0)
+        output = stdout.read()
     if process.returncode:
         raise LabError(
             f"`{shlex.join(map(str, command))}` exited with {process.returncode}: "
             f"{output.decode(errors='replace').strip()[-2000:]}"
         )
     return output.decode(errors="replace")
+
+
+async def wait_for_exit(pid: int) -> None:
+    """Return once the child process `pid` has exited. The caller reaps it."""
+    pidfd = os.pidfd_open(pid)
+    try:
+        await wait_for_descriptor(pidfd)
+    finally:
+        os.close(pidfd)
 
 
 def compile_library(source_name: str, output_path: Path, *options: str) -> None:

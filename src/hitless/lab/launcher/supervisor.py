@@ -22,14 +22,11 @@ import msgspec
 
 from hitless.lab.description import LabError, LabNode, load_description
 from hitless.lab.launcher import clock, disks, node_init
-from hitless.lab.launcher.commands import (
-    create_namespaces,
-    open_descriptor,
-)
+from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
 from hitless.lab.launcher.control import ControlRequest
 from hitless.lab.launcher.network import Fabric, delete_interfaces
 from hitless.linux import libc
-from hitless.rpc.tasks import TaskSet, wait_for_descriptor
+from hitless.rpc.tasks import TaskSet
 
 # Ending thousands of guests at once stalls network configuration on the whole machine.
 _CONCURRENT_NODE_COUNT = 24
@@ -159,9 +156,7 @@ class Supervisor:
     async def _watch_node(self, node: LabNode, process: subprocess.Popen[bytes]) -> None:
         # The descriptor keeps the links until they are deleted here, before their names are reused.
         with open_descriptor(f"/proc/{process.pid}/ns/net"):
-            pidfd = os.pidfd_open(process.pid)
-            await wait_for_descriptor(pidfd)
-            os.close(pidfd)
+            await wait_for_exit(process.pid)
             node.init_directory.unlink()
             exit_code = process.wait()
             if not self.stop_requested.is_set():
