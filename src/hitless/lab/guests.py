@@ -21,6 +21,7 @@ from hitless.lab.guest.protocol import (
     encode_user_data,
 )
 from hitless.lab.layout import Layout, PlannedGuest
+from hitless.orchestrator.calls import run_concurrently
 
 _CONNECTION_COUNT = 16
 _RETRY_TIMEOUT_S = 60
@@ -98,12 +99,7 @@ async def create_initial_guests(
                     volume_id=server["volume_id"],
                 )
 
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            for _ in range(_CONNECTION_COUNT):
-                tasks.create_task(create_guests())
-    except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` would wrap it again.
-        raise errors.exceptions[0] from None
+    await run_concurrently(*(create_guests() for _ in range(_CONNECTION_COUNT)))
     return tuple(guests[plan.name] for plan in layout.guests)
 
 

@@ -65,8 +65,7 @@ def install_library(
     path = Path(description.directory, source_name).with_suffix(".so")
     if not path.exists():
         compile_library(source_name, path, *options)
-    if not (link := node.config_directory / path.name).exists():
-        os.link(path, link)
+    os.link(path, node.config_directory / path.name)
     return f"{NODE_MOUNT}/config/{path.name}"
 
 

@@ -22,13 +22,7 @@ from hitless.lab.guest.program import describe_hypervisor, install_guest_files
 from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
-from hitless.lab.launcher.units import (
-    BootFile,
-    Unit,
-    compute_serving_nice,
-    count_cpus,
-    select_cpus,
-)
+from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
 from hitless.linux.files import write_file
@@ -132,8 +126,9 @@ def configure_node(
     if node.host:
         shaper = network.format_shaper("migration", node.host.migration_mib_per_s)
         commands.append(("tc", *shaper.split()))
+    environment = clock.configure_clock(description, node)
     if node.role == "client":
-        units = [proxy.configure_balancer(description, node)]
+        units = [proxy.configure_balancer(description, node, environment)]
     elif node.role == "storage":
         commands.append(storage.BOOT_COMMAND)
         units = storage.configure_nbd_servers(description, node)
@@ -146,7 +141,7 @@ def configure_node(
             units += [
                 database.configure_etcd(description, credentials, node),
                 *database.configure_patroni(description, credentials, node),
-                proxy.configure_api_proxy(description, node, tls),
+                proxy.configure_api_proxy(description, node, tls, environment),
                 _configure_server(description, credentials, node),
             ]
     sysctls = network.get_sysctls(forwards=node.role in ("network", "host"))
@@ -156,7 +151,7 @@ def configure_node(
         compute_serving_nice(host_count),
         node.role == "control",
         select_cpus(node.role, host_count),
-        clock.configure_clock(description, node),
+        environment,
         sysctls,
         commands,
         units,

@@ -5,7 +5,6 @@ import signal
 from pathlib import Path
 
 from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
-from hitless.lab.launcher.clock import configure_clock
 from hitless.lab.launcher.commands import install_library
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.topology import BALANCER_ADDRESS
@@ -47,7 +46,9 @@ defaults
 """
 
 
-def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConfig) -> Unit:
+def configure_api_proxy(
+    description: LabDescription, node: LabNode, tls: TlsConfig, node_environment: dict[str, str]
+) -> Unit:
     pem = Path(tls.certificate).read_bytes() + Path(tls.key).read_bytes()
     write_file(node.config_directory / "haproxy.pem", pem, sync=False)
     # Clients leave a node whose API is drained, so that its reboot resets no connection.
@@ -85,10 +86,12 @@ def configure_api_proxy(description: LabDescription, node: LabNode, tls: TlsConf
     lines += ["frontend health", "mode http", f"http-request return status 404 if {is_drained}"]
     lines.append("http-request return status 200")
     lines.append(f"bind {node.addresses['public']}:{_HEALTH_PORT}")
-    return _write_configuration(description, node, lines)
+    return _write_configuration(description, node, lines, node_environment)
 
 
-def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
+def configure_balancer(
+    description: LabDescription, node: LabNode, node_environment: dict[str, str]
+) -> Unit:
     """It passes TCP through, and stands in for the customer's own layer 4 load balancer."""
     lines = [
         "listen proxies",
@@ -103,15 +106,17 @@ def configure_balancer(description: LabDescription, node: LabNode) -> Unit:
         "on-marked-down shutdown-sessions"
         for peer in description.get_nodes("control")
     ]
-    return _write_configuration(description, node, lines)
+    return _write_configuration(description, node, lines, node_environment)
 
 
-def _write_configuration(description: LabDescription, node: LabNode, lines: list[str]) -> Unit:
+def _write_configuration(
+    description: LabDescription, node: LabNode, lines: list[str], node_environment: dict[str, str]
+) -> Unit:
     content = _COMMON_SETTINGS + "\n" + "\n    ".join(lines) + "\n"
     (node.config_directory / "haproxy.cfg").write_text(content)
     command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
     libraries = [install_library(description, node, "monotonic_time.c")]
-    if skew_library := configure_clock(description, node).get("LD_PRELOAD"):  # It still applies.
+    if skew_library := node_environment.get("LD_PRELOAD"):  # It still applies.
         libraries.append(skew_library)
     return Unit(
         "haproxy", command, {"LD_PRELOAD": ":".join(libraries)}, drain_signal=signal.SIGUSR1
