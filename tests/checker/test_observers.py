@@ -4,6 +4,7 @@ import os
 import socket
 import ssl
 import subprocess
+import sys
 import time
 
 import pytest
@@ -33,6 +34,19 @@ def test_arrival_time_does_not_include_the_readers_delay():
 
     assert data == b"ping"
     assert read_at - 10 < received < read_at
+
+
+def test_listing_finds_a_process_that_reuses_a_pid():
+    program = """if True:
+        import pathlib, subprocess
+        from hitless.lab.processes import ProcessListing
+        listing = ProcessListing()
+        for _ in range(2):
+            pathlib.Path("/proc/sys/kernel/ns_last_pid").write_text("99")
+            with subprocess.Popen("cat", stdin=subprocess.PIPE):
+                print(sorted(listing.list_new_pids()), listing.list_new_pids())"""
+    command = ("unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", program)
+    assert subprocess.check_output(command, text=True).splitlines() == ["[1, 100] []", "[100] []"]
 
 
 def test_release_decodes_only_its_own_formats(tmp_path):

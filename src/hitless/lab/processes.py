@@ -34,6 +34,21 @@ class LabProcess(msgspec.Struct, frozen=True):
     guest_address: str = ""  # Private.
 
 
+class ProcessListing:
+    """The PIDs in /proc. Each process has its own inode there, which reveals a reused PID."""
+
+    def __init__(self) -> None:
+        self._inodes: dict[str, int] = {}
+
+    def __contains__(self, pid: int) -> bool:
+        return str(pid) in self._inodes
+
+    def list_new_pids(self) -> list[int]:
+        """Return the processes since the previous call, and any whose inode the kernel evicted."""
+        previous, self._inodes = self._inodes, {e.name: e.inode() for e in os.scandir("/proc")}
+        return [int(name) for name, _ in self._inodes.items() - previous.items() if name.isdigit()]
+
+
 class ProcessTable:
     def __init__(self, description: LabDescription) -> None:
         self._nodes_by_namespace: dict[int, str] = {}

@@ -14,14 +14,15 @@ from hitless.lab.description import DESCRIPTION_FILE, load_description
 from hitless.lab.probes.capture import MessageCapture
 from hitless.lab.probes.firewall import read_installed_rules
 from hitless.lab.probes.worker import ObserverTasks
-from hitless.lab.processes import LabProcess, ProcessTable
+from hitless.lab.processes import LabProcess, ProcessListing, ProcessTable
 from hitless.rpc.tasks import Signal
 
 MIN_SCAN_INTERVAL_S = 0.02
 MAX_SCAN_INTERVAL_S = 0.1
 MAX_SCAN_CPU_RATIO = 0.1
-# A process is examined again for this long, until it has executed its final program.
-IDENTIFICATION_TIMEOUT_S = 5
+# Until a process has executed its final program, it is examined again after this share of its age.
+# There is no timeout: a process that waits for a CPU can need any time to get there.
+EXAMINATION_INTERVAL_RATIO = 0.1
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _RESIDENT_SIZE = re.compile(rb"VmRSS:\s+(\d+) kB")
 
@@ -29,6 +30,11 @@ _RESIDENT_SIZE = re.compile(rb"VmRSS:\s+(\d+) kB")
 class _BootLine(msgspec.Struct):
     event: str
     monotonic_s: float
+
+
+class _Candidate(msgspec.Struct):
+    found_at: float
+    due_at: float
 
 
 class ProcessWatcher:
@@ -43,8 +49,9 @@ class ProcessWatcher:
         self._history = History()
         self._tasks = ObserverTasks(self._history)
         self._boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-        self._names: set[str] = set()
-        self._unidentified: dict[int, float] = {}  # The deadline for each PID.
+        self._listing = ProcessListing()
+        self._running: set[tuple[int, int]] = set()  # The PID and start time of each watched one.
+        self._unidentified: dict[int, _Candidate] = {}  # By PID.
         self._guest_hosts: dict[str, list[str]] = {}
         self._changed_guest_ids: set[str] = set()
         self._guests_changed = Signal()
@@ -71,7 +78,7 @@ class ProcessWatcher:
         nodes = [n for n in self._description.get_local_nodes() if n.role in ("host", "network")]
         self._history.installed_rules = await read_installed_rules(nodes)
         await self._tasks.cancel()
-        self._scan()
+        self._scan(is_final=True)
         for process in self._history.processes:
             if process.guest_id and process.exited is None:
                 with contextlib.suppress(OSError):
@@ -97,18 +104,19 @@ class ProcessWatcher:
             await asyncio.sleep(interval_s)
             delays_s[0] = max(delays_s[0], time.monotonic() - started - interval_s)
 
-    def _scan(self) -> None:
-        names, now = set(os.listdir("/proc")), time.monotonic()
-        new_pids = [int(name) for name in names - self._names if name.isdigit()]
-        self._names = names
+    def _scan(self, *, is_final: bool = False) -> None:
+        new_pids, now = self._listing.list_new_pids(), time.monotonic()
         if new_pids:
             self._refresh_nodes()
-        self._unidentified |= dict.fromkeys(new_pids, now + IDENTIFICATION_TIMEOUT_S)
-        for pid, deadline in list(self._unidentified.items()):
+        self._unidentified |= {pid: _Candidate(now, now) for pid in new_pids}
+        for pid, candidate in list(self._unidentified.items()):
+            if now < candidate.due_at and not is_final:
+                continue
             process = self._table.describe_process(pid)
             if process is not None and (process.release or process.guest_id):
                 self._add_process(process)
-            elif now < deadline and str(pid) in names and not (process and process.component):
+            elif pid in self._listing and not (process and process.component):
+                candidate.due_at = now + (now - candidate.found_at) * EXAMINATION_INTERVAL_RATIO
                 continue
             del self._unidentified[pid]
 
@@ -119,6 +127,8 @@ class ProcessWatcher:
         self._table.refresh_nodes(self._description)
 
     def _add_process(self, found: LabProcess) -> None:
+        if (key := (found.pid, found.start_ticks)) in self._running:
+            return
         started = self._boot_time + found.start_ticks / _TICKS_PER_S
         process = Process(
             found.node, found.component, found.pid, started, found.release or 0, found.guest_id
@@ -134,17 +144,18 @@ class ProcessWatcher:
         except ProcessLookupError:
             self._record_exit(process)
         else:
+            self._running.add(key)
             loop = asyncio.get_running_loop()
-            loop.add_reader(descriptor, self._handle_exit, process, descriptor)
+            loop.add_reader(descriptor, self._handle_exit, process, key, descriptor)
 
-    def _handle_exit(self, process: Process, descriptor: int) -> None:
+    def _handle_exit(self, process: Process, key: tuple[int, int], descriptor: int) -> None:
+        self._running.remove(key)
         asyncio.get_running_loop().remove_reader(descriptor)
         os.close(descriptor)
         self._record_exit(process)
 
     def _record_exit(self, process: Process) -> None:
         process.exited = time.time()
-        self._names.discard(str(process.pid))  # Its PID can be reused before the next scan.
         if process.guest_id:
             self._guest_hosts[process.guest_id].remove(process.node)
             self._report_guest_change(process.guest_id)
