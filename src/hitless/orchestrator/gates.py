@@ -30,7 +30,11 @@ async def check_versions(context: PassContext, node: str, manifest: Manifest) ->
         if item.name not in serving
     ]
     if not blockers and not is_on_release(status, manifest):
-        detail = f"still runs a release other than {manifest.release}: {status.selected}"
+        processes = [f"{p.component} {p.release} ({p.phase})" for p in status.processes]
+        detail = (
+            f"is not only on release {manifest.release}: it has selected {status.selected},"
+            f" and runs {', '.join(processes)}"
+        )
         blockers.append(Blocker("step_failed", node, detail))
     return blockers
 
