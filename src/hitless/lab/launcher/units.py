@@ -6,7 +6,7 @@ import os
 import msgspec
 
 HIGHEST_PRIORITY_NICE = -10
-_REQUEST_PATH_ROLES = ("control", "client")
+_CONTROL_CPU_ROLES = ("control", "client", "network")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
 _CROWDED_HOSTS_PER_CPU = 4
@@ -50,7 +50,7 @@ def is_partitioned(local_host_count: int) -> bool:
 
 
 def select_cpus(role: str, local_host_count: int) -> list[int]:
-    """With more hosts than CPUs, a quarter of the CPUs stands for the control nodes' own machines.
+    """With more hosts than CPUs, a quarter of the CPUs stands for the other nodes' own machines.
 
     No weight would protect them, or the API's clients, from hundreds of real-time hypervisors.
     It is the last quarter, because the kernel gives the interrupt of a single-queue disk to the
@@ -60,7 +60,7 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     if not is_partitioned(local_host_count):
         return cpus
     control_count = len(cpus) // 4
-    if role in _REQUEST_PATH_ROLES:
+    if role in _CONTROL_CPU_ROLES:
         return cpus[-control_count:]
     if local_host_count >= _CROWDED_HOSTS_PER_CPU * len(cpus):
         # A guest must not wait behind other hosts' forwarders. It still competes with the agents.
