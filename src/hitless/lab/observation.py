@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from hitless.lab.checker.history import (
     HISTORY_DIRECTORY,
     Fault,
@@ -19,6 +21,7 @@ from hitless.lab.checker.history import (
 )
 from hitless.lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_S
 from hitless.lab.checker.verdict import build_report
+from hitless.lab.cpu_usage import CpuMeter
 from hitless.lab.description import LabDescription, LabError, load_description
 from hitless.lab.launcher.units import count_cpus, select_cpus
 from hitless.lab.load.population import Population
@@ -98,6 +101,7 @@ class Observation:
         ]
         self._counters = Counters()
         self._started = 0.0
+        self._cpu_meter: CpuMeter | None = None
 
     async def start(self) -> None:
         """Return once the load runs and every guest is connected. Raises LabError."""
@@ -133,6 +137,7 @@ class Observation:
 
     def record_operation(self, kind: Literal["upgrade", "rollback"], release: int) -> None:
         """Call just before the command that moves the cloud to `release`."""
+        self._cpu_meter = self._cpu_meter or CpuMeter()
         self._history.requests.append(OperationRequest(kind, release, time.time()))
 
     def record_fault_start(
@@ -202,6 +207,7 @@ class Observation:
     ) -> Report:
         """Stop the load, collect the final evidence from the running lab, and check the history."""
         history, load_stopped = self._history, time.time()
+        cpus = self._cpu_meter.get_usage() if self._cpu_meter else None
         self._selector.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
@@ -231,7 +237,7 @@ class Observation:
         )
         save_history(history, self._directory, "run")
         await self.close()
-        return build_report(load_history(self._directory))
+        return replace(build_report(load_history(self._directory)), cpus=cpus)
 
     async def close(self) -> None:
         await self._tasks.cancel()

@@ -58,6 +58,14 @@ class ApiFigures(msgspec.Struct, frozen=True):
     longest_write_outage_s: float | None = None
 
 
+class CpuUsage(msgspec.Struct, frozen=True):
+    """Mean numbers of the machine's CPUs, from the first operation to the end of the load."""
+
+    busy_count: float
+    idle_count: float
+    stolen_count: float  # Waiting for the physical host of a virtual machine.
+
+
 class Operation(msgspec.Struct, frozen=True):
     """One upgrade or rollback, from its command to the last state that it reached."""
 
@@ -87,6 +95,7 @@ class Report(msgspec.Struct, kw_only=True):
     host_maintenance_ms: Distribution | None = None
     pings: Pings | None = None
     api: ApiFigures | None = None
+    cpus: CpuUsage | None = None
     migrated_to_drained_memory_ratio: float | None = None
     probe_counts: dict[str, int] = {}  # How much evidence of each kind the result rests on.
     extra: dict[str, float] = {}  # Figures that only one kind of run has.
@@ -154,6 +163,9 @@ def format_report(report: Report) -> str:
         rows.append(
             ("API", f"{api.request_count:,} requests, {api.refused_count} refused, {latency}")
         )
+    if cpus := report.cpus:
+        usage = f"{cpus.busy_count} busy, {cpus.idle_count} idle, {cpus.stolen_count} stolen"
+        rows.append(("CPUs", usage))
     pauses = report.pauses[:MAX_LISTED_PAUSES]
     rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in pauses]
     if omitted_count := len(report.pauses) - len(pauses):
