@@ -50,9 +50,11 @@ class Defects:
         self.guests = {guest.plan.named_guest: guest for guest in description.guests}
 
     def get_pid(self, node, component, guest=None):
+        """Return the oldest process: a prepared successor can have the lower PID, as PIDs wrap."""
         guest_id = self.guests[guest].guest_id if guest else ""
         processes = list_processes(self.description, node)
-        return next(p.pid for p in processes if (p.component, p.guest_id) == (component, guest_id))
+        matches = [p for p in processes if (p.component, p.guest_id) == (component, guest_id)]
+        return min(matches, key=lambda process: process.start_ticks).pid
 
     async def hand_off_slowly(self, operator):
         """Upgrade up to the soak after the canary, with one of its guests mostly stopped."""
