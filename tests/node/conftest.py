@@ -125,8 +125,8 @@ class NodeHarness:
     def read_events(self):
         return (self.directory / "run/events").read_text().splitlines()
 
-    def kill_agent(self):
-        self.process.kill()
+    def kill_agent(self, signal_number=signal.SIGKILL):
+        self.process.send_signal(signal_number)
         self.process.wait()
 
     def power_off(self):

@@ -95,7 +95,8 @@ async def test_switch_that_the_agent_did_not_finish_is_interrupted(node):
     assert await node.increment_counters() == [1, 1, 1]
 
 
-async def test_command_waits_for_the_one_that_a_killed_agent_left_running(node):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+async def test_command_waits_for_the_one_that_a_killed_agent_left_running(node, signal_number):
     script = 'echo start >> "$0"; sleep 3; echo end >> "$0"'
     reboot = REBOOT | {"install": ["sh", "-c", script, "{marker}"]}
     await node.client.stage(node.name, node.build_bundle("2", reboot=reboot))
@@ -103,7 +104,7 @@ async def test_command_waits_for_the_one_that_a_killed_agent_left_running(node):
     marker = node.directory / "marker"
     await wait_until(marker.exists)
     await node.client.get_status(node.name)  # The agent has finished starting the command.
-    node.kill_agent()
+    node.kill_agent(signal_number)
     await asyncio.gather(install, return_exceptions=True)
     await node.start()
     assert (await node.client.observe(node.name, "up")).state == "interrupted"

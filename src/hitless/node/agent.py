@@ -9,6 +9,7 @@ import hashlib
 import logging
 import os
 import secrets
+import signal
 import socket
 from pathlib import Path
 from typing import NoReturn, get_args
@@ -42,6 +43,8 @@ def serve_node(config: NodeConfig) -> NoReturn:
     configure_process("node")
     gc.freeze()  # A full collection would delay a switch or a recovery.
     _lock_directories(config)
+    # Like SIGTERM. Cancelling all tasks would kill a running command, or hang during its spawn.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     asyncio.run(NodeAgent(config).run())
     raise SystemExit(1)
 

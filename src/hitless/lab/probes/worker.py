@@ -10,6 +10,7 @@ import os
 import pickle
 import resource
 import socket
+import subprocess
 import sys
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
@@ -19,6 +20,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 import uvloop
 
 from hitless.lab.checker.history import History
+from hitless.lab.launcher.commands import wait_for_exit
 from hitless.linux.scheduling import shorten_time_slice
 from hitless.rpc.peer import Frame, Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
@@ -49,7 +51,7 @@ class ObserverTasks(TaskSet):
 
 
 class Worker(Generic[ObserverT]):
-    def __init__(self, process: asyncio.subprocess.Process, peer: Peer) -> None:
+    def __init__(self, process: subprocess.Popen[bytes], peer: Peer) -> None:
         self._process = process
         self._peer = peer
 
@@ -63,10 +65,10 @@ class Worker(Generic[ObserverT]):
     ) -> Self:
         parent, child = socket.socketpair()
         with child:
-            process = await asyncio.create_subprocess_exec(
-                *command_prefix,
-                *(sys.executable, "-m", __name__, str(child.fileno()), *map(str, cpus)),
-                stdin=asyncio.subprocess.DEVNULL,
+            command = (sys.executable, "-m", __name__, str(child.fileno()), *map(str, cpus))
+            process = subprocess.Popen(  # Not asyncio's, for the reason in `run_program`.
+                [*command_prefix, *command],
+                stdin=subprocess.DEVNULL,
                 pass_fds=[child.fileno()],
                 start_new_session=True,  # Its own scheduling group, and no Ctrl-C.
             )
@@ -88,7 +90,8 @@ class Worker(Generic[ObserverT]):
 
     async def close(self) -> None:
         self._peer.close()
-        await self._process.wait()
+        await wait_for_exit(self._process.pid)
+        self._process.wait()
 
 
 async def _serve(descriptor: int) -> None:

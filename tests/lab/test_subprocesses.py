@@ -12,9 +12,10 @@ from tests.support.waiting import wait_until
 EXIT_DURING_CALL = """
 import asyncio
 from hitless.lab.launcher.commands import run_program
+from hitless.lab.probes.worker import Worker
 
 async def start_program(iteration_count):
-    asyncio.create_task(run_program("sleep", "60"))
+    asyncio.create_task({call})
     for _ in range(iteration_count):
         await asyncio.sleep(0)
 
@@ -23,8 +24,10 @@ for iteration_count in range(10):
 """
 
 
-def test_event_loop_exits_at_each_iteration_of_a_call():
-    subprocess.run([sys.executable, "-c", EXIT_DURING_CALL], check=True, timeout=30)
+@pytest.mark.parametrize("call", ['run_program("sleep", "60")', 'Worker.start(["true"], [], dict)'])
+def test_event_loop_exits_at_each_iteration_of_a_call(call):
+    program = EXIT_DURING_CALL.format(call=call)
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=30)
 
 
 async def test_input_and_output_may_exceed_the_capacity_of_a_pipe():
