@@ -62,3 +62,19 @@ instead of 5 of 90 s (one run each, and with the change above).
 - The 45 s counted from a command's first failure, so a long drain failed at once at its second failover.
 
 No dead election task was found: any other exception ends the server, which is then restarted.
+
+## The client's timeout at a second failover
+
+The first fix restarted the 45 s only after an attempt that had itself lasted 45 s. The
+[closing check](closing-check.md) noticed the remaining case, and `tests/server/test_client_failover.py`
+reproduces it on real servers with a timeout of 12 s: the leader is killed during a drain, and its successor
+12.3 s later. The drain failed at the second kill, without a search for the third leader.
+
+| Option | Verdict |
+|---|---|
+| Restart the timeout whenever a leader is found | Rejected: a leader that always answers `unavailable` would be retried for ever |
+| Restart it at a new epoch | Rejected: the leader keeps its epoch through a database failover |
+| One timeout for each period without a leader, and one for the retries at a server that remains the leader | Chosen. The client checks the leadership after each failure, before it gives up |
+
+The test failed in its one run before the change, and passed 3 of 3 after it, once on two cores. The cost: a
+command is repeated for as long as leaders keep being elected and lost before it ends.

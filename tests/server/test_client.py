@@ -19,6 +19,7 @@ class ScriptedServer:
         self.name = name
         self._generator = random.Random(name)
         self.is_leader = False
+        self.fails_commands = False
         self.command_count = 0
         self.command_result = asyncio.Future()  # Whether the running command succeeds.
 
@@ -28,7 +29,7 @@ class ScriptedServer:
                 succeeds = self.is_leader
                 if succeeds and request.startswith(b"POST"):
                     self.command_count += 1
-                    succeeds = await self.command_result
+                    succeeds = not self.fails_commands and await self.command_result
                     self.command_result = asyncio.Future()
                 reply = {"name": self.name, "url": "", "epoch": 1}
                 if not succeeds:
@@ -90,3 +91,28 @@ async def test_long_command_follows_a_second_failover(servers, client):
         server.command_result.set_result(succeeds)
     await command
     assert server.command_count == 3
+
+
+async def test_failover_restarts_the_timeout_after_short_attempts(servers, client):
+    """Each attempt and each outage is shorter than retry_timeout_s, and their sum is longer."""
+    server = servers[0]
+    server.is_leader = True
+    command = asyncio.create_task(client.run_host_action("host-0", "drain"))
+    for count in range(1, 4):
+        await wait_until(lambda count=count: server.command_count == count or command.done())
+        assert not command.done(), command.result()
+        server.is_leader = False
+        server.command_result.set_result(False)
+        await asyncio.sleep(0.7)
+        server.is_leader = True
+    server.command_result.set_result(True)
+    await command
+    assert server.command_count == 4
+
+
+async def test_retries_at_a_leader_that_fails_each_attempt_end(servers, client):
+    server = servers[0]
+    server.is_leader, server.fails_commands = True, True
+    with pytest.raises(ConnectionError, match="drain failed for 1 s: the state of a"):
+        await asyncio.wait_for(client.run_host_action("host-0", "drain"), 20)
+    assert server.command_count > 1

@@ -4,7 +4,6 @@ Every command is idempotent, so a request whose outcome is unknown is sent again
 """
 
 import asyncio
-import math
 import ssl
 from collections.abc import AsyncIterator
 from typing import Self, TypeVar
@@ -52,7 +51,10 @@ class ApiError(Exception):
 
 
 class OperatorClient:
-    """Methods raise ApiError, or ConnectionError after `retry_timeout_s` without a leader."""
+    """Methods raise ApiError or ConnectionError.
+
+    ConnectionError means `retry_timeout_s` without a leader, or of failed attempts at one leader.
+    """
 
     def __init__(self, config: ClientConfig, *, retry_timeout_s: float = 45) -> None:
         self._urls = [url.rstrip("/") for url in config.urls]
@@ -188,25 +190,43 @@ class OperatorClient:
 
     async def request(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
         content = None if body is None else msgspec.json.encode(body)
+        summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
         loop = asyncio.get_running_loop()
-        deadline = None
+        url = self._leader_url or await self._wait_for_leader(summary)
+        deadline = None  # Limits the retries at a server that remains the leader.
         while True:
-            sent_at = math.inf
+            self._leader_url, sent_at = url, loop.time()
             try:
-                url = self._leader_url = self._leader_url or await self._find_leader()
-                sent_at = loop.time()
                 response = await self._send_to_leader(url, method, path, content)
                 _check_response(response)
                 return msgspec.json.decode(response.content, type=reply_type)
             except (httpx.TransportError, ConnectionError) as error:
                 self._leader_url = None
-                # A command that runs for hours may see several failovers. Each gets the timeout.
                 if deadline is None or loop.time() - sent_at > self._retry_timeout_s:
                     deadline = loop.time() + self._retry_timeout_s
-                if loop.time() >= deadline:
-                    summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
-                    raise ConnectionError(f"{summary}: {_describe_error(error)}") from None
                 await asyncio.sleep(_RETRY_INTERVAL_S)
+                if not await self._is_leader(url):
+                    # A long command may see several failovers. Each gets the whole timeout.
+                    url, deadline = await self._wait_for_leader(summary), None
+                elif loop.time() >= deadline:
+                    raise ConnectionError(f"{summary}: {_describe_error(error)}") from None
+
+    async def _is_leader(self, url: str) -> bool:
+        try:
+            return await self._find_leader() == url
+        except ConnectionError:
+            return False
+
+    async def _wait_for_leader(self, error_summary: str) -> str:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._retry_timeout_s
+        while True:
+            try:
+                return await self._find_leader()
+            except ConnectionError as error:
+                if loop.time() >= deadline:
+                    raise ConnectionError(f"{error_summary}: {error}") from None
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _send_to_leader(
         self, url: str, method: str, path: str, content: bytes | None
