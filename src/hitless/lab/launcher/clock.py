@@ -1,11 +1,13 @@
 """Skews the wall clock of a node's dynamically linked programs."""
 
 import struct
+from pathlib import Path
 
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.launcher.commands import install_library
 from hitless.lab.launcher.node_init import NODE_MOUNT
 
+CLOCK_SKEW_SOURCE = Path(__file__).with_name("clock_skew.c")
 _OFFSET_FILE = "clock-offset"
 
 
@@ -16,7 +18,7 @@ def configure_clock(description: LabDescription, node: LabNode) -> dict[str, str
     (node.config_directory / _OFFSET_FILE).touch()
     set_clock_offset(node, 0)
     definition = f'-DOFFSET_FILE="{NODE_MOUNT}/config/{_OFFSET_FILE}"'
-    return {"LD_PRELOAD": install_library(description, node, "clock_skew.c", definition)}
+    return {"LD_PRELOAD": install_library(description, node, CLOCK_SKEW_SOURCE, definition)}
 
 
 def set_clock_offset(node: LabNode, offset_s: float) -> None:

@@ -51,20 +51,19 @@ async def wait_for_exit(pid: int) -> None:
         os.close(pidfd)
 
 
-def compile_library(source_name: str, output_path: Path, *options: str) -> None:
-    """Compile a C file of this package into a shared library."""
+def compile_library(source_path: Path, output_path: Path, *options: str) -> None:
+    """Compile a C file into a shared library."""
     flags = ("-O2", "-shared", "-fPIC", "-D_GNU_SOURCE", "-Wall", "-Wextra", *options)
-    source_path = Path(__file__).with_name(source_name)
     subprocess.run(["gcc", *flags, "-o", output_path, source_path], check=True)
 
 
 def install_library(
-    description: LabDescription, node: LabNode, source_name: str, *options: str
+    description: LabDescription, node: LabNode, source_path: Path, *options: str
 ) -> str:
     """Compile the library once for the lab, and return its path inside `node`."""
-    path = Path(description.directory, source_name).with_suffix(".so")
+    path = Path(description.directory, source_path.name).with_suffix(".so")
     if not path.exists():
-        compile_library(source_name, path, *options)
+        compile_library(source_path, path, *options)
     os.link(path, node.config_directory / path.name)
     return f"{NODE_MOUNT}/config/{path.name}"
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import hitless.database
+from hitless.control_node import START_ETCD_SCRIPT, START_PATRONI_SCRIPT
 from hitless.lab.description import PATRONI_PORT, POSTGRES_PORT, LabDescription, LabNode
 from hitless.lab.launcher.commands import open_descriptor, run_program
 from hitless.lab.launcher.credentials import LabCredentials
@@ -160,7 +161,7 @@ def configure_patroni(
     directory.chmod(0o700)
     for path in (directory, *directory.rglob("*")):
         shutil.chown(path, POSTGRES_USER)
-    script = str(Path(__file__).with_name("start_patroni.sh"))
+    script = str(START_PATRONI_SCRIPT)
     packages = os.path.relpath(sysconfig.get_path("purelib"), sys.prefix)
     environment = {
         "HOME": "/run/postgresql",
@@ -274,5 +275,5 @@ def configure_etcd(description: LabDescription, credentials: LabCredentials, nod
     Path(options["data-dir"]).mkdir(
         mode=0o700
     )  # Without it, the member counts as having lost data.
-    command = ("sh", str(Path(__file__).with_name("start_etcd.sh")))
+    command = ("sh", str(START_ETCD_SCRIPT))
     return Unit("etcd", command, environment, drain_signal=signal.SIGTERM)

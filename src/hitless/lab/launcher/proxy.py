@@ -4,6 +4,7 @@ import json
 import signal
 from pathlib import Path
 
+from hitless.control_node import MONOTONIC_TIME_SOURCE
 from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
 from hitless.lab.launcher.commands import install_library
 from hitless.lab.launcher.node_init import NODE_MOUNT
@@ -115,7 +116,7 @@ def _write_configuration(
     content = _COMMON_SETTINGS + "\n" + "\n    ".join(lines) + "\n"
     (node.config_directory / "haproxy.cfg").write_text(content)
     command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
-    libraries = [install_library(description, node, "monotonic_time.c")]
+    libraries = [install_library(description, node, MONOTONIC_TIME_SOURCE)]
     if skew_library := node_environment.get("LD_PRELOAD"):  # It still applies.
         libraries.append(skew_library)
     return Unit(
