@@ -4,7 +4,7 @@ import contextlib
 import ctypes
 import os
 import struct
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from hitless.linux import libc
 
@@ -50,23 +50,35 @@ def boost_thread() -> bool:
 
 def end_boost() -> None:
     if os.sched_getparam(0) == _BOOST:  # Otherwise the thread has chosen its own priority.
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        _set_thread_policy(0, os.SCHED_OTHER)
 
 
 def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
     """Change the threads of `pid` that have `old_policy`. Raises OSError."""
-    parameter = _BOOST if new_policy == os.SCHED_RR else os.sched_param(0)
-    for thread_id in list_threads(pid):
+
+    def replace(thread_id: int) -> None:
         if os.sched_getscheduler(thread_id) & ~os.SCHED_RESET_ON_FORK == old_policy:
-            os.sched_setscheduler(thread_id, new_policy, parameter)
+            _set_thread_policy(thread_id, new_policy)
+
+    _apply_to_threads(pid, replace)
+
+
+def set_policy(pid: int, policy: int) -> None:
+    """Set the policy of every thread of `pid`. Raises OSError."""
+    _apply_to_threads(pid, lambda thread_id: _set_thread_policy(thread_id, policy))
 
 
 def set_cpus(pid: int, cpus: Collection[int]) -> None:
     """Set the affinity of every thread of `pid`. Raises OSError."""
-    for thread_id in list_threads(pid):
+    _apply_to_threads(pid, lambda thread_id: os.sched_setaffinity(thread_id, cpus))
+
+
+def _set_thread_policy(thread_id: int, policy: int) -> None:
+    """SCHED_RR gets the lowest real-time priority."""
+    os.sched_setscheduler(thread_id, policy, _BOOST if policy == os.SCHED_RR else os.sched_param(0))
+
+
+def _apply_to_threads(pid: int, function: Callable[[int], None]) -> None:
+    for name in os.listdir(f"/proc/{pid}/task"):
         with contextlib.suppress(ProcessLookupError):  # A thread may exit meanwhile.
-            os.sched_setaffinity(thread_id, cpus)
-
-
-def list_threads(pid: int) -> list[int]:
-    return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+            function(int(name))

@@ -5,14 +5,14 @@ import contextlib
 import os
 import signal
 
-from hitless.linux.scheduling import list_threads
+from hitless.linux.scheduling import set_policy
 
 BOOST_DURATION_S = 0.25  # Bounds how long a busy guest can keep a core to itself.
 
 
 def boost_process(pid: int, pidfd: int) -> None:
     """Give every thread a real-time priority below the relay's, for `BOOST_DURATION_S`."""
-    _set_policy(pid, pidfd, os.SCHED_RR, 1)
+    _set_policy(pid, pidfd, os.SCHED_RR)
     copy = os.dup(pidfd)
 
     def restore() -> None:
@@ -23,12 +23,10 @@ def boost_process(pid: int, pidfd: int) -> None:
 
 
 def restore_process(pid: int, pidfd: int) -> None:
-    _set_policy(pid, pidfd, os.SCHED_OTHER, 0)
+    _set_policy(pid, pidfd, os.SCHED_OTHER)
 
 
-def _set_policy(pid: int, pidfd: int, policy: int, priority: int) -> None:
+def _set_policy(pid: int, pidfd: int, policy: int) -> None:
     with contextlib.suppress(OSError):
         signal.pidfd_send_signal(pidfd, 0)  # Otherwise `pid` may belong to another process.
-        for thread_id in list_threads(pid):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setscheduler(thread_id, policy, os.sched_param(priority))
+        set_policy(pid, policy)
