@@ -9,6 +9,7 @@ import pytest
 
 from hitless.cloud.config import HypervisorConfig
 from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
+from hitless.cloud.hypervisor.migration.dirty import SAMPLE_INTERVAL_S
 from hitless.rpc.peer import RemoteError
 from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.hypervisor.load import run_checked_load
@@ -64,6 +65,15 @@ def get_scheduling(pid):
 async def test_guests_are_not_real_time_by_default(host):
     await host.start_guest(build_spec(0))
     assert get_scheduling(host.find_guest_pids()["guest-0"]) == (0, os.sched_getaffinity(0))
+
+
+async def test_every_thread_is_real_time_while_no_guest_migrates(host):
+    for index in range(2):
+        await host.start_guest(build_spec(index))
+    await host.call_hypervisor(DeleteGuest("guest-1"))
+    await asyncio.sleep(SAMPLE_INTERVAL_S)  # The monitor measures guest-0 meanwhile.
+    thread_ids = os.listdir(f"/proc/{await host.get_hypervisor_pid()}/task")
+    assert {get_scheduling(int(thread_id))[0] for thread_id in thread_ids} == {1, 2, 3}
 
 
 async def test_hypervisor_and_guests_have_their_own_cpus_before_and_after_a_handoff():

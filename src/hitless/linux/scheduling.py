@@ -4,7 +4,10 @@ import contextlib
 import ctypes
 import os
 import struct
-from collections.abc import Callable, Collection
+import subprocess
+import time
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Any
 
 from hitless.linux import libc
 
@@ -30,6 +33,35 @@ def shorten_time_slice() -> None:
 def set_real_time_priority(thread_id: int, priority: int) -> None:
     """Make `thread_id` (0: the caller) real-time, but not its children. Raises OSError."""
     os.sched_setscheduler(thread_id, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
+
+
+def split_range(start: int, end: int, chunk_size: int) -> Iterator[tuple[int, int]]:
+    """Yield the start and end of each chunk.
+
+    After each chunk a real-time thread sleeps for as long as it ran, so it takes half of a CPU.
+    """
+    is_real_time = os.sched_getparam(0).sched_priority > 0
+    for chunk_start in range(start, end, chunk_size):
+        started_cpu_s = time.thread_time()
+        yield chunk_start, min(chunk_start + chunk_size, end)
+        if is_real_time:
+            time.sleep(time.thread_time() - started_cpu_s)
+
+
+def start_normal_process(command: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
+    """Start a process with the normal policy from a thread that may be real-time.
+
+    Popen holds the GIL until the child's exec, so the child has the caller's priority until then.
+    """
+    policy, parameter = os.sched_getscheduler(0), os.sched_getparam(0)
+    os.sched_setscheduler(0, policy & ~os.SCHED_RESET_ON_FORK, parameter)
+    try:
+        process = subprocess.Popen(command, **options)
+    finally:
+        os.sched_setscheduler(0, policy, parameter)
+    _set_thread_policy(process.pid, os.SCHED_OTHER)
+    os.setpriority(os.PRIO_PROCESS, process.pid, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
+    return process
 
 
 def can_boost() -> bool:

@@ -12,7 +12,6 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,18 +22,21 @@ from hitless.cloud.hypervisor.launcher import Sandbox
 from hitless.cloud.hypervisor.launching import LauncherClient, execute_command
 from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.hypervisor.poller import Poller
+from hitless.cloud.hypervisor.priority import start_worker
 from hitless.cloud.hypervisor.relay import GUEST_MTU, HOST_MTU, QUEUE_LENGTH
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import GuestRecord, GuestState
 from hitless.cloud.messages import GuestSpec
 from hitless.linux import libc, tun
 from hitless.linux.namespaces import enter_network_namespace
+from hitless.linux.scheduling import split_range
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
 
 GUEST_KEY_PREFIX = "guest/"
 _MEMORY_SEALS = fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
+_RELEASE_CHUNK_BYTES = 8 << 20
 _log = logging.getLogger(__name__)
 
 
@@ -55,7 +57,8 @@ def read_pid(pidfd: int) -> int:
 
 
 def _free_memory(memory: int) -> None:
-    libc.punch_hole(memory, 0, os.fstat(memory).st_size)
+    for start, end in split_range(0, os.fstat(memory).st_size, _RELEASE_CHUNK_BYTES):
+        libc.punch_hole(memory, start, end - start)
 
 
 def _delete_guest_tun(guest_tun: int, network_namespace: int) -> None:
@@ -89,7 +92,7 @@ class GuestTable:
         self._launcher = LauncherClient(self.runtime_name, command, cpus)
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
-        self._executor = ThreadPoolExecutor(max_workers=1)
+        self._executor = start_worker()
 
     def add(self, record: GuestRecord, descriptors: Sequence[int]) -> Guest:
         guest = self.guest_type(record, descriptors, self.poller, self._store)

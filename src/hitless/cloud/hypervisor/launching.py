@@ -1,6 +1,7 @@
 """The hypervisor's end of the protocol in `launcher.py`."""
 
 import asyncio
+import contextlib
 import marshal
 import os
 import socket
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import hitless
 from hitless.cloud.hypervisor import launcher, transfer
+from hitless.linux.scheduling import set_cpus, start_normal_process
 from hitless.rpc.peer import RemoteError
 
 _IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
@@ -24,6 +26,7 @@ class LauncherClient:
     def __init__(self, runtime: str, command: Sequence[str], cpus: Sequence[int]) -> None:
         """The files that `command` names by absolute path become visible to the guests."""
         self._arguments = [runtime, " ".join(map(str, cpus)), *filter(os.path.isabs, command)]
+        self._cpus = cpus
         self._requests: socket.socket | None = None
         self._idle_timer: asyncio.TimerHandle | None = None
         self._lock = asyncio.Lock()
@@ -62,11 +65,14 @@ class LauncherClient:
         if self._requests is None:
             requests, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with launcher_end:
-                process = subprocess.Popen(
+                process = start_normal_process(
                     [sys.executable, "-P", "-S", "-m", launcher.__name__, *self._arguments],
                     stdin=launcher_end.fileno(),
                     env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
                 )
+            if self._cpus:
+                with contextlib.suppress(OSError):  # Each launch reports CPUs that do not exist.
+                    set_cpus(process.pid, self._cpus)
             _reap_on_exit(process)
             requests.setblocking(False)
             self._requests = requests

@@ -1,9 +1,16 @@
-"""Real-time priorities of the threads for which the guests' packets and disk requests wait."""
+"""Real-time priorities of the threads for which the guests' packets and disk requests wait.
+
+That is every thread that takes the GIL. One that is preempted with it stops all the others until
+it runs again (journal/cpu-scheduling.md).
+"""
 
 import logging
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from hitless.linux.scheduling import set_real_time_priority
 
+WORKER_PRIORITY = 1
 FORWARDER_PRIORITY = 2
 EVENT_LOOP_PRIORITY = 3  # A saturated forwarder on the same core must not delay a handoff.
 _log = logging.getLogger(__name__)
@@ -18,3 +25,13 @@ def raise_priority(thread_id: int, priority: int) -> None:
         set_real_time_priority(thread_id, priority)
     except PermissionError:
         _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
+
+
+def start_worker(priority: int = WORKER_PRIORITY) -> ThreadPoolExecutor:
+    """Return an executor for blocking calls, which must leave CPU time to the guests.
+
+    Its one thread starts now, since a new thread has the normal priority at first.
+    """
+    executor = ThreadPoolExecutor(max_workers=1)
+    raise_priority(executor.submit(threading.get_native_id).result(), priority)
+    return executor

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
+from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY, start_worker
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless.lab.checker.limits import MIN_PEER_AGE_S, PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
@@ -88,6 +88,7 @@ class ProbeShard:
 
         With a higher priority, this process would keep the probed hosts from their CPUs.
         """
+        asyncio.get_running_loop().set_default_executor(start_worker(FORWARDER_PRIORITY))
         set_real_time_priority(0, FORWARDER_PRIORITY)
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:

@@ -7,12 +7,14 @@ import threading
 import time
 import weakref
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import NamedTuple
 
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration.pages import Range
+from hitless.cloud.hypervisor.priority import start_worker
 from hitless.linux import libc, userfaultfd
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 
@@ -131,6 +133,7 @@ class ActivityMonitor:
 
     def __init__(self, table: GuestTable) -> None:
         self._table = table
+        self._executor = start_worker()
         self._trackers: weakref.WeakKeyDictionary[Guest, WriteTracker] = weakref.WeakKeyDictionary()
 
     def get_tracker(self, guest: Guest) -> WriteTracker:
@@ -150,10 +153,12 @@ class ActivityMonitor:
             await asyncio.sleep(interval_s)
             guests = [guest for guest in self._table.guests.values() if guest.state == "running"]
             guests = list(filter(is_due, guests))
-            cpu_s = await self.update_guests(guests) if guests else 0
+            cpu_s = await self.update_guests(guests, self._executor) if guests else 0
             interval_s = max(SAMPLE_INTERVAL_S, cpu_s / _MAX_CPU_SHARE)
 
-    async def update_guests(self, guests: Sequence[Guest]) -> float:
+    async def update_guests(
+        self, guests: Sequence[Guest], executor: Executor | None = None
+    ) -> float:
         """Measure `guests` now, and return the CPU time that this took."""
         guests_by_tracker = {self.get_tracker(guest): guest for guest in guests}
 
@@ -161,7 +166,8 @@ class ActivityMonitor:
             start_time = time.thread_time()
             return measure_activity(list(guests_by_tracker)), time.thread_time() - start_time
 
-        activities, cpu_s = await asyncio.to_thread(measure_guests)
+        loop = asyncio.get_running_loop()
+        activities, cpu_s = await loop.run_in_executor(executor, measure_guests)
         for tracker, activity in activities.items():
             tracker.dirty_mib_per_s = activity.dirty_mib_per_s
             self.record_activity(guests_by_tracker[tracker], activity)
@@ -178,3 +184,4 @@ class ActivityMonitor:
         """Stop a sample in progress, since another process may now migrate these guests."""
         for tracker in self._trackers.values():
             tracker.reserved = True
+        self._executor.shutdown(wait=False)
