@@ -123,8 +123,8 @@ class Observation:
                 f" such as {silent_ids[0]}"
             )
         if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
-            for shard in self._shards:
-                await shard.call(ProbeShard.use_real_time_priority)
+            # All at once: on saturated CPUs, the first ones would starve the others.
+            await asyncio.gather(*(s.call(ProbeShard.use_real_time_priority) for s in self._shards))
         await self._traffic.call(ApiTraffic.start)
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (

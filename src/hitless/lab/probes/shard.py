@@ -88,8 +88,8 @@ class ProbeShard:
 
         With a higher priority, this process would keep the probed hosts from their CPUs.
         """
-        asyncio.get_running_loop().set_default_executor(start_worker(FORWARDER_PRIORITY))
         set_real_time_priority(0, FORWARDER_PRIORITY)
+        asyncio.get_running_loop().set_default_executor(start_worker(FORWARDER_PRIORITY))
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
         """The periodic probes of `guests` share one phase.
