@@ -73,7 +73,7 @@ async def test_every_thread_is_real_time_while_no_guest_migrates(host):
     await host.call_hypervisor(DeleteGuest("guest-1"))
     await asyncio.sleep(SAMPLE_INTERVAL_S)  # The monitor measures guest-0 meanwhile.
     thread_ids = os.listdir(f"/proc/{await host.get_hypervisor_pid()}/task")
-    assert {get_scheduling(int(thread_id))[0] for thread_id in thread_ids} == {1, 2, 3}
+    assert {get_scheduling(int(thread_id))[0] for thread_id in thread_ids} == {2, 3}
 
 
 async def test_hypervisor_and_guests_have_their_own_cpus_before_and_after_a_handoff():

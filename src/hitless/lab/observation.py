@@ -10,6 +10,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY
 from hitless.lab.checker.history import (
     HISTORY_DIRECTORY,
     Fault,
@@ -35,6 +36,7 @@ from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import ObserverTasks, Worker
 from hitless.lab.report import FaultOutcome, Report
 from hitless.lab.scenario_values import DEFAULT_POOL
+from hitless.linux.scheduling import set_real_time_priority
 from hitless.orchestrator.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
 
@@ -123,8 +125,10 @@ class Observation:
                 f" such as {silent_ids[0]}"
             )
         if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
-            # All at once: on saturated CPUs, the first ones would starve the others.
-            await asyncio.gather(*(s.call(ProbeShard.use_real_time_priority) for s in self._shards))
+            # With a lower priority, each ping would wake a hypervisor that preempts its sender.
+            # With a higher one, the shards would keep the probed hosts from their CPUs.
+            for shard in self._shards:
+                set_real_time_priority(shard.pid, FORWARDER_PRIORITY)
         await self._traffic.call(ApiTraffic.start)
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (

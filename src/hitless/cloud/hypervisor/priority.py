@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from hitless.linux.scheduling import set_real_time_priority
 
-WORKER_PRIORITY = 1
 FORWARDER_PRIORITY = 2
 EVENT_LOOP_PRIORITY = 3  # A saturated forwarder on the same core must not delay a handoff.
 _log = logging.getLogger(__name__)
@@ -27,11 +26,11 @@ def raise_priority(thread_id: int, priority: int) -> None:
         _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
-def start_worker(priority: int = WORKER_PRIORITY) -> ThreadPoolExecutor:
-    """Return an executor for blocking calls, which must leave CPU time to the guests.
+def start_worker() -> ThreadPoolExecutor:
+    """Return an executor for blocking calls, which must sleep after about 1 ms of CPU time.
 
     Its one thread starts now, since a new thread has the normal priority at first.
     """
     executor = ThreadPoolExecutor(max_workers=1)
-    raise_priority(executor.submit(threading.get_native_id).result(), priority)
+    raise_priority(executor.submit(threading.get_native_id).result(), FORWARDER_PRIORITY)
     return executor

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY, start_worker
+from hitless.cloud.hypervisor.priority import start_worker
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless.lab.checker.limits import MIN_PEER_AGE_S, PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
@@ -20,7 +20,6 @@ from hitless.lab.probes.schedule import align_time, compute_next_due
 from hitless.lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
 from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
 from hitless.lab.probes.worker import ObserverTasks
-from hitless.linux.scheduling import set_real_time_priority
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig
 
@@ -80,16 +79,9 @@ class ProbeShard:
         self._sent_counts: collections.deque[tuple[float, int]] = collections.deque()
         self._settled_count = 0
         self._max_fast_round_trip_s = 0.0
+        asyncio.get_running_loop().set_default_executor(start_worker())
         self._tasks.spawn(self._poll_replies())
         self._tasks.spawn(self._send_fast_pings())
-
-    async def use_real_time_priority(self) -> None:
-        """Otherwise each ping wakes a hypervisor that preempts this process before the next one.
-
-        With a higher priority, this process would keep the probed hosts from their CPUs.
-        """
-        set_real_time_priority(0, FORWARDER_PRIORITY)
-        asyncio.get_running_loop().set_default_executor(start_worker(FORWARDER_PRIORITY))
 
     async def add_guests(self, guests: Sequence[Guest]) -> None:
         """The periodic probes of `guests` share one phase.

@@ -52,6 +52,7 @@ class ObserverTasks(TaskSet):
 
 class Worker(Generic[ObserverT]):
     def __init__(self, process: subprocess.Popen[bytes], peer: Peer) -> None:
+        self.pid = process.pid
         self._process = process
         self._peer = peer
 
