@@ -1,5 +1,6 @@
 """Finds the nodes and processes that a fault's target names."""
 
+import asyncio
 import contextlib
 import os
 import random
@@ -68,6 +69,7 @@ class TargetResolver:
         self._translator = translator
         self._operator = operator
         self._database = database
+        self._leader_lock = asyncio.Lock()
         self._generator = random.Random(f"targets-{description.scenario.seed}")
 
     def get_release(self, release: int | str) -> int:
@@ -167,7 +169,9 @@ class TargetResolver:
         return self._translator.operation == "rollback"
 
     async def _find_leader(self) -> str:
-        return (await self._operator.get_leader()).name
+        # Concurrent faults would get the same answer, and the first would kill the other's target.
+        async with self._leader_lock:
+            return (await self._operator.get_leader()).name
 
     async def _find_primary(self) -> str:
         sql = "SELECT host(inet_server_addr())"
