@@ -21,7 +21,9 @@ PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 # a separate block for each pytest worker.
 _BLOCK_SIZE = 300
 _WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-_FIRST_PORT = 12_000 + _WORKER_INDEX % 64 * _BLOCK_SIZE
+_FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+_BLOCK_COUNT = (_FIRST_EPHEMERAL_PORT - 1024) // _BLOCK_SIZE
+_FIRST_PORT = _FIRST_EPHEMERAL_PORT - (_WORKER_INDEX % _BLOCK_COUNT + 1) * _BLOCK_SIZE
 _PORTS = itertools.cycle(range(_FIRST_PORT, _FIRST_PORT + _BLOCK_SIZE))
 
 
