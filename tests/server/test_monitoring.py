@@ -19,6 +19,7 @@ from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless.lab.scenario import load_scenario
 from hitless.orchestrator.policy import Policy
 from hitless.server.messages import ApplyRequest
+from hitless.server.monitor_routes import Snapshot
 from hitless.server.routing import MAX_BODY_BYTES, REQUESTS_PER_S
 from tests.support.waiting import wait_until
 
@@ -44,9 +45,15 @@ async def lab():
             async def is_soaking():
                 return (await client.get_status()).soak_end
 
+            async def has_monitor_read_pause():
+                """The monitor polls the journal, so it lags behind the status."""
+                snapshot = await client.request("GET", "/v1/dashboard", Snapshot)
+                return any("operator_hold" in text for _, _, text in snapshot.journal)
+
             await client.apply(ApplyRequest("2", Policy(soak_s=600)))
             await wait_until(is_soaking, 60)
             await client.pause(MARKUP)
+            await wait_until(has_monitor_read_pause)
             yield description
 
 
