@@ -7,6 +7,9 @@ original = module.{owner}.{method}
 def send_signal_once(*arguments, **keywords):
     if os.path.exists("{trigger}"):
         os.unlink("{trigger}")
+        # The forwarder's thread may be between a read and a write, which loses that packet.
+        if "{owner}" == "Poller":
+            arguments[0].forwarder.stop()
         os.kill(os.getpid(), signal.{signal_name})
     return original(*arguments, **keywords)
 module.{owner}.{method} = send_signal_once

@@ -183,9 +183,11 @@ class Host(NodeHarness):
             self.release = release
         return outcome
 
-    async def kill_hypervisor(self):
+    async def kill_hypervisor(self, pinger=None):
+        """A kill loses the packet that is being relayed, so `pinger` pauses for that instant."""
         pid = await self.get_hypervisor_pid()
-        os.kill(pid, signal.SIGKILL)
+        async with pinger.pause() if pinger else contextlib.nullcontext():
+            os.kill(pid, signal.SIGKILL)
 
         async def is_replaced():
             return await self.get_hypervisor_pid() not in (pid, None)

@@ -7,6 +7,7 @@ import struct
 import time
 
 from tests.hypervisor.host import GUEST_PORT
+from tests.support.waiting import wait_until
 
 PING = struct.Struct("=Qd")
 MAX_DURATION_S = 240
@@ -22,7 +23,15 @@ class Pinger:
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
         asyncio.get_running_loop().add_reader(self.socket.fileno(), self._receive)
+        self._send_lock = asyncio.Lock()
         self._task = asyncio.create_task(self._send(addresses, interval_s))
+
+    @contextlib.asynccontextmanager
+    async def pause(self):
+        """No ping is in flight during the block. Raises TimeoutError if one was lost."""
+        async with self._send_lock:
+            await wait_until(lambda: len(self.samples) == self.sent_count, 3)
+            yield
 
     async def finish(self):
         """Return the number of lost pings."""
@@ -37,10 +46,11 @@ class Pinger:
     async def _send(self, addresses, interval_s):
         due_at = time.monotonic()
         for _ in range(int(MAX_DURATION_S / interval_s)):
-            for address in addresses:
-                payload = PING.pack(self.sent_count, time.monotonic())
-                self.socket.sendto(payload, (address, self.port))
-                self.sent_count += 1
+            async with self._send_lock:
+                for address in addresses:
+                    payload = PING.pack(self.sent_count, time.monotonic())
+                    self.socket.sendto(payload, (address, self.port))
+                    self.sent_count += 1
             # The time to send a round is part of the interval. A late round is not repeated.
             due_at = max(due_at + interval_s, time.monotonic())
             await asyncio.sleep(due_at - time.monotonic())

@@ -52,15 +52,15 @@ async def test_successor_recovers_when_the_predecessor_fails_in_the_pause(host, 
 
 
 async def test_killed_hypervisor_recovers_from_the_store(host, specs):
-    async with run_checked_load(host, specs):
-        await host.kill_hypervisor()
+    async with run_checked_load(host, specs) as pinger:
+        await host.kill_hypervisor(pinger)
         await host.switch_release(2)
-        await host.kill_hypervisor()
+        await host.kill_hypervisor(pinger)
         await host.switch_release(1)
         await asyncio.sleep(0.5)
         host.kill_agent()  # The successor must fill the new node agent's store.
         await host.start()
-        await host.kill_hypervisor()
+        await host.kill_hypervisor(pinger)
 
 
 async def test_recovery_replays_only_after_the_old_connection_has_finished(host):
