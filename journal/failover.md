@@ -46,7 +46,7 @@ leader key, and the exemption holds only while that key names no other member.
 | Option | Why not |
 |---|---|
 | Patching Patroni's minimum | A primary that is starved of CPU for 7 s would be deposed |
-| Also revoking when PostgreSQL accepts connections and does not answer | That cannot be told from starvation. So a stopped PostgreSQL still takes 22 to 24 s |
+| Also revoking when PostgreSQL accepts connections and does not answer | That cannot be told from starvation. So a stopped PostgreSQL still takes 22 to 24 s. Alternated under a SIGSTOP, an SSLRequest with a timeout of 2 s shortened the write outage from 22.5, 22.7, 21.9 s to 9.1, 9.1, 8.7 s; it was not tested under starvation, and not kept |
 | Deleting the dead member's key first, to save Patroni's 2 s wait for it | That wait is its check for a live primary |
 | **Revoking a lease that is 7 s old if the port accepts no connection** | Chosen: `database/failure_detector.py`. The kernel completes a handshake however busy the node is |
 

@@ -68,7 +68,7 @@ def configure_default_interface(name: str, address: str) -> None:
 def delete_tun(descriptor: int) -> None:
     """Delete the interface of `descriptor`, if it still exists, from the caller's namespace.
 
-    Other copies of the descriptor then close without delay.
+    Other copies of the descriptor then close without an RCU grace period.
     """
     try:
         request = fcntl.ioctl(descriptor, _TUNGETIFF, bytes(_INTERFACE_REQUEST.size))

@@ -204,7 +204,10 @@ class GuestTable:
                 await self.removal_allowed.wait()
             del self.guests[guest.spec.guest_id]
             self._store.drop(GUEST_KEY_PREFIX + guest.spec.guest_id)
+            # The last close of a TUN waits for the kernel's RTNL, which any process can hold.
+            copies = [os.dup(guest.host_tun), os.dup(guest.guest_tun)]
             self._close_guest(guest)
+            self._executor.submit(close_descriptors, copies)
             self.context.report_change()
         finally:
             del self._destructions[guest]
