@@ -45,3 +45,51 @@ test took the lowest PID, and the PIDs had wrapped at 32768 between the boot and
 
 It now takes the oldest process, as the lab's fault injection does. No assertion changed. With the
 wraparound forced through `ns_last_pid`, the test failed in 5 of 5 runs before and in 0 of 5 after.
+
+## A fault that never fired
+
+`test_orchestrator_is_killed_ten_times` was invalid with "fault during_backfill never fired". The
+backfill was reported 2 ms before another fault killed the leader. Both had asked for the leader at
+once; the second then found no process on that node, and its event does not recur. The lab now looks
+up the leader for one fault at a time, and kills it before the next lookup starts.
+
+In whole suites with two or four labs on 8 cores, the test failed in 2 of 3 runs before.
+Alone it passed 14 of 14 after; it was not counted alone before. `tests/lab/test_fault_targets.py`
+fails without the lock. This scenario's backfill is short, so the kill can come after its end.
+
+## One lost ping when a hypervisor is killed
+
+A hypervisor that dies between a packet's read and its write loses that packet
+([documented](../docs/hypervisor.md)). Two tests in `test_handoff.py` allow no loss, but killed it
+while its forwarder thread could be at that point. They still allow none, including for the pings
+of the outage; the signal now arrives between pings.
+
+| Test | Change | Ping interval for the count | Failures before | After |
+|---|---|---|---|---|
+| Successor fails in `dispatch_events` | The forwarder is stopped before the signal | 1 ms | 7 of 120 | 0 of 120 |
+| `test_killed_hypervisor_recovers_from_the_store` | The pinger pauses for the kill | 4 ms | 1 of 180 | 0 of 180 |
+
+At the tests' own 10 ms, each failed once under CPU contention. The second row is too rare to be
+evidence by itself; it rests on the same mechanism, and on the loss being exactly one ping.
+
+A first version polled for an instant without a ping in flight, and timed out in 5 of 60 runs at
+1 ms. That rate also lost 27 to 164 pings in 3 of 120 runs of the second test, probably because a
+queue overflowed during the restart (490 ms in one run), so it was counted at 4 ms.
+
+## Smaller causes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `Address already in use` in a control plane fixture, once | The tests' ports went from 12000 upwards, and this kernel's ephemeral range began at 16384 | The blocks end below `ip_local_port_range` |
+| No handoff in the leader's metrics, when that test was the first of its module | The monitor polls the journal every 0.5 s, so it lags behind the status | The fixture waits until the monitor has read the pause |
+
+## Overload, left alone
+
+These failures are time limits that were exceeded with far less CPU than `make test` provides.
+
+- With 16 workers and 16 busy loops on 8 cores, `test_ledger_stays_consistent_and_nothing_deadlocks`
+  once reached the 1 s lock timeout. In 64 more runs with `deadlock_timeout=300ms` there was no
+  deadlock, and waits for the ledger's lock reached 700 ms. A retry would hide real deadlocks.
+- With six hosts under 1 ms pings on 8 cores, a predecessor once missed the handoff's 110 ms.
+- Four copies of the `crash` lab on 8 cores failed in 11 of 12 runs, with late probes, missed fault
+  events and slow elections, and still failed with the lock above.
