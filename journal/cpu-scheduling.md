@@ -91,11 +91,66 @@ missed a ping. On the separate machine, one run of each, alternated, all six fai
 | `--requests-per-s 2000` | Timed out; waited 4,185 s | A compute agent's check timed out, and the upgrade paused; waited 82 s |
 | None | G4, up to 1,502 ms, and 138 pings lost; waited 251 s | S1: one host's new compute agent was not seen; longest pause 49 ms; waited 74 s |
 
-Only the first two findings of each run were kept, so no cause is known. The split's runs had little steal. It may
-starve the agents, which can be placed on CPUs that real-time threads fill, and it may be worse there than the first
-design, which passed five of five. S1 may be the watcher's miss of a reused PID [again](speed.md#later-wrong-guesses).
-Next: keep the agents off the real-time CPUs, and keep each failed run's whole report. The gate's message in the second
-row listed four components of release 2 as the evidence of another release, and needs mending too.
+Only the first two findings of each run were kept. The guess was that the split starves the hosts' agents; the next two
+sections have what was found instead.
+
+## Four failures, three causes
+
+A run on the first machine while it lost 10 to 25% of its CPU time took 294 s, and showed slowly what the others had shown briefly.
+
+- **The network nodes starved**, on the hosts' CPUs: their phase took 181 s instead of 2.5. That feeds itself, since
+  the probes of the network sample, the peak of the load, last as long as the phase. This fits the O4 failure. They now share the
+  control nodes' CPUs. In the next two runs on that machine, which was slower still, the phase took 4.9 and 2.6 s.
+- **The watcher missed processes**, in two ways. It gave up on one that took over 5 s from its fork to its exec: 21 guests in that
+  run "answered, but had no process". And the earlier fix for a reused PID covered only PIDs that it had been watching. It now compares
+  the inodes in /proc (44 ms for 12,000 processes, against 41 ms for their names), and never gives up. Which of the two caused S1 is not known.
+- **One host at a time stalled** for 1 to 4 s, with all of its guests, while the others answered. The next section has the cause.
+
+The first two changes were alternated with their predecessor on the separate machine, together:
+
+| Commit | Result | Makespan, s | Longest handoff pause, ms | API p99 (before), ms |
+|---|---|---|---|---|
+| `bd9681b` | fail (G4, G5), fail (G4, S1, V3), fail (S1, V3) | 39.8, 32.2, 33.3 | 830, 231, 26 | 1,329 (9), 90 (10), 34 (12) |
+| `94556f7` | pass, pass, pass | 29.6, 36.0, 35.7 | 21, 37, 30 | 28 (17), 29 (15), 35 (11) |
+
+In the first of these runs the API and the probes stalled for over a second together, as in the failure with `--kill-control-node`,
+whose power loss comes only after the upgrade. Its cause is **not known**. `benchmarks/stalls.py` was written to tell such stalls from
+those of one host, and the report got its `cpus`.
+
+**Placement cannot save an overloaded run.** On that slow run, pinning each host to one CPU, or its hypervisor and its guests to one
+each, changed the busy CPUs by at most 10% in six of seven samples, and left the machine saturated. A quarter of its profile was
+wake-ups and context switches, and no other function had over 5%. With 4 to 5 of 32 CPUs stolen, the load breaks promises before the
+upgrade begins, and such runs are `invalid`: two were, on `94556f7` and `46fddba`, in 262 and 181 s. A third, on `8825fd7`, did not reach the
+upgrade's end in 800 s: shards that had made themselves real-time presumably starved the others, so their parent now sets the priority. Five of six
+40-host runs with 1 ms probes failed there too, three of three on `94556f7` and two of three on `ccc9173`, with 5 to 10 CPUs stolen; the one that passed had 1.5.
+
+## Priority inversion through the GIL
+
+The hypervisor's two main threads were real-time, but three others that take the GIL were not: the dirty-rate monitor, the thread
+that deletes guests, and the launcher between its `vfork` and its `exec`, which Python 3.11.2 waits for with the GIL. A holder that is preempted stops the
+forwarder and the event loop. On CPUs that other hosts' forwarders fill, that lasted seconds, and once made the watchdog kill a
+hypervisor. This is a defect of the product: a busy real host has it too.
+
+| Option | Outcome |
+|---|---|
+| A separate process for the monitor | Not built: another interpreter for each host, and a migration shares the monitor's state |
+| Real-time only while a thread holds the GIL | Impossible from Python: changing the priority needs the GIL |
+| Real-time workers below the forwarder (`8825fd7`) | Other real-time threads can still starve them |
+| **Workers at the forwarder's priority**, which sleep after each 1 ms of work | Kept. Scanning and freeing a large guest takes twice as long |
+
+One host with 25 guests under 10 ms pings, a create or a delete every 3 s, and busy loops on the hypervisor's two CPUs; 32 s each,
+alternated on an 8-core machine. "After" is the third option.
+
+| Busy loops | Longest round trip before, ms | After | Pings over 20 ms, of about 93,000 |
+|---|---|---|---|
+| 4 | 20, 8, 10 | 13, 9, 7 | None |
+| 64 | 79, 43, 122 | 14, 18, 12 | 231, 96, 491 before; none after |
+
+With four loops p99 was 1.9 to 2.1 ms before and 2.5 to 2.9 after; with 64 it did not change. Migration threads keep the normal priority, since they
+use whole cores, so the inversion remains possible during a migration.
+
+The watchdog then killed one more hypervisor, whose packets still passed. It had just deleted two guests, and the last `close` of a TUN takes RTNL,
+which all the lab's hosts share. A worker now closes them. That cause fits the times and the kernel's source, and was not reproduced.
 
 ## The guests' time slice
 
@@ -113,7 +168,7 @@ One run on the 32-core machine had 121 ms with it, and 61 ms without a switch.
 | A network node reads its maps through netlink | One comparison of 18,000 elements, with one generation loaded | 160 ms | 50 ms |
 | | The network nodes' phase of an upgrade, not alternated | 7.8, 15.3, 17.7 s | 3.6, 4.2, 2.8 s |
 
-Network and storage nodes left the control CPUs in the same series, which is why that phase had grown from about
+Network and storage nodes left the control CPUs in the same series (the former have [returned](#four-failures-three-causes)), which is why that phase had grown from about
 7 s; the control nodes then needed no special nice value. Neither was timed by itself.
 
 With only hosts switching, p99 is about 20 ms against 12 to 15 before the upgrade, which is already the
