@@ -118,8 +118,8 @@ whose power loss comes only after the upgrade. Its cause is **not known**. `benc
 those of one host, and the report got its `cpus`.
 
 **Placement cannot save an overloaded run.** On that slow run, pinning each host to one CPU, or its hypervisor and its guests to one
-each, changed the busy CPUs by at most 10% in six of seven samples, and left the machine saturated. A quarter of its profile was
-wake-ups and context switches, and no other function had over 5%. With 4 to 5 of 32 CPUs stolen, the load breaks promises before the
+each, gave 19.8 to 25.7 busy CPUs against 24.6 to 27.5, and left a queue. (Those trials began after 170 s of its upgrade.) A quarter of its profile was
+wake-ups and context switches, and the rest was spread thinly. With 4 to 5 of 32 CPUs stolen, the load breaks promises before the
 upgrade begins, and such runs are `invalid`: two were, on `94556f7` and `46fddba`, in 262 and 181 s. A third, on `8825fd7`, did not reach the
 upgrade's end in 800 s: shards that had made themselves real-time presumably starved the others, so their parent now sets the priority. Five of six
 40-host runs with 1 ms probes failed there too, three of three on `94556f7` and two of three on `ccc9173`, with 5 to 10 CPUs stolen; the one that passed had 1.5.
