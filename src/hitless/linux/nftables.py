@@ -75,6 +75,8 @@ class Nftables:
             elements = self._dump_elements(request, name)
             if len(set(elements)) == len(elements):
                 break
+        else:
+            raise NftablesError(f"map {name} changed during each of {_MAX_READ_ATTEMPTS} dumps")
         if any(length != _ADDRESS_ELEMENT.size for length, _, _ in elements):
             raise NftablesError(f"map {name} has an element that is not a pair of addresses")
         return [(socket.inet_ntoa(key), socket.inet_ntoa(value)) for _, key, value in elements]
