@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
@@ -52,6 +53,15 @@ async def wait_for_descriptor(descriptor: int, *, writable: bool = False) -> Non
         await ready.wait()
     finally:
         (loop.remove_writer if writable else loop.remove_reader)(descriptor)
+
+
+async def wait_for_exit(pid: int) -> None:
+    """Return once the child process `pid` has exited. The caller reaps it."""
+    pidfd = os.pidfd_open(pid)
+    try:
+        await wait_for_descriptor(pidfd)
+    finally:
+        os.close(pidfd)
 
 
 class Signal:

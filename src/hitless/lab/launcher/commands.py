@@ -12,7 +12,7 @@ from hitless.lab.description import LabDescription, LabError, LabNode
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.rpc.tasks import wait_for_descriptor
+from hitless.rpc.tasks import wait_for_exit
 
 
 async def run_program(*command: str | Path, lines: Iterable[str] = (), **options: Any) -> str:
@@ -40,15 +40,6 @@ async def run_program(*command: str | Path, lines: Iterable[str] = (), **options
             f"{output.decode(errors='replace').strip()[-2000:]}"
         )
     return output.decode(errors="replace")
-
-
-async def wait_for_exit(pid: int) -> None:
-    """Return once the child process `pid` has exited. The caller reaps it."""
-    pidfd = os.pidfd_open(pid)
-    try:
-        await wait_for_descriptor(pidfd)
-    finally:
-        os.close(pidfd)
 
 
 def compile_library(source_path: Path, output_path: Path, *options: str) -> None:

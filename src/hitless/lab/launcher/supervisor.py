@@ -22,11 +22,11 @@ import msgspec
 
 from hitless.lab.description import LabError, LabNode, load_description
 from hitless.lab.launcher import clock, disks, node_init
-from hitless.lab.launcher.commands import create_namespaces, open_descriptor, wait_for_exit
+from hitless.lab.launcher.commands import create_namespaces, open_descriptor
 from hitless.lab.launcher.control import ControlRequest
 from hitless.lab.launcher.network import Fabric, delete_interfaces
 from hitless.linux import libc
-from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tasks import TaskSet, wait_for_exit
 
 # Ending thousands of guests at once stalls network configuration on the whole machine.
 _CONCURRENT_NODE_COUNT = 24

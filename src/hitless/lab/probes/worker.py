@@ -20,10 +20,9 @@ from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 import uvloop
 
 from hitless.lab.checker.history import History
-from hitless.lab.launcher.commands import wait_for_exit
 from hitless.linux.scheduling import shorten_time_slice
 from hitless.rpc.peer import Frame, Peer, RemoteError
-from hitless.rpc.tasks import TaskSet
+from hitless.rpc.tasks import TaskSet, wait_for_exit
 
 P = ParamSpec("P")
 T = TypeVar("T")
