@@ -3,7 +3,7 @@
     python -m benchmarks.stalls LAB_DIRECTORY [--limit-ms 100]
 
 It tells a stall of one host from one of the whole machine, which also delays the API. Times count
-from the start of the load, as in the report.
+from the start of the load, as in the report. A migrated guest counts for its last host.
 """
 
 import argparse

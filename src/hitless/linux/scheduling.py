@@ -35,7 +35,7 @@ def set_real_time_priority(thread_id: int, priority: int) -> None:
     os.sched_setscheduler(thread_id, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
 
 
-def split_range(start: int, end: int, chunk_size: int) -> Iterator[tuple[int, int]]:
+def iterate_throttled_chunks(start: int, end: int, chunk_size: int) -> Iterator[tuple[int, int]]:
     """Yield the start and end of each chunk.
 
     After each chunk a real-time thread sleeps for as long as it ran, so it takes half of a CPU.
@@ -49,19 +49,19 @@ def split_range(start: int, end: int, chunk_size: int) -> Iterator[tuple[int, in
 
 
 def start_normal_process(command: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
-    """Start a process with the normal policy from a thread that may be real-time.
+    """Start a process with the normal policy from a real-time thread.
 
     Popen holds the GIL until the child's exec, so the child has the caller's priority until then.
+    It must lower that by itself: on the same CPU, the caller could not preempt it.
     """
     policy, parameter = os.sched_getscheduler(0), os.sched_getparam(0)
+    # The child inherits this value, which has no effect on a real-time caller.
+    os.setpriority(os.PRIO_PROCESS, 0, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
     os.sched_setscheduler(0, policy & ~os.SCHED_RESET_ON_FORK, parameter)
     try:
-        process = subprocess.Popen(command, **options)
+        return subprocess.Popen(["chrt", "--other", "0", *command], **options)
     finally:
         os.sched_setscheduler(0, policy, parameter)
-    _set_thread_policy(process.pid, os.SCHED_OTHER)
-    os.setpriority(os.PRIO_PROCESS, process.pid, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
-    return process
 
 
 def can_boost() -> bool:

@@ -5,7 +5,7 @@ import fcntl
 import os
 import struct
 
-from hitless.linux.scheduling import split_range
+from hitless.linux.scheduling import iterate_throttled_chunks
 
 PAGE_SIZE = 4096
 
@@ -43,7 +43,7 @@ def scan_written_pages(pid: int, address: int, size: int, *, reset: bool) -> lis
     ranges: list[tuple[int, int]] = []
     pagemap = os.open(f"/proc/{pid}/pagemap", os.O_RDONLY)
     try:
-        for start, end in split_range(address, address + size, _SLICE_BYTES):
+        for start, end in iterate_throttled_chunks(address, address + size, _SLICE_BYTES):
             header = (_SCAN_ARGUMENT.size, flags, start, end, 0, regions.buffer_info()[0], capacity)
             argument = _SCAN_ARGUMENT.pack(*header, 0, 0, _PAGE_IS_WRITTEN, 0, _PAGE_IS_WRITTEN)
             count = fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(argument))

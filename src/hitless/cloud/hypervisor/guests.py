@@ -22,14 +22,14 @@ from hitless.cloud.hypervisor.launcher import Sandbox
 from hitless.cloud.hypervisor.launching import LauncherClient, execute_command
 from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.hypervisor.priority import start_worker
+from hitless.cloud.hypervisor.priority import start_real_time_executor
 from hitless.cloud.hypervisor.relay import GUEST_MTU, HOST_MTU, QUEUE_LENGTH
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import GuestRecord, GuestState
 from hitless.cloud.messages import GuestSpec
 from hitless.linux import libc, tun
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.scheduling import split_range
+from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
@@ -57,7 +57,7 @@ def read_pid(pidfd: int) -> int:
 
 
 def _free_memory(memory: int) -> None:
-    for start, end in split_range(0, os.fstat(memory).st_size, _RELEASE_CHUNK_BYTES):
+    for start, end in iterate_throttled_chunks(0, os.fstat(memory).st_size, _RELEASE_CHUNK_BYTES):
         libc.punch_hole(memory, start, end - start)
 
 
@@ -92,7 +92,7 @@ class GuestTable:
         self._launcher = LauncherClient(self.runtime_name, command, cpus)
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
-        self._executor = start_worker()
+        self._executor = start_real_time_executor()
 
     def add(self, record: GuestRecord, descriptors: Sequence[int]) -> Guest:
         guest = self.guest_type(record, descriptors, self.poller, self._store)

@@ -1,7 +1,7 @@
 """Real-time priorities of the threads for which the guests' packets and disk requests wait.
 
-That is every thread that takes the GIL. One that is preempted with it stops all the others until
-it runs again (journal/cpu-scheduling.md).
+That is every thread but those of a migration, since one that is preempted with the GIL stops all
+the others until it runs again (journal/cpu-scheduling.md).
 """
 
 import logging
@@ -26,7 +26,7 @@ def raise_priority(thread_id: int, priority: int) -> None:
         _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
-def start_worker() -> ThreadPoolExecutor:
+def start_real_time_executor() -> ThreadPoolExecutor:
     """Return an executor for blocking calls, which must sleep after about 1 ms of CPU time.
 
     Its one thread starts now, since a new thread has the normal priority at first.

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from hitless.cloud.hypervisor.priority import start_worker
+from hitless.cloud.hypervisor.priority import start_real_time_executor
 from hitless.lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless.lab.checker.limits import MIN_PEER_AGE_S, PING_TIMEOUT_S
 from hitless.lab.description import LabDescription
@@ -79,7 +79,8 @@ class ProbeShard:
         self._sent_counts: collections.deque[tuple[float, int]] = collections.deque()
         self._settled_count = 0
         self._max_fast_round_trip_s = 0.0
-        asyncio.get_running_loop().set_default_executor(start_worker())
+        # A thread with the normal priority could be preempted with the GIL, and stop the probes.
+        asyncio.get_running_loop().set_default_executor(start_real_time_executor())
         self._tasks.spawn(self._poll_replies())
         self._tasks.spawn(self._send_fast_pings())
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration.pages import Range
-from hitless.cloud.hypervisor.priority import start_worker
+from hitless.cloud.hypervisor.priority import start_real_time_executor
 from hitless.linux import libc, userfaultfd
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 
@@ -133,7 +133,7 @@ class ActivityMonitor:
 
     def __init__(self, table: GuestTable) -> None:
         self._table = table
-        self._executor = start_worker()
+        self._executor = start_real_time_executor()
         self._trackers: weakref.WeakKeyDictionary[Guest, WriteTracker] = weakref.WeakKeyDictionary()
 
     def get_tracker(self, guest: Guest) -> WriteTracker:
