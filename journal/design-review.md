@@ -90,8 +90,28 @@ function 70, and the only new textual duplicate was in a test.
 | HAProxy preloaded the value of every variable of the clock's environment | Only `LD_PRELOAD` |
 | The second reachability check after a slow cordon had no test | Added |
 | PyYAML came only through Patroni | Declared |
-| A deployment takes `monotonic_time.c` and the two start scripts from `lab/launcher/` | **Left**: production files in the lab's package |
+| A deployment takes `monotonic_time.c` and the two start scripts from `lab/launcher/` | Left then; they are now in `control_node/` |
 | The manual lacked the `promoted` key, two kernel requirements and the defaults of the hypervisor's new keys | Added |
 
 It missed three defects that were found otherwise: the fence's [exemption of the last primary](failover.md),
 a map's dump during the resizing of its hash table, and a single network node's maintenance without fast pings.
+
+## Third review: the changes from `8107682` to `f031c13`
+
+A model that wrote none of the code read the source of those changes, and then every page of the manual. It ran
+none of that code, and found no wrong result or loss of data. No source file exceeded 400 lines, no changed function
+70, and there was no new textual duplicate. Scripts compared the manual's links, anchors, options and identifiers with
+the tree.
+
+| Finding | Outcome |
+|---|---|
+| After five inconsistent dumps of a map the last one was returned, so a gate would report existing elements as missing | An error that names the cause |
+| Each change of leader restarts the operator client's timeout, so a request's total duration has no limit | **Left**, and documented: each period without a leader has one |
+| The launcher kept the event loop's real-time priority until its parent lowered it. On one CPU the parent, which holds the GIL, could not preempt it. Reasoned, not measured | It lowers its own through `chrt`, which hosts now require |
+| A docstring said that all the hypervisor's threads are real-time, but a migration's are not | Corrected |
+| `split_range` also slept, and `start_worker` returned an executor | `iterate_throttled_chunks`, `start_real_time_executor` |
+| The probes imported `wait_for_exit` from the lab's launcher | Moved to `rpc.tasks` |
+| Undocumented: the shards' real-time executor, the further roles of `select_cpus`, and the host to which `stalls.py` assigns a migrated guest | Comments |
+| The changelog lacked two removed keys and the moved files; the manual, `plan --finalize` and the watcher's limits | Added |
+
+It missed that a successor which dies after taking the token can lose a packet, which the manual stated only for other deaths.

@@ -54,6 +54,7 @@ class OperatorClient:
     """Methods raise ApiError or ConnectionError.
 
     ConnectionError means `retry_timeout_s` without a leader, or of failed attempts at one leader.
+    Each change of leader restarts both periods, so a request's total duration has no limit.
     """
 
     def __init__(self, config: ClientConfig, *, retry_timeout_s: float = 45) -> None:
