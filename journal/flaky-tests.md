@@ -69,6 +69,9 @@ of the outage; the signal now arrives between pings.
 | Successor fails in `dispatch_events` | The forwarder is stopped before the signal | 1 ms | 7 of 120 | 0 of 120 |
 | `test_killed_hypervisor_recovers_from_the_store` | The pinger pauses for the kill | 4 ms | 1 of 180 | 0 of 180 |
 
+That alone no longer tested a death with pings in flight. Each test therefore has a second case with
+the original timing, which allows the documented loss: one ping for each kill.
+
 At the tests' own 10 ms, each failed once under CPU contention. The second row is too rare to be
 evidence by itself; it rests on the same mechanism, and on the loss being exactly one ping.
 
@@ -80,7 +83,7 @@ queue overflowed during the restart (490 ms in one run), so it was counted at 4 
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `Address already in use` in a control plane fixture, once | The tests' ports went from 12000 upwards, and this kernel's ephemeral range began at 16384 | The blocks end below `ip_local_port_range` |
+| `Address already in use` in a control plane fixture, once | The tests' ports went from 12000 upwards, and this kernel's ephemeral range began at 16384 | Ports outside `ip_local_port_range` come first |
 | No handoff in the leader's metrics, when that test was the first of its module | The monitor polls the journal every 0.5 s, so it lags behind the status | The fixture waits until the monitor has read the pause |
 
 ## Overload, left alone

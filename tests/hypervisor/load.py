@@ -83,7 +83,7 @@ async def write_until_stopped(host, spec, connection, stopped, block_bytes):
 
 
 @contextlib.asynccontextmanager
-async def run_checked_load(host, specs):
+async def run_checked_load(host, specs, max_lost_ping_count=0):
     """Fail if a guest restarts, or a ping, a connection or a write is lost during the block."""
     pids = host.find_guest_pids()
     stopped = asyncio.Event()
@@ -97,7 +97,7 @@ async def run_checked_load(host, specs):
         await asyncio.sleep(0.1)
         yield pinger
         stopped.set()
-    assert await pinger.finish() == 0
+    assert await pinger.finish() <= max_lost_ping_count
     assert pinger.sent_count > 0
     assert pinger.duplicate_count == 0
     current_pids = host.find_guest_pids()

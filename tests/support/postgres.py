@@ -17,21 +17,21 @@ from hitless.database.config import DatabaseConfig
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
 
-# Below the ephemeral range, where any client could take a port before its server binds it, and in
-# a separate block for each pytest worker.
+# Ephemeral ports come last, as any client could take one before its server binds it. Each pytest
+# worker has a separate block.
 _BLOCK_SIZE = 300
 _WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-_FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-_BLOCK_COUNT = (_FIRST_EPHEMERAL_PORT - 1024) // _BLOCK_SIZE
-_FIRST_PORT = _FIRST_EPHEMERAL_PORT - (_WORKER_INDEX % _BLOCK_COUNT + 1) * _BLOCK_SIZE
-_PORTS = itertools.cycle(range(_FIRST_PORT, _FIRST_PORT + _BLOCK_SIZE))
+_LOW, _HIGH = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+_ALL_PORTS = sorted(range(12_000, 65_536), key=lambda port: _LOW <= port <= _HIGH)
+_BLOCK = _ALL_PORTS[_WORKER_INDEX % 64 * _BLOCK_SIZE :][:_BLOCK_SIZE]
+_PORTS = itertools.cycle(_BLOCK)
 
 
 def find_free_port():
     for port in itertools.islice(_PORTS, _BLOCK_SIZE):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
             return port
-    raise OSError(f"all {_BLOCK_SIZE} ports from {_FIRST_PORT} are in use")
+    raise OSError(f"all {_BLOCK_SIZE} ports from {_BLOCK[0]} are in use")
 
 
 class PostgresServer:
