@@ -127,8 +127,9 @@ class Observation:
         if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
             # With a lower priority, each ping would wake a hypervisor that preempts its sender.
             # With a higher one, the shards would keep the probed hosts from their CPUs.
-            for shard in self._shards:
-                set_real_time_priority(shard.pid, FORWARDER_PRIORITY)
+            # Their final checks would starve a watcher of any lower priority.
+            for pid in (self._watcher.pid, *(shard.pid for shard in self._shards)):
+                set_real_time_priority(pid, FORWARDER_PRIORITY)
         await self._traffic.call(ApiTraffic.start)
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (
@@ -259,8 +260,7 @@ class Observation:
     async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
         prefix = self._description.client.command_prefix
         # A guest's probe does much of its host's work, in the sender's system call.
-        roles: dict[object, str] = {ProbeShard: "probe", ProcessWatcher: "host"}
-        role = roles.get(factory, "client")
+        role = "probe" if factory in (ProbeShard, ProcessWatcher) else "client"
         cpus = select_cpus(role, len(self._description.get_local_nodes("host")))
         worker: Worker[T] = await Worker.start(prefix, cpus, factory, *arguments)
         self._workers.append(worker)
