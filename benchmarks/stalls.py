@@ -45,6 +45,7 @@ def main():
     arguments = parser.parse_args()
     history, limit_s = load_history(arguments.directory), arguments.limit_ms / 1000
     hosts, requests = find_slow_hosts(history, limit_s), find_slow_requests(history, limit_s)
+    print(f"The load started at {history.run.started:.2f}.")
     for second in sorted(hosts.keys() | requests.keys()):
         parts = []
         if delays_s := hosts.get(second):
