@@ -152,6 +152,35 @@ use whole cores, so the inversion remains possible during a migration.
 The watchdog then killed one more hypervisor, whose packets still passed. It had just deleted two guests, and the last `close` of a TUN takes RTNL,
 which all the lab's hosts share. A worker now closes them. That cause fits the times and the kernel's source, and was not reproduced.
 
+A worker does not delay a normal thread on its own CPU: while guests of 128 and 1,024 MiB were deleted, that thread's longest gap was 4 to 9 ms before and
+2 to 6 ms after, in three alternated series of seven. The deletion of 1,024 MiB took 652 to 753 ms before and 741 to 785 ms after. The [closing
+check](closing-check.md) found that the launcher, which now inherits the event loop's priority until its `exec`, ran its whole start ahead of a hypervisor
+with one CPU; it lowers its own priority through `chrt` since.
+
+## The runs between that and the final source
+
+A is the first machine and B the separate one. [The manual](../docs/performance.md#at-morrows-size) has the runs of `c364365`.
+
+| Source, machine, option | CPUs stolen | Makespan, s | Longest handoff pause, ms | Result |
+|---|---|---|---|---|
+| `2e82755`, B, power loss | 2.7 | 42.8 | 309 | Fail: G4 (811 ms from another guest), and 343 pings lost in the failover |
+| B, 2,000 requests/s | 0.1 | 45.0 | 64 | Pass |
+| B, rollback | 0.0 | 34.7, 34.3, 35.3 | 35 | Pass |
+| B, power loss | 7.8 | 260.0 | 1,712 | Fail: G4, G5 |
+| B, 2,000 requests/s | 3.9 | 99.7 | 207 | Fail: G4, one guest |
+| B, rollback | 0.0 | 33.6, 30.6, 31.9 | 335 | Fail: G4, three hosts at one moment. **Cause unknown** |
+| `f031c13`, A, rollback | 0.1 | 67.5, 72.5, 65.8 | 93 | Pass |
+| A, power loss | 0.0 | 60.7 | 63 | Invalid: the watcher did not run for 3.9 s |
+| `aa6ce2a` with a watcher at real-time 1, A, power loss | 0.0 | 36.9 | 24 | Pass, with a delay of the watcher of 2.4 s |
+| A, power loss | 0.0 | 32.0 | 28 | Invalid: 3.5 s |
+
+The guess was that the reconnecting agents delayed the watcher. A timestamp showed that it was the probes' final checks, after the load: twelve real-time shards
+filled its CPUs. Four earlier histories have delays of 2 to 9 s too, which the checker added to its tolerance. The watcher now has the shards' priority.
+
+`benchmarks/cpu_stalls.py` was written for the unknown cause. On A it shows that a network node's successor keeps one CPU from even the highest priority for 80 to 160 ms,
+six times in each operation; that is presumably the transaction with its 18,000 map elements, on a kernel that does not preempt itself. These stalls now hit the control nodes' CPUs, and
+are a part of the API's p99. **Next:** load an inactive generation in several small transactions.
+
 ## The guests' time slice
 
 A guest that wakes up should not queue behind a burst of agents, which have 0.3 ms in the lab. Its gain is **not
