@@ -1,15 +1,128 @@
 # Closing check
 
+A model that had written none of the code reviewed the changes since `bd9681b`, and ran the promise check on
+`c364365`, the final source. The promises are those of [guarantees.md](../docs/guarantees.md), and the
+eight-hour window (S2). No run had a wrong result or a lost write. **Time limits were broken in 1 of the 50
+runs under faults, and in 3 of the 6 runs at Morrow's size.** No failed run was repeated. The
+[second](#the-second-round) and the [first](#the-first-round) round follow this one, and earlier runs are in
+[fault-runs.md](fault-runs.md).
+
+## Under faults: `crash` failed O1
+
+Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, and the second round's 20 named scenarios. Each ran
+once, alone on a virtual machine of 8 cores. No run's mean steal time was over 9%.
+
+| | Seeds | Named scenarios |
+|---|---|---|
+| Passed; failed; invalid | 30; 0; 0 | 19; **1**; 0 |
+| API requests | 188,474 | 118,537 |
+| Pings; those lost, all within a fault's recovery bound | 4,588,731; 31,844 | 1,385,282; 13,521 |
+| Longest handoff pause | 59 ms | 68 ms |
+| Longest migration pause | 80 ms | 73 ms |
+| Longest write outage | 18.4 s | 44.2 s, with two control nodes off for 40 s |
+| Longest leader takeover | 3.5 s | **5.3 s** |
+| Required probes that were missing | 0 of 8,027 | 9 of 5,491 |
+
+In `crash`, no leader answered for 5.3 s after the fourth of ten kills; O1 allows 5 s. Another server took the
+lease after 3.0 s, and its first answer came 2.4 s later. Meanwhile 1 to 4% of the CPU was idle, none was stolen,
+and 42 to 88 tasks were runnable. The upgrade took 39 s, against 13 to 20 s in four earlier runs on other machines.
+
+The changes did not cause it: two runs of `bd9681b` on the same machine also failed O1, with 5.04 and 5.11 s.
+The lease leaves 2 s to load the journal, fence and answer, which a saturated machine can exceed. That is open.
+
+The second round's separate script, which uses none of the checks, read all 50 histories:
+
+| Promise | Evidence | Mismatches |
+|---|---|---|
+| G1, G6 | The nonces, counters and connections of 2,943 guests | 0 |
+| G2 | 52,756 page reads, and 3,814 checks of all pages | 0 |
+| G3 | 254,942 block reads, after 104,661 acknowledged writes | 0 |
+| G8 | 459,751 probes of a denied port | 0 |
+| A2, A3 | 42,719 updates; 334,432 returned records, each against every earlier reply | 0 |
+
+The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
+`machines.toml`, `handoff.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts.
+
+## At Morrow's size: three of six passed
+
+`hitless lab run scenarios/morrow.toml` ran six times in a row on a separate machine of 32 vCPUs. The odd runs
+were on `5405b9f`, which has the same source. `python -m benchmarks.cpu_stalls --limit-ms 120` ran beside each.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Result | **Fail**: A1, G4, G5 | Pass | **Fail**: G4 | **Fail**: G4 | Pass | Pass |
+| Makespan, s | 111.1 | 30.3 | 32.9 | 35.8 | 34.9 | 34.2 |
+| Handoff pause p50, p99, max, ms | 13, 141, 1,904 | 5, 17, 24 | 4, 17, 120 | 5, 21, 642 | 5, 16, 22 | 5, 17, 31 |
+| Host in maintenance p50, p99, ms | 148, 629 | 57, 177 | 55, 245 | 60, 332 | 63, 205 | 61, 202 |
+| Pings | 2,298,896 | 869,745 | 908,246 | 961,598 | 967,653 | 973,274 |
+| Pings lost, with those between guests | 6,206 | 0 | 0 | 0 | 0 | 0 |
+| Longest ping from outside, any guest, ms | 2,432 | 168 | 462 | 548 | 236 | 213 |
+| Requests; refused | 67,416; 13 | 25,667; 0 | 26,988; 0 | 28,511; 0 | 28,271; 0 | 27,607; 0 |
+| API p99; before the upgrade, ms | 3,680; 159 | 38; 12 | 347; 32 | 350; 12 | 40; 19 | 36; 20 |
+| CPUs busy, idle, stolen | 23.3, 4.5, 3.9 | 23.0, 7.4, 0.1 | 22.3, 8.1, 0.1 | 23.0, 7.3, 0.2 | 23.8, 6.5, 0.2 | 23.7, 6.6, 0.1 |
+| Stalls of a CPU; the longest, ms | 109; 1,075 | 0 | 34; 202 | 64; 257 | 0 | 1; 140 |
+
+- **Run 1** lost 12% of its CPU time to the physical host. Its first lost ping was at 41.6 s, with no stall of a CPU
+  within 2 s. An update of 110.3 s ended with `outcome_unknown`, and at 112 s at least nine CPUs stalled together
+  for 1.06 s.
+- **Runs 3 and 4** each failed within a second of a stall of at least 13 CPUs together, of about 190 and 225 ms. A
+  thread of the highest priority did not run on them, so no priority of the product's could help. In run 3 another
+  guest's pings waited 464 ms, which the row of handoff pauses does not show. In run 4 the first finding is
+  dated 0.5 s before the stall.
+- **The cause of those stalls is not known.** Almost no time was stolen. They can be the physical host's or this
+  kernel's, and the upgrade's own system calls are not ruled out as their trigger. The longest pauses were over twice
+  as long as the stalls.
+- Runs 1 and 4 also lacked required probes, such as the fast pings of 176 of 9,003 guests in run 4.
+- Runs 5 and 6 had three pings and one ping of over 200 ms, which the checker attributes to no handoff.
+
+So G4 still does not hold reliably with 400 hosts on one machine. A shortened form of the separate script found no
+mismatch in the six runs' 54,186 guests, 871,600 block reads, 409,235 page reads and 528,683 returned records. Each run
+ended with all 1,615 services on release 2.
+
+## Review of the changes
+
+The changes can touch G4 and G5 (the hypervisor's threads and its launcher), G2 and G7 (the throttled scan of dirty
+pages), A2 (deletes), O1 (the operator's client, and SIGINT in the node agent), and the evidence for G1, V3 and S1 (the
+process watcher). They were read for a wrong result, a lost write, a hang and a leak, and none was found. A migration's
+threads are not real-time, so its scans do not sleep.
+
+- **F9. The launcher delayed the guests of a hypervisor with one CPU.** It kept the event loop's priority until the
+  event loop lowered it, and the event loop could not preempt it. Since `8f45b73` it starts through `chrt`. The longest
+  ping of another guest during each of three creates was 41, 23 and 44 ms before, and 3, 5 and 4 ms after. With two CPUs
+  it was 2 ms in both cases.
+- **F10. Two fault tests had become less strict** in `42d5e36`. They killed a hypervisor only between packets, so nothing
+  checked the documented loss of at most one. `aa6ce2a` adds the original timing with that bound. In 24 more kills at
+  random instants, under a ping every 2 ms to each of four guests, none was lost.
+- **F11. A successor that dies after taking the token can lose one ping**, which the old test had shown in 7 of 120 runs.
+  That breaks G5 for a successor's fault. It is now documented and not fixed, and the checker does not excuse it.
+- **F12.** The tests' port blocks divided by zero if the ephemeral range began at 1024. Fixed in `aa6ce2a`.
+- The operator's client has no overall timeout while leaders keep changing, as its docstring says.
+
+The scenarios and the checker's rules and limits did not change.
+
+| Change | Finding |
+|---|---|
+| The two tests of a hypervisor's death | **Less strict** in `42d5e36` (F10). Now as strict as the documented bound. With pings in flight they allow one loss for each kill, where they allowed none |
+| The watcher compares inodes, and has no timeout | Stricter: it finds reused PIDs and slow starts. **Less sensitive** for a process that executes its program at an age of up to 5 s, which it can now see 10% of that age later |
+| The watcher is real-time, on the probes' CPUs | Stricter, as its longest delay is added to the checker's tolerance. That delay was at most 0.5 s, and 1.1 s in run 1 |
+| Network nodes have the control nodes' CPUs | The same limits, load and probes. **An easier placement** for those nodes, chosen after the second round's failure of O4, and a harder one for the API. It is justified, since they are separate machines in production |
+| The launcher has the guests' CPUs | As strict: the guests get more competition |
+| The probes' parent sets their priority, and their volume reads use one real-time thread | As strict. The probes and their priority are the same |
+| `test_broken_cloud.py` takes the oldest process | As strict. No assertion changed, and the kill now hits the serving process |
+| One fault at a time looks up the leader | As strict, and a fault that used to miss now fires |
+| The monitoring fixture waits for the monitor; the tests' ports; `run_program` | As strict. No assertion changed |
+
+## The second round
+
 A model that had written none of the product ran the promise check after the last fixes, and reviewed the
 changes since `1182a64`. The promises are those of [guarantees.md](../docs/guarantees.md), and the
 eight-hour window (S2). The review found one loss of acknowledged commits and one weakened check; both
 are fixed. The runs under faults then passed. **The run at Morrow's size kept every guest and API promise,
-and failed O4** by one pause without a fault. The [previous round](#the-previous-round) follows this one, and
-earlier runs are in [fault-runs.md](fault-runs.md).
+and failed O4** by one pause without a fault. The [first round](#the-first-round) follows this one.
 
-## Runs under faults
+### Runs under faults
 
-Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, and 20 named scenarios: the previous round's 18,
+Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, and 20 named scenarios: the first round's 18,
 `clock-steps` and `patroni-stopped`. Each ran once on each source, alone on a virtual machine of 8 cores. No
 run's mean steal time was over 10%.
 
@@ -20,7 +133,7 @@ run's mean steal time was over 10%.
 | `f649c12` with real-time probes, as an experiment | Seeds | 30 | 30 | 0 | 0, but see F8 |
 | `e7c4474`, after the fixes of F4 to F8 | Seeds | 30 | 30 | 0 | 0 |
 | `e7c4474` | Named scenarios | 20 | 20 | 0 | 0 |
-| **`9ccf8ca`, the final source** | Seeds | 30 | 30 | 0 | 0 |
+| **`9ccf8ca`, that round's final source** | Seeds | 30 | 30 | 0 | 0 |
 | **`9ccf8ca`** | Named scenarios | 20 | 20 | 0 | 0 |
 
 | On `9ccf8ca` | Seeds | Named scenarios |
@@ -47,7 +160,7 @@ suspends. It reports a stale block and stale API reads that are inserted into a 
 The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
 `machines.toml`, `handoff.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts.
 
-## At Morrow's size: failed O4
+### At Morrow's size: failed O4
 
 `hitless lab run scenarios/morrow.toml` ran once on `f1ad69c`, which has the source of `9ccf8ca`, alone on the
 32-vCPU machine. **It failed O4**, which permits no pause in a run without faults, and was not repeated. It
@@ -86,7 +199,7 @@ The separate scripts found:
 507 pings of 64 guests took over 200 ms, all in the network nodes' phase. G4 holds only because none of those
 guests' hosts was in maintenance at that moment, so it has little margin on this machine.
 
-## Defects found
+### Defects found
 
 - **F4. Acknowledged commits were lost** (A2). The fence exempted the member that etcd recorded as the last
   primary. After a switchover, the successor's Patroni was stopped before it had recorded itself, and the
@@ -109,7 +222,7 @@ guests' hosts was in maintenance at that moment, so it has little margin on this
 
 The fixes of F7 and F8 were written by this review. They add probes and change no check.
 
-## Changes to the checks
+### Changes to the checks
 
 | Change | Finding |
 |---|---|
@@ -122,7 +235,7 @@ The fixes of F7 and F8 were written by this review. They add probes and change n
 | The work counter | Stricter: it never credits more than before. Stalls that are too short to count as one are still credited |
 | A network node reads its maps through netlink | The same comparison. It skips only the elements of other generations, which it deletes by name |
 
-## What remains
+### What remains
 
 `database/`, `server/election.py`, `server/store.py` and the realm of the overlay's rule were read for a wrong
 result or a lost write, and only F4 was found. Of these, the first two were observed.
@@ -139,7 +252,7 @@ result or a lost write, and only F4 was found. Of these, the first two were obse
 - The operator's client renews its 45 s only after a request that lasted as long. So it gives up at once on
   a second failover that comes 45 s after the first, but less than that after the repeated request.
 
-## The previous round
+## The first round
 
 A model that had written none of the product ran the promise check after the last fixes, and reviewed the
 changes since `07eaedc`. The runs under faults passed, and the run at Morrow's size failed G4.
