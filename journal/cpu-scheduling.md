@@ -181,6 +181,9 @@ filled its CPUs. Four earlier histories have delays of 2 to 9 s too, which the c
 six times in each operation; that is presumably the transaction with its 18,000 map elements, on a kernel that does not preempt itself. These stalls now hit the control nodes' CPUs, and
 are a part of the API's p99. **Next:** load an inactive generation in several small transactions.
 
+On B, the [closing check](closing-check.md) then caught the other kind twice: at least 13 CPUs stalled together for about 200 ms, with almost no stolen time, and
+G4 failed. That looks like a wait for one spinlock or one inter-processor interrupt. A had no such stall in 25 minutes of runs. **Next:** sample the stalled CPUs' kernel stacks on B.
+
 ## The guests' time slice
 
 A guest that wakes up should not queue behind a burst of agents, which have 0.3 ms in the lab. Its gain is **not

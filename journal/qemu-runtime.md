@@ -185,3 +185,14 @@ cause is not established.
 
 On `9ccf8ca`, whose shards are real-time from 8 CPUs on, one run on 32 cores passed: handoff pause p50 55 ms and
 at most 107 ms, migration pause at most 168 ms, and none of 21,507 pings lost.
+
+## After the hypervisor's workers became real-time
+
+The first run of `c364365` failed G4: one guest stalled for 243 ms, at the moment when another guest's QEMU on its host exited. The worker that then frees
+the memory [delays no thread for over 6 ms](cpu-scheduling.md#priority-inversion-through-the-gil), so that is not the explanation; 1.0 CPUs were stolen. Six runs
+followed, alternated with the source before the change. The pauses follow the stolen time, so they neither show a regression nor exclude one.
+
+| Source | CPUs stolen | Handoff pause: median, ms | Maximum, ms | Result |
+|---|---|---|---|---|
+| `94556f7` | 1.4, 2.4, 2.8 | 76, 88, 93 | 180, 133, 183 | pass, invalid, pass |
+| `c364365` | 0.0, 3.4, 1.5 | 60, 108, 78 | 113, 319, 162 | pass, fail (G4, and G7 at 543 ms), pass |
