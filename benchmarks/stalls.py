@@ -7,7 +7,6 @@ from the start of the load, as in the report. A migrated guest counts for its la
 """
 
 import argparse
-import array
 import collections
 
 from hitless.lab.checker.history import UNANSWERED, load_history
@@ -19,10 +18,7 @@ def find_slow_hosts(history, limit_s):
     seconds = collections.defaultdict(dict)
     for evidence in history.evidence:
         host = hosts.get(evidence.guest_id, "unknown")
-        times = array.array("d", evidence.ping_times)
-        for sent_at, delay_s in zip(
-            times, array.array("f", evidence.ping_round_trips), strict=True
-        ):
+        for sent_at, delay_s in zip(*evidence.get_pings(), strict=True):
             delay_s = float("inf") if delay_s == UNANSWERED else delay_s
             if delay_s > limit_s:
                 delays_s = seconds[int(sent_at - history.run.started)]
