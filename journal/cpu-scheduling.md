@@ -96,7 +96,7 @@ sections have what was found instead.
 
 ## Four failures, three causes
 
-A run on the first machine while it lost 10 to 25% of its CPU time took 294 s, and showed slowly what the others had shown briefly.
+A run on the first machine while it lost 10 to 25% of its CPU time took 294 s, failed (G4, G5 and others; 9,677 pings lost), and showed slowly what the others had shown briefly.
 
 - **The network nodes starved**, on the hosts' CPUs: their phase took 181 s instead of 2.5. That feeds itself, since
   the probes of the network sample, the peak of the load, last as long as the phase. This fits the O4 failure. They now share the

@@ -189,7 +189,7 @@ at most 107 ms, migration pause at most 168 ms, and none of 21,507 pings lost.
 ## After the hypervisor's workers became real-time
 
 The first run of `c364365` failed G4: one guest stalled for 243 ms, at the moment when another guest's QEMU on its host exited. The worker that then frees
-the memory [delays no thread for over 6 ms](cpu-scheduling.md#priority-inversion-through-the-gil), so that is not the explanation; 1.0 CPUs were stolen. Six runs
+the memory [delayed a thread on its CPU by at most 6 ms](cpu-scheduling.md#priority-inversion-through-the-gil), but that trial had process guests, so the cause is unknown; 1.0 CPUs were stolen. Six runs
 followed, alternated with the source before the change. The pauses follow the stolen time, so they neither show a regression nor exclude one.
 
 | Source | CPUs stolen | Handoff pause: median, ms | Maximum, ms | Result |
