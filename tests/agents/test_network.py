@@ -1,4 +1,6 @@
 import contextlib
+import random
+import re
 import socket
 import subprocess
 import sys
@@ -278,6 +280,35 @@ def test_network_node_detects_and_repairs_a_damaged_map(overlay, damage, monkeyp
     block_until(lambda: gateway.query_problems() == ())
     overlay.route_through(11)
     assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
+
+
+@EVERY_RELEASE
+def test_network_node_applies_changes_without_reading_its_maps(overlay, monkeypatch):
+    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
+    gateway = overlay.gateways[0]
+    gateway.switch_agent(gateway.prepare_agent(int(gateway.agent.context.release)))
+    block_until(lambda: len(gateway.list_generations()) == 1)
+    assert gateway.query_problems() == ()
+    reads = []
+    state, generator, expected = gateway.conductor.state, random.Random(1), {}
+    with monkeypatch.context() as patch:
+        patch.setattr(gateway.agent.nftables, "read_address_map", lambda *map: reads.append(map))
+        for revision in range(state.revision + 1, state.revision + 31):
+            routes = []
+            for index in generator.choices(range(6), k=3):  # Also twice in one revision.
+                floating_address = f"100.64.{generator.choice((1, 2))}.{index}"
+                tunnel_address = generator.choice(("", "172.16.0.22"))
+                routes.append(Route(f"10.128.1.{index}", floating_address, tunnel_address))
+                expected[f"10.128.1.{index}"] = floating_address if tunnel_address else ""
+            gateway.conductor.state = msgspec.structs.replace(
+                state, revision=revision, routes=tuple(routes)
+            )
+            block_until(lambda revision=revision: gateway.agent.applied_revision == revision)
+            listing = gateway.execute("nft", "list", "ruleset")
+            pairs = re.findall(r"(10\.128\.1\.\d) : ([\d.]+)", listing)
+            assert sorted(pairs) == sorted(item for item in expected.items() if item[1])
+    assert reads == []
+    assert gateway.query_problems() == ()
 
 
 def test_network_node_switches_9000_guests(overlay):

@@ -11,6 +11,7 @@ than the one that they were built from.
 import abc
 import asyncio
 import logging
+import random
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -75,7 +76,8 @@ class UnusableViewError(OSError):
 class NetworkAgent(AgentBase, abc.ABC):
     own_mac: bytes
     peer_mac: bytes
-    audit_delay_s: float  # After a change. Keeps the read-back and the deletion out of maintenance.
+    audit_delay_s: float  # Keeps the read-back and the deletion out of maintenance.
+    audits_each_change: bool  # Otherwise only one that activates, or that finds foreign commits.
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec)
@@ -111,7 +113,8 @@ class NetworkAgent(AgentBase, abc.ABC):
     def build_base(self, entry_chain: str) -> Ruleset: ...
 
     @abc.abstractmethod
-    def build_ruleset(self, prefix: str) -> Ruleset: ...
+    def update_rules(self, generation: Generation) -> None:
+        """Load the view's rules into `generation`, which may be a new one."""
 
     @abc.abstractmethod
     def find_omitted_routes(self) -> list[str]:
@@ -150,8 +153,15 @@ class NetworkAgent(AgentBase, abc.ABC):
     def converge(self, *, rules_changed: bool) -> None:
         """Bring the kernel to the current view. After a failure the audit tries again."""
         self._ruleset_outdated |= rules_changed
+        was_active = self._generation.active
         self._apply(audit=False)
-        self._audit_due.set()
+        if (
+            self.audits_each_change
+            or self.failure
+            or self._generation.active != was_active
+            or self._generation.has_foreign_commits()
+        ):
+            self._audit_due.set()
 
     def build_overlay_hop(self, tunnel_address: str) -> NextHop:
         return NextHop(self._overlay_index, _OVERLAY_NEXT_HOP, tunnel_address)
@@ -205,7 +215,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         if self.failure and audit:
             self._configure_node()
         if self._ruleset_outdated:
-            generation.update(self.build_ruleset(generation.prefix))
+            self.update_rules(generation)
             self._ruleset_outdated = False
         if audit or not self._loaded.is_set():
             generation.verify()
@@ -236,9 +246,10 @@ class NetworkAgent(AgentBase, abc.ABC):
             )
 
     async def _audit(self) -> None:
+        interval_s = AUDIT_INTERVAL_S * random.uniform(0.8, 1)  # So that nodes drift apart.
         if self.failure:
             await asyncio.sleep(0.2)
-        elif await wait_for_event(self._audit_due, AUDIT_INTERVAL_S):
+        elif await wait_for_event(self._audit_due, interval_s):
             await asyncio.sleep(self.audit_delay_s)
         self._audit_due.clear()
         self._ruleset_outdated |= self.refresh_view()

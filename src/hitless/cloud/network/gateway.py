@@ -17,6 +17,7 @@ from hitless.cloud.network.agent import (
     set_sysctl,
     synchronize_routes,
 )
+from hitless.cloud.network.generation import Generation
 from hitless.cloud.network.health import MAX_DETECTION_S
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange
@@ -55,12 +56,15 @@ class GatewayNetworkAgent(NetworkAgent):
     # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
     # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
     audit_delay_s = 3.0
+    audits_each_change = False
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec, layout)
         if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
             raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
         self._floating_addresses: dict[str, str] = {}  # By private address.
+        # What the rules have for each address that changed since their update; None for nothing.
+        self._loaded_addresses: dict[str, str | None] = {}
         self._routes: dict[str, tuple[NextHop, ...]] = {}
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
@@ -92,15 +96,25 @@ class GatewayNetworkAgent(NetworkAgent):
     def build_base(self, entry_chain: str) -> Ruleset:
         return build_gateway_base(self.config.network, entry_chain)
 
-    def build_ruleset(self, prefix: str) -> Ruleset:
-        return self.layout.build_translation(prefix, self.config.network, self._floating_addresses)
+    def update_rules(self, generation: Generation) -> None:
+        def build_ruleset(addresses: Mapping[str, str | None]) -> Ruleset:
+            present = {private: floating for private, floating in addresses.items() if floating}
+            return self.layout.build_translation(generation.prefix, self.config.network, present)
+
+        if generation.is_loaded:
+            changed = {key: self._floating_addresses.get(key) for key in self._loaded_addresses}
+            generation.replace_elements(
+                build_ruleset(self._loaded_addresses), build_ruleset(changed)
+            )
+        else:
+            generation.update(build_ruleset(self._floating_addresses))
+        self._loaded_addresses = {}
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchRoutes(self.revision))
         self.gateways = state.gateways or self.gateways
         if state.revision <= self.revision:
             return
-        rules_changed = False
         for route in state.routes:
             destination = f"{route.address}/32"
             previous_address = self._floating_addresses.pop(route.address, None)
@@ -112,9 +126,10 @@ class GatewayNetworkAgent(NetworkAgent):
                 self._routes.pop(destination, None)
                 self._deleted_destinations.add(destination)
             self._changed_destinations.add(destination)
-            rules_changed |= previous_address != self._floating_addresses.get(route.address)
+            if previous_address != self._floating_addresses.get(route.address):
+                self._loaded_addresses.setdefault(route.address, previous_address)
         self.revision, self._draining = state.revision, state.draining
-        self.converge(rules_changed=rules_changed)
+        self.converge(rules_changed=bool(self._loaded_addresses))
 
     def find_omitted_routes(self) -> list[str]:
         installed = self.guest_table.read()

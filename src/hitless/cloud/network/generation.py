@@ -18,12 +18,14 @@ from hitless.cloud.network.ruleset import (
     TABLE_NAME,
     Ruleset,
     build_commands,
+    build_set_commands,
     find_differences,
     parse_ruleset,
 )
 from hitless.linux.nftables import Nftables, NftablesError
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
+_MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
 _PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
 
 
@@ -60,6 +62,11 @@ class Generation:
         self._others: dict[str, Ruleset] = {}
         # While the kernel's commit count has this value, its rules are known to match.
         self._verified_commit_count: int | None = None
+        self._expected_commit_count = 0  # The last verified one, plus this object's commits.
+
+    @property
+    def is_loaded(self) -> bool:
+        return bool(self._loaded.chains)
 
     def abandon(self) -> None:
         """Let the next active generation delete this one."""
@@ -71,12 +78,29 @@ class Generation:
         A packet in flight at a commit keeps the old rules but reads the new map elements. It would
         find a new chain empty, and be dropped (journal/fault-runs.md).
         """
+        self._load_new_address_maps(desired)
         loaded = self._loaded
         extended = Ruleset(desired.chains | loaded.chains, desired.sets | loaded.sets)
         for ruleset in (extended, desired):
             if commands := build_commands(self._loaded, ruleset):
-                self._nftables.commit(commands)
+                self._commit(commands)
                 self._loaded = ruleset
+
+    def replace_elements(self, old: Ruleset, new: Ruleset) -> None:
+        """`old` and `new` have the loaded chains, and those elements that leave and that enter."""
+        if commands := build_commands(old, new):
+            self._commit(commands)
+            sets = {
+                name: item._replace(
+                    elements=(item.elements - old.sets[name].elements) | new.sets[name].elements
+                )
+                for name, item in self._loaded.sets.items()
+            }
+            self._loaded = Ruleset(self._loaded.chains, sets)
+
+    def has_foreign_commits(self) -> bool:
+        """Return whether anyone else has changed any rule since the last comparison."""
+        return self._nftables.get_commit_count() != self._expected_commit_count
 
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
@@ -92,7 +116,7 @@ class Generation:
         matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
         prefixes = {match[0] for match in matches if match} - {self.prefix}
         self._others = {prefix: installed.select(prefix) for prefix in prefixes}
-        self._verified_commit_count = commit_count
+        self._verified_commit_count = self._expected_commit_count = commit_count
 
     def activate(self) -> None:
         """Compare, then direct all packets to this generation in one transaction."""
@@ -106,6 +130,14 @@ class Generation:
         for prefix in list(filter(_is_abandoned, self._others)):
             self._commit_without_rule_change(build_commands(self._others.pop(prefix), Ruleset()))
 
+    def _load_new_address_maps(self, desired: Ruleset) -> None:
+        """The kernel does not preempt a transaction, and one of 18,000 elements takes 130 ms."""
+        for name, item in desired.sets.items():
+            if item.data_type == ADDRESS_MAP_TYPE and name not in self._loaded.sets:
+                for command in build_set_commands(name, item, _MAX_LOADED_ELEMENT_COUNT):
+                    self._commit([command])
+                self._loaded = Ruleset(self._loaded.chains, self._loaded.sets | {name: item})
+
     def _read_table(self) -> Ruleset:
         """A network node's maps are large, so it reads only its own, and without libnftables."""
         if {item.data_type for item in self._loaded.sets.values()} != {ADDRESS_MAP_TYPE}:
@@ -116,7 +148,11 @@ class Generation:
             installed.add_set(name, installed.sets[name].data_type, elements)
         return installed
 
-    def _commit_without_rule_change(self, commands: list[str]) -> None:
+    def _commit(self, commands: list[str]) -> None:
         self._nftables.commit(commands)
+        self._expected_commit_count += 1
+
+    def _commit_without_rule_change(self, commands: list[str]) -> None:
+        self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.

@@ -19,6 +19,7 @@ from hitless.cloud.network.agent import (
     compare_routes,
     synchronize_routes,
 )
+from hitless.cloud.network.generation import Generation
 from hitless.cloud.network.health import GatewayProber
 from hitless.cloud.network.layout import CREATE_UDP_FLOWS, FlowLayout, build_host_base
 from hitless.cloud.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
@@ -44,6 +45,7 @@ _log = logging.getLogger(__name__)
 class HostNetworkAgent(NetworkAgent):
     own_mac, peer_mac = HOST_MAC, GATEWAY_MAC
     audit_delay_s = 1.0
+    audits_each_change = True
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec, layout)
@@ -82,8 +84,8 @@ class HostNetworkAgent(NetworkAgent):
     def build_base(self, entry_chain: str) -> Ruleset:
         return build_host_base(self.config.network, entry_chain)
 
-    def build_ruleset(self, prefix: str) -> Ruleset:
-        return self.layout.build_filter(prefix, self._ports.values())
+    def update_rules(self, generation: Generation) -> None:
+        generation.update(self.layout.build_filter(generation.prefix, self._ports.values()))
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchPorts(self.revision))

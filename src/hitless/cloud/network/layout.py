@@ -26,7 +26,7 @@ class FlowLayout(NamedTuple):
     """A release's rules. Each function names its objects with the prefix that it receives."""
 
     build_filter: Callable[[str, Collection[Port]], Ruleset]
-    # The mapping is from private to floating address.
+    # The mapping is from private to floating address. Each pair adds elements, and nothing else.
     build_translation: Callable[[str, NetworkConfig, dict[str, str]], Ruleset]
 
 

@@ -65,8 +65,7 @@ def build_commands(current: Ruleset, desired: Ruleset) -> list[str]:
         if name in current.sets:
             commands += _change_elements(name, current.sets[name].elements, item.elements)
         else:
-            commands.append(f"add {item.kind} {TABLE} {name} {{ type {item.data_type}; }}")
-            commands += _change_elements(name, frozenset(), item.elements)
+            commands += build_set_commands(name, item, len(item.elements) or 1)
     commands += [f"flush chain {TABLE} {name}" for name in (*changed_chains, *removed_chains)]
     for name, chain in changed_chains.items():
         commands += [
@@ -76,6 +75,16 @@ def build_commands(current: Ruleset, desired: Ruleset) -> list[str]:
     for name in current.sets.keys() - desired.sets.keys():
         commands.append(f"delete {current.sets[name].kind} {TABLE} {name}")
     return commands + [f"delete chain {TABLE} {name}" for name in removed_chains]
+
+
+def build_set_commands(name: str, item: ElementSet, batch_size: int) -> Iterator[str]:
+    """Create a set, and add at most `batch_size` of its elements with each further command."""
+    yield f"add {item.kind} {TABLE} {name} {{ type {item.data_type}; }}"
+    elements = list(item.elements)
+    for start in range(0, len(elements), batch_size):
+        yield from _change_elements(
+            name, frozenset(), frozenset(elements[start : start + batch_size])
+        )
 
 
 def _declare_chain(name: str, hook: Hook | None) -> str:

@@ -1,0 +1,68 @@
+"""A network node's maps load in small transactions, beside a predecessor that reads its own."""
+
+import concurrent.futures
+import ipaddress
+import itertools
+import threading
+
+from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
+from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_NAME, Hook, Ruleset
+from hitless.linux import libc
+from hitless.linux.nftables import Nftables
+
+ELEMENT_COUNT = 18_000
+
+
+def build_base(entry_chain):
+    base = Ruleset()
+    base.add_chain("dispatch", f"goto {entry_chain}", hook=Hook("output", 0, "accept"))
+    return base
+
+
+def list_pairs():
+    addresses = itertools.islice(ipaddress.IPv4Network("10.0.0.0/16"), ELEMENT_COUNT)
+    return [(str(address), str(address + (1 << 16))) for address in addresses]
+
+
+def load_generation():
+    libc.unshare(libc.CLONE_NEWNET)
+    nftables = Nftables()
+    nftables.commit([f"add table {TABLE}"])
+    generation, ruleset = Generation(nftables, "1", build_base), Ruleset()
+    name = f"{generation.prefix}aliases"
+    ruleset.add_set(name, ADDRESS_MAP_TYPE, map(" : ".join, list_pairs()))
+    ruleset.add_chain(generation.prefix + ENTRY_CHAIN, f"ip daddr set ip daddr map @{name}")
+    generation.update(ruleset)
+    generation.activate()
+    generation.abandon()
+    return nftables, name
+
+
+def run_in_thread(function):
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:  # The namespace is this thread's.
+        return executor.submit(function).result()
+
+
+def test_a_large_map_loads_whole_in_small_transactions():
+    nftables, name = run_in_thread(load_generation)
+    assert sorted(nftables.read_address_map(TABLE_NAME, name)) == sorted(list_pairs())
+    assert nftables.get_commit_count() > ELEMENT_COUNT / 500
+
+
+def test_a_map_can_be_read_while_another_one_changes():
+    (reader, name), writer = run_in_thread(lambda: (load_generation(), Nftables()))
+    writer.commit([f"add set {TABLE} other {{ type inet_service; }}"])
+    finished = threading.Event()
+
+    def add_elements():
+        for port in itertools.takewhile(lambda _: not finished.is_set(), range(1 << 16)):
+            writer.commit([f"add element {TABLE} other {{ {port} }}"])
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        additions = executor.submit(add_elements)
+        try:
+            counts = [len(reader.read_address_map(TABLE_NAME, name)) for _ in range(3)]
+        finally:
+            finished.set()
+        additions.result()
+    assert counts == [ELEMENT_COUNT] * 3
