@@ -7,23 +7,47 @@ original = module.{owner}.{method}
 def send_signal_once(*arguments, **keywords):
     if os.path.exists("{trigger}"):
         os.unlink("{trigger}")
-        # The forwarder's thread may be between a read and a write, which loses that packet.
-        if {stop_forwarder}:
-            arguments[0].forwarder.stop()
         os.kill(os.getpid(), signal.{signal_name})
     return original(*arguments, **keywords)
 module.{owner}.{method} = send_signal_once
 runpy.run_module("hitless.releases.v{release}.hypervisor", run_name="__main__")
 """
+_PACKET_PROGRAM = """
+import os, runpy, signal
+from hitless.linux import libc
+def wrap(original, get_packet):
+    def call(descriptor, content, *arguments):
+        result = original(descriptor, content, *arguments)
+        if {marker!r} in bytes(get_packet(content, result)):
+            with open("{counter}", "ab") as file:
+                file.write(b"+")
+            if os.path.getsize("{counter}") == {call_count}:
+                os.kill(os.getpid(), signal.SIGKILL)
+        return result
+    return call
+os.readv = wrap(os.readv, lambda buffers, size: buffers[0][:size])
+os.write = wrap(os.write, lambda content, _: content)
+libc.send_message = wrap(libc.send_message, lambda content, _: content)
+runpy.run_module("hitless.releases.v{release}.hypervisor", run_name="__main__")
+"""
+ECHO_CALLS = ("inbound read", "inbound write", "outbound read", "outbound write")
 
 
-def inject_signal(host, release, target, signal_name, *, stop_forwarder=False):
+def inject_kill_after_call(host, release, marker, call):
+    """Make `release` kill itself once, right after `call` for an echo that contains `marker`."""
+    counter = host.directory / f"calls-{marker.hex()}"
+    call_count = ECHO_CALLS.index(call) + 1
+    program = _PACKET_PROGRAM.format(
+        marker=marker, counter=counter, call_count=call_count, release=release
+    )
+    host.replace_program(release, program)
+
+
+def inject_signal(host, release, target, signal_name):
     """Return a path. Once it exists, `release` signals itself on entering the method `target`."""
     trigger = host.directory / "trigger"
     module, owner, method = target.rsplit(".", 2)
     location = {"module": module, "owner": owner, "method": method, "release": release}
-    program = _PROGRAM.format(
-        **location, trigger=trigger, signal_name=signal_name, stop_forwarder=stop_forwarder
-    )
+    program = _PROGRAM.format(**location, trigger=trigger, signal_name=signal_name)
     host.replace_program(release, program)
     return trigger

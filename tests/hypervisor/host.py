@@ -183,14 +183,14 @@ class Host(NodeHarness):
             self.release = release
         return outcome
 
-    async def kill_hypervisor(self, pinger=None):
-        """A kill loses the packet that is being relayed, so `pinger` pauses for that instant."""
+    async def kill_hypervisor(self):
         pid = await self.get_hypervisor_pid()
-        async with pinger.pause() if pinger else contextlib.nullcontext():
-            os.kill(pid, signal.SIGKILL)
+        os.kill(pid, signal.SIGKILL)
+        await self.wait_for_new_hypervisor(pid)
 
+    async def wait_for_new_hypervisor(self, previous_pid):
         async def is_replaced():
-            return await self.get_hypervisor_pid() not in (pid, None)
+            return await self.get_hypervisor_pid() not in (previous_pid, None)
 
         await wait_until(is_replaced)
 

@@ -7,7 +7,6 @@ import struct
 import time
 
 from tests.hypervisor.host import GUEST_PORT
-from tests.support.waiting import wait_until
 
 PING = struct.Struct("=Qd")
 MAX_DURATION_S = 240
@@ -23,15 +22,7 @@ class Pinger:
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
         asyncio.get_running_loop().add_reader(self.socket.fileno(), self._receive)
-        self._send_lock = asyncio.Lock()
         self._task = asyncio.create_task(self._send(addresses, interval_s))
-
-    @contextlib.asynccontextmanager
-    async def pause(self):
-        """No ping is in flight during the block. Raises TimeoutError if one was lost."""
-        async with self._send_lock:
-            await wait_until(lambda: len(self.samples) == self.sent_count, 3)
-            yield
 
     async def finish(self):
         """Return the number of lost pings."""
@@ -46,11 +37,10 @@ class Pinger:
     async def _send(self, addresses, interval_s):
         due_at = time.monotonic()
         for _ in range(int(MAX_DURATION_S / interval_s)):
-            async with self._send_lock:
-                for address in addresses:
-                    payload = PING.pack(self.sent_count, time.monotonic())
-                    self.socket.sendto(payload, (address, self.port))
-                    self.sent_count += 1
+            for address in addresses:
+                payload = PING.pack(self.sent_count, time.monotonic())
+                self.socket.sendto(payload, (address, self.port))
+                self.sent_count += 1
             # The time to send a round is part of the interval. A late round is not repeated.
             due_at = max(due_at + interval_s, time.monotonic())
             await asyncio.sleep(due_at - time.monotonic())
@@ -61,6 +51,19 @@ class Pinger:
                 sequence, sent_at = PING.unpack(self.socket.recv(PING.size))
                 self.duplicate_count += sequence in self.samples
                 self.samples[sequence] = (sent_at, time.monotonic() - sent_at)
+
+
+async def collect_replies_across_crash(host, address, request):
+    """Send the datagram `request`, which must kill the hypervisor, and return every reply."""
+    pid, replies = await host.get_hypervisor_pid(), []
+    with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as client:
+        client.sendto(request, (address, GUEST_PORT))
+        await host.wait_for_new_hypervisor(pid)
+        with contextlib.suppress(TimeoutError):
+            while True:
+                receiving = asyncio.get_running_loop().sock_recv(client, 2048)
+                replies.append(await asyncio.wait_for(receiving, 0.3 if replies else 5))
+    return replies
 
 
 async def write_until_stopped(host, spec, connection, stopped, block_bytes):
@@ -83,7 +86,7 @@ async def write_until_stopped(host, spec, connection, stopped, block_bytes):
 
 
 @contextlib.asynccontextmanager
-async def run_checked_load(host, specs, max_lost_ping_count=0):
+async def run_checked_load(host, specs):
     """Fail if a guest restarts, or a ping, a connection or a write is lost during the block."""
     pids = host.find_guest_pids()
     stopped = asyncio.Event()
@@ -97,7 +100,7 @@ async def run_checked_load(host, specs, max_lost_ping_count=0):
         await asyncio.sleep(0.1)
         yield pinger
         stopped.set()
-    assert await pinger.finish() <= max_lost_ping_count
+    assert await pinger.finish() == 0
     assert pinger.sent_count > 0
     assert pinger.duplicate_count == 0
     current_pids = host.find_guest_pids()

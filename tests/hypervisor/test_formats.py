@@ -30,7 +30,7 @@ volume_states = st.builds(
 @settings(derandomize=True, max_examples=30, deadline=None)
 @given(st.lists(volume_states, unique_by=lambda state: state.guest_id, max_size=4))
 def test_adjacent_releases_exchange_state_in_the_older_format(volumes):
-    record = GuestRecord(1, build_spec(0), "running", False, 42, 7, 0.5, None, None, b"state")
+    record = GuestRecord(1, build_spec(0), "running", False, 42, 7, 3, 0.5, None, None, b"state")
     for value in (VolumeSnapshot(tuple(volumes)), GuestInventory((record,))):
         for sender, receiver in ((1, 2), (2, 1), (2, 3), (3, 2), (3, 3)):
             version = min(sender, receiver)

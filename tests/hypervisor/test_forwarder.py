@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from hitless.cloud.hypervisor.packet_memory import WRITE_COUNT_MASK, PacketSlot
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.relay import TunPath
 from tests.support.waiting import wait_until
@@ -17,15 +18,19 @@ from tests.support.waiting import wait_until
 PACKET_COUNT = 20_000
 
 
+def create_slot():
+    return PacketSlot(memoryview(bytearray(2048)))
+
+
 @contextlib.contextmanager
-def open_path(poller):
+def open_path(poller, slot=None):
     """Yield a released path, the socket that feeds it, and the socket that it delivers to."""
     sender, source = socket.socketpair(type=socket.SOCK_SEQPACKET)
     destination, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with sender, source, destination, receiver:
         source.setblocking(False)
         receiver.settimeout(30)
-        path = TunPath(poller, source.fileno(), destination.fileno())
+        path = TunPath(poller, source.fileno(), destination.fileno(), slot or create_slot())
         path.release()
         try:
             yield path, sender, receiver
@@ -85,6 +90,20 @@ async def test_packets_stay_in_order_while_both_threads_use_a_saturated_path(pol
     assert received == expected
 
 
+async def test_slot_counts_the_writes_of_both_threads_modulo_2_to_the_32(poller):
+    slot = create_slot()
+    slot.reset(WRITE_COUNT_MASK)
+    poller.start()
+    with open_path(poller, slot) as (path, sender, receiver):
+        sender.send(b"forwarded")
+        path.inject(b"injected")
+        assert {receiver.recv(16), receiver.recv(16)} == {b"forwarded", b"injected"}
+        path.hold()
+        sender.send(b"drained")
+        path.drain()
+    assert slot.state[0] == 2  # With no packet.
+
+
 async def test_close_ends_the_thread_and_closes_its_descriptors():
     descriptors, threads = os.listdir("/proc/self/fd"), set(threading.enumerate())
     poller = Poller()
@@ -111,8 +130,9 @@ def test_unexpected_error_in_the_thread_ends_the_process():
     program = """
 import os, time
 from hitless.cloud.hypervisor.forwarder import PacketForwarder
+from hitless.cloud.hypervisor.packet_memory import PacketSlot
 forwarder = PacketForwarder()
-forwarder.add_path(os.eventfd(1), "not a descriptor")
+forwarder.add_path(os.eventfd(1), "not a descriptor", PacketSlot(memoryview(bytearray(2048))))
 forwarder.start()
 time.sleep(30)
 """

@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 
 from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
-from tests.hypervisor.faults import inject_signal
+from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
 from tests.hypervisor.host import build_spec
-from tests.hypervisor.load import run_checked_load
+from tests.hypervisor.load import collect_replies_across_crash, run_checked_load
 from tests.support.waiting import wait_until
 
 
@@ -23,21 +23,18 @@ async def test_upgrade_and_rollback_lose_nothing(host, specs):
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
 @pytest.mark.parametrize(
-    ("target", "stop_forwarder", "max_lost_ping_count"),
+    "target",
     [
-        ("guests.GuestTable.add", False, 0),  # Before the pause.
-        ("nbd.NbdClient.import_state", False, 0),  # In the pause.
-        ("nbd.NbdClient.resume", False, 0),  # With the token.
-        ("poller.Poller.dispatch_events", True, 0),
-        ("poller.Poller.dispatch_events", False, 1),  # The packet that it is relaying.
+        "guests.GuestTable.add",  # Before the pause.
+        "nbd.NbdClient.import_state",  # In the pause.
+        "nbd.NbdClient.resume",  # With the token.
+        "poller.Poller.dispatch_events",
     ],
 )
-async def test_predecessor_serves_after_its_successor_fails(
-    host, specs, target, stop_forwarder, max_lost_ping_count, signal_name
-):
-    inject_signal(host, 2, target, signal_name, stop_forwarder=stop_forwarder).touch()
+async def test_predecessor_serves_after_its_successor_fails(host, specs, target, signal_name):
+    inject_signal(host, 2, target, signal_name).touch()
     predecessor_pid = await host.get_hypervisor_pid()
-    async with run_checked_load(host, specs, max_lost_ping_count):
+    async with run_checked_load(host, specs):
         assert (await host.switch_release(2)).state == "failed"
         assert await host.get_hypervisor_pid() == predecessor_pid
         await host.start_guest(build_spec(9))
@@ -54,27 +51,27 @@ async def test_successor_recovers_when_the_predecessor_fails_in_the_pause(host, 
         assert not trigger.exists()
 
 
-@pytest.mark.parametrize(("pause_pings", "max_lost_ping_count"), [(True, 0), (False, 3)])
-async def test_killed_hypervisor_recovers_from_the_store(
-    host, specs, pause_pings, max_lost_ping_count
-):
-    """Each of the three kills may lose the one packet that the hypervisor is relaying."""
-    async with run_checked_load(host, specs, max_lost_ping_count) as pinger:
-
-        async def kill_hypervisor():
-            first_sequence = pinger.sent_count
-            await host.kill_hypervisor(pinger if pause_pings else None)
-            sequences = range(first_sequence, pinger.sent_count)
-            await wait_until(lambda: sum(n not in pinger.samples for n in sequences) <= 1, 3)
-
-        await kill_hypervisor()
+async def test_killed_hypervisor_recovers_from_the_store(host, specs):
+    async with run_checked_load(host, specs):
+        await host.kill_hypervisor()
         await host.switch_release(2)
-        await kill_hypervisor()
+        await host.kill_hypervisor()
         await host.switch_release(1)
         await asyncio.sleep(0.5)
         host.kill_agent()  # The successor must fill the new node agent's store.
         await host.start()
-        await kill_hypervisor()
+        await host.kill_hypervisor()
+
+
+@pytest.mark.parametrize("call", ECHO_CALLS)
+async def test_packet_in_a_killed_hypervisor_is_delivered_exactly_once(host, call):
+    await host.start_guest(build_spec(0))
+    await host.call_hypervisor(DeleteGuest("guest-0"))
+    await host.start_guest(build_spec(1))  # It reuses slots that have counted writes.
+    inject_kill_after_call(host, 2, b"marker", call)
+    assert (await host.switch_release(2)).state == "succeeded"
+    replies = await collect_replies_across_crash(host, build_spec(1).address, b"marker")
+    assert replies == [b"marker"]
 
 
 async def test_recovery_replays_only_after_the_old_connection_has_finished(host):

@@ -15,8 +15,9 @@ from hitless.cloud.config import HypervisorConfig
 from hitless.cloud.hypervisor.messages import DeleteGuest
 from hitless.lab.guest import image
 from hitless.lab.guest.build import build_guest
-from hitless.lab.guest.protocol import Operation, Workload
-from tests.hypervisor.faults import inject_signal
+from hitless.lab.guest.protocol import Operation, Workload, decode_reply, encode_request
+from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
+from tests.hypervisor.load import collect_replies_across_crash
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
@@ -108,6 +109,18 @@ async def test_machine_survives_a_hypervisor_crash_during_its_replacement(cluste
         await wait_until(lambda: len(set(list_qemu_releases(host))) == 1)
         assert await find_problems(host) == ()
         await wait_until(lambda: len(list_qemu_releases(host)) == 1)
+
+
+@pytest.mark.parametrize("call", ECHO_CALLS)
+async def test_packet_in_a_killed_hypervisor_is_delivered_exactly_once(cluster, spec, call):
+    host, marker = cluster.hosts[0], b"marker!!"
+    inject_kill_after_call(host, 2, marker, call)
+    assert (await host.switch_release(2)).state == "succeeded"
+    await wait_until_replaced(host)
+    request_id = int.from_bytes(marker, "little")
+    request = encode_request(Operation.ECHO, request_id)
+    replies = await collect_replies_across_crash(host, spec.address, request)
+    assert [decode_reply(reply).request_id for reply in replies] == [request_id]
 
 
 async def test_machine_continues_when_its_destination_dies_or_stalls(cluster, spec):

@@ -88,7 +88,9 @@ async def test_journal():
 
 @pytest.mark.parametrize(("codec", "version"), [(CODEC_V2, 1), (CODEC_V2, 2), (CODEC_V3, 3)])
 def test_handoff_state(codec, version):
-    record = handoff.GuestRecord(1, build_spec(0), "running", False, 4, 7, 0.5, None, None, b"abc")
+    record = handoff.GuestRecord(
+        1, build_spec(0), "running", False, 4, 7, 3, 0.5, None, None, b"abc"
+    )
     volume = handoff.VolumeState("guest", handoff.ConnectionPhase.READY, (bytes(28),), b"a", b"b")
     for value in (handoff.GuestInventory((record,)), handoff.VolumeSnapshot((volume,))):
 

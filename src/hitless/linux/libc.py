@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import struct
 
 library = ctypes.CDLL(None, use_errno=True)
 
@@ -25,8 +26,15 @@ MNT_DETACH = 2
 PR_SET_NO_NEW_PRIVS = 38
 MADV_POPULATE_WRITE = 23
 
+_MESSAGE_HEADER = struct.Struct("16xPN24x")  # msghdr: msg_iov and msg_iovlen.
+MESSAGE_LENGTH_OFFSET = _MESSAGE_HEADER.size  # Of msg_len in mmsghdr.
+
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
 _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x3
+
+
+class _IoVector(ctypes.Structure):
+    _fields_ = (("base", ctypes.c_char_p), ("length", ctypes.c_size_t))
 
 
 def check_result(result: int, operation: str) -> int:
@@ -70,6 +78,14 @@ def pidfd_getfd(pidfd: int, target_descriptor: int) -> int:
     """Return a close-on-exec duplicate of `target_descriptor` of the process `pidfd`."""
     arguments = map(ctypes.c_long, (_SYS_PIDFD_GETFD, pidfd, target_descriptor, 0))
     return check_result(library.syscall(*arguments), f"pidfd_getfd({target_descriptor})")
+
+
+def send_message(descriptor: int, content: bytes, header: memoryview) -> None:
+    """Send one datagram. The system call itself stores its length in the mmsghdr `header`."""
+    vector = _IoVector(content, len(content))
+    _MESSAGE_HEADER.pack_into(header, 0, ctypes.addressof(vector), 1)
+    pointer = ctypes.byref(ctypes.c_char.from_buffer(header))
+    check_result(library.sendmmsg(descriptor, pointer, 1, 0), "sendmmsg")
 
 
 def punch_hole(descriptor: int, offset: int, length: int) -> None:

@@ -65,6 +65,16 @@ def configure_default_interface(name: str, address: str) -> None:
         )
 
 
+def read_write_counts() -> dict[str, int]:
+    """Return the packets received by each interface of the caller's namespace.
+
+    For a TUN, that is the number of successful writes to its descriptor.
+    """
+    with open("/proc/thread-self/net/dev", "rb") as file:
+        rows = [line.split(maxsplit=3) for line in file.readlines()[2:]]
+    return {os.fsdecode(row[0][:-1]): int(row[2]) for row in rows}
+
+
 def delete_tun(descriptor: int) -> None:
     """Delete the interface of `descriptor`, if it still exists, from the caller's namespace.
 

@@ -16,19 +16,22 @@ import select
 import threading
 from collections.abc import Iterator
 
+from hitless.cloud.hypervisor.packet_memory import WRITE_COUNT_MASK, PacketSlot
 from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY, raise_priority
 
-MAX_PACKET_BYTES = 2048
 _MAX_EVENTS = 32  # A poll that returns this many indicates a backlog.
 _MAX_BURST_LENGTH = 64
 _log = logging.getLogger(__name__)
+
+# The destination, and a slot's buffer (also as the argument of `readv`) and state.
+_Path = tuple[int, memoryview, tuple[memoryview], memoryview]
 
 
 class PacketForwarder:
     """Starts stopped. Only the event loop's thread may call its methods."""
 
     def __init__(self) -> None:
-        self._destinations: dict[int, int] = {}  # By source descriptor.
+        self._paths: dict[int, _Path] = {}  # By source descriptor.
         self._stop_count = 1
         self._copying = self._closed = False
         self._changed = threading.Condition(threading.Lock())
@@ -58,29 +61,29 @@ class PacketForwarder:
         finally:
             self.start()
 
-    def add_path(self, source: int, destination: int) -> None:
+    def add_path(self, source: int, destination: int, slot: PacketSlot) -> None:
         """`source` must not have a path."""
-        self._destinations[source] = destination
+        self._paths[source] = (destination, slot.buffer, (slot.buffer,), slot.state)
         self._epoll.register(source, select.EPOLLIN)
 
     def remove_path(self, source: int) -> None:
         """After this call the thread uses neither `source` nor its destination."""
-        if source in self._destinations:
+        if source in self._paths:
             with self.suspend():
                 self._forget_path(source)
 
     def close(self) -> None:
         """End the thread, which must be stopped. It closes the epoll set."""
-        self._destinations.clear()
+        self._paths.clear()
         with self._changed:
             self._closed = True
             os.eventfd_write(self._close_event, 1)
             self._changed.notify()
 
     def _forget_path(self, source: int) -> None:
-        if source in self._destinations:
+        if source in self._paths:
             self._epoll.unregister(source)
-            del self._destinations[source]  # Last: without it, the event loop may close `source`.
+            del self._paths[source]  # Last: without it, the event loop may close `source`.
 
     def _run_thread(self) -> None:
         try:
@@ -90,9 +93,8 @@ class PacketForwarder:
             os._exit(1)
 
     def _forward_packets(self) -> None:
-        poll, read, write, destinations = self._epoll.poll, os.readv, os.write, self._destinations
-        buffer = memoryview(bytearray(MAX_PACKET_BYTES))
-        buffers = (buffer,)
+        """Inlines `PacketSlot.record_write` and `PacketSlot.discard_packet`."""
+        poll, read, write, paths = self._epoll.poll, os.readv, os.write, self._paths
         while not self._stop_count or self._wait_for_start():
             events = poll(None, _MAX_EVENTS)
             self._copying = True
@@ -101,16 +103,21 @@ class PacketForwarder:
                 if self._stop_count:
                     break
                 try:
-                    destination = destinations[source]
+                    destination, buffer, buffers, state = paths[source]
                     write(destination, buffer[: read(source, buffers)])
+                    state[0] = (state[0] + 1) & WRITE_COUNT_MASK
                     # A burst wakes its receiver once, and lets a busy path keep up with long
                     # rounds. Without a backlog, the second read would nearly always fail.
                     if is_backlogged:
                         for _ in range(_MAX_BURST_LENGTH - 1):
                             write(destination, buffer[: read(source, buffers)])
-                except (BlockingIOError, KeyError):  # KeyError: removed after the poll.
+                            state[0] = (state[0] + 1) & WRITE_COUNT_MASK
+                except KeyError:  # Removed after the poll.
                     pass
+                except BlockingIOError:
+                    state[0] &= WRITE_COUNT_MASK
                 except OSError as error:
+                    state[0] &= WRITE_COUNT_MASK
                     if mask & select.EPOLLERR and error.errno == errno.EBADFD:
                         self._forget_path(source)  # The interface of `source` was deleted.
                     _log.debug("no packet was forwarded from descriptor %d: %s", source, error)

@@ -4,12 +4,17 @@ import asyncio
 import contextlib
 import signal
 import socket
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+from hitless.cloud.hypervisor.launcher import GUEST_INTERFACE
+from hitless.cloud.hypervisor.messages import get_interface_name
+from hitless.cloud.hypervisor.packet_memory import PacketMemory
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.relay import PacketPath, TunPath
 from hitless.cloud.hypervisor.state import GuestRecord
 from hitless.cloud.hypervisor.volume import Volume
+from hitless.linux import tun
+from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.channel import close_descriptors
 
@@ -25,11 +30,13 @@ class Guest:
         descriptors: Sequence[int],
         poller: Poller,
         store: DescriptorStore,
+        packet_memory: PacketMemory,
     ) -> None:
         self.spec = record.spec
         self.state = record.state
         self.deleting = record.deleting
         self.pid = record.pid  # As /proc shows it.
+        self.slot_index = record.slot_index
         self.dirty_mib_per_s = record.dirty_mib_per_s
         self.working_set_mib = record.working_set_mib
         self.migration_report = record.migration_report
@@ -42,11 +49,17 @@ class Guest:
         self.volume = Volume(record.spec, self._fuse, poller, store)
         self.exited = asyncio.Event()
         self._poller = poller
+        self._slots = packet_memory.get_slots(record.slot_index)
         self._connect_process()
 
     def _connect_process(self) -> None:
-        self.inbound: PacketPath = TunPath(self._poller, self.host_tun, self.guest_tun)
-        self.outbound: PacketPath = TunPath(self._poller, self.guest_tun, self.host_tun)
+        poller, (inbound_slot, outbound_slot) = self._poller, self._slots
+        self.inbound: PacketPath = TunPath(poller, self.host_tun, self.guest_tun, inbound_slot)
+        self.outbound: PacketPath = TunPath(poller, self.guest_tun, self.host_tun, outbound_slot)
+
+    def _read_inbound_write_count(self) -> int:
+        with enter_network_namespace(self.network_namespace):
+            return tun.read_write_counts().get(GUEST_INTERFACE, 0)
 
     def get_descriptors(self) -> list[int]:
         devices = (self.host_tun, self.guest_tun, self._fuse, self.memory, self.control.fileno())
@@ -60,6 +73,7 @@ class Guest:
             self.deleting,
             self.pid,
             DESCRIPTOR_COUNT + len(self.migration_descriptors),
+            self.slot_index,
             self.dirty_mib_per_s,
             self.working_set_mib,
             self.migration_report,
@@ -69,6 +83,12 @@ class Guest:
     def release_packets(self) -> None:
         self.inbound.release()
         self.outbound.release()
+
+    def recover_packets(self, host_write_counts: Mapping[str, int]) -> None:
+        """Deliver the packets that a dead hypervisor had read. A deleted interface has no count."""
+        interface = get_interface_name(self.spec.address)
+        self.inbound.recover_packet(self._read_inbound_write_count())
+        self.outbound.recover_packet(host_write_counts.get(interface, 0))
 
     def send_signal(self, number: signal.Signals) -> None:
         with contextlib.suppress(ProcessLookupError):

@@ -7,6 +7,7 @@ stored as running. So a recovery can destroy a guest that is still "starting": n
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import logging
 import os
 import signal
@@ -21,6 +22,7 @@ from hitless.cloud.hypervisor.guest import DESCRIPTOR_COUNT, Guest
 from hitless.cloud.hypervisor.launcher import Sandbox
 from hitless.cloud.hypervisor.launching import LauncherClient, execute_command
 from hitless.cloud.hypervisor.messages import get_interface_name
+from hitless.cloud.hypervisor.packet_memory import PACKET_MEMORY_KEY, PacketMemory
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.priority import start_real_time_executor
 from hitless.cloud.hypervisor.relay import GUEST_MTU, HOST_MTU, QUEUE_LENGTH
@@ -86,6 +88,7 @@ class GuestTable:
         self.tasks = TaskSet()
         # Clear during a handoff, in which no guest may leave the table.
         self.removal_allowed = asyncio.Event()
+        self._packet_memory: PacketMemory | None = None
         self._command = command
         self._store = context.service.descriptors
         cpus = context.config.hypervisor.guest_cpus if context.config.hypervisor else ()
@@ -94,8 +97,22 @@ class GuestTable:
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
         self._executor = start_real_time_executor()
 
+    def adopt_packet_memory(self, descriptor: int) -> None:
+        """Call once, before the first `add`."""
+        self._packet_memory = PacketMemory(descriptor)
+
+    def get_packet_memory(self) -> PacketMemory:
+        if self._packet_memory is None:
+            raise ConnectionError("this hypervisor is not serving")
+        return self._packet_memory
+
+    def store_packet_memory(self) -> None:
+        self._store.store(PACKET_MEMORY_KEY, b"", [self.get_packet_memory().descriptor])
+
     def add(self, record: GuestRecord, descriptors: Sequence[int]) -> Guest:
-        guest = self.guest_type(record, descriptors, self.poller, self._store)
+        guest = self.guest_type(
+            record, descriptors, self.poller, self._store, self.get_packet_memory()
+        )
         self.guests[record.spec.guest_id] = guest
         self.watch_exit(guest)
         if guest.state == "running":
@@ -108,8 +125,10 @@ class GuestTable:
     async def create(self, spec: GuestSpec, state: GuestState) -> Guest:
         """Create the namespaces, devices and memory, and a process that waits for `launch`."""
         pending, descriptors = await self._create_devices(spec)
-        pid = read_pid(descriptors[0])
-        record = GuestRecord(1, spec, state, False, pid, DESCRIPTOR_COUNT, None, None, None, b"")
+        pid, slot_index = read_pid(descriptors[0]), self._allocate_slots()
+        record = GuestRecord(
+            1, spec, state, False, pid, DESCRIPTOR_COUNT, slot_index, None, None, None, b""
+        )
         guest = self.add(record, descriptors)
         self._unlaunched[guest] = pending
         self.save(guest)
@@ -165,6 +184,17 @@ class GuestTable:
         self._executor.shutdown(wait=False)
         while self.guests:
             self._close_guest(self.guests.popitem()[1])
+        if self._packet_memory is not None:
+            self._packet_memory.close()
+            self._packet_memory = None
+
+    def _allocate_slots(self) -> int:
+        """Reset the first pair of packet slots that no guest has, and return its index."""
+        used_indexes = {guest.slot_index for guest in self.guests.values()}
+        index = next(index for index in itertools.count() if index not in used_indexes)
+        for slot in self.get_packet_memory().get_slots(index):
+            slot.reset()
+        return index
 
     async def _create_devices(self, spec: GuestSpec) -> tuple[PendingLaunch, list[int]]:
         """Return the descriptors in the order of `Guest.get_descriptors`."""

@@ -21,6 +21,7 @@ from hitless.cloud.hypervisor.migration.engine import MigrationEngine
 from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.process import ProcessMethod
 from hitless.cloud.hypervisor.nbd import CONNECTION_KEY_PREFIX
+from hitless.cloud.hypervisor.packet_memory import PACKET_MEMORY_KEY, create_packet_memory
 from hitless.cloud.hypervisor.runtime import RuntimeContext
 from hitless.cloud.hypervisor.state import (
     ConnectionPhase,
@@ -29,6 +30,7 @@ from hitless.cloud.hypervisor.state import (
     VolumeSnapshot,
 )
 from hitless.cloud.messages import GuestReport, GuestSpec
+from hitless.linux import tun
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.peer import RemoteError
@@ -99,10 +101,15 @@ class LocalRuntime:
 
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         self._adopted = True
+        memory = stored.get(PACKET_MEMORY_KEY)
+        self._table.adopt_packet_memory(memory.descriptors[0] if memory else create_packet_memory())
+        self._table.store_packet_memory()
+        host_write_counts = tun.read_write_counts()
         for key, entry in stored.items():
             if key.startswith(GUEST_KEY_PREFIX):
                 record = msgspec.msgpack.decode(entry.metadata, type=GuestRecord)
                 guest = self._table.add(record, entry.descriptors)
+                guest.recover_packets(host_write_counts)
                 connection = stored.get(CONNECTION_KEY_PREFIX + record.spec.guest_id)
                 guest.volume.recover(connection.descriptors[0] if connection else None)
 
@@ -113,7 +120,8 @@ class LocalRuntime:
     async def export_state(self, channel: socket.socket, version: int) -> None:
         guests = list(self._table.guests.values())
         inventory = GuestInventory(tuple(guest.build_record() for guest in guests))
-        descriptors = [descriptor for guest in guests for descriptor in guest.get_descriptors()]
+        descriptors = [self._table.get_packet_memory().descriptor]
+        descriptors += [descriptor for guest in guests for descriptor in guest.get_descriptors()]
         await transfer.send_record(channel, self._codec.encode(inventory, version), descriptors)
         await transfer.receive_record(channel)
         self._table.poller.stop()
@@ -126,6 +134,7 @@ class LocalRuntime:
         self._adopted = True
         payload, descriptors = await transfer.receive_record(channel)
         try:
+            self._table.adopt_packet_memory(descriptors.pop(0))
             for record in self._codec.decode(payload, GuestInventory, version).guests:
                 self._table.add(record, descriptors[: record.descriptor_count])
                 del descriptors[: record.descriptor_count]
@@ -168,6 +177,7 @@ class LocalRuntime:
     async def _store_guests(self) -> None:
         """Take over the store's entries, so that they are sent again to a restarted node agent."""
         await asyncio.sleep(_STORE_DELAY_S)
+        self._table.store_packet_memory()
         for guest in list(self._table.guests.values()):
             self._table.store(guest)
             guest.volume.client.store_connection()

@@ -20,6 +20,7 @@ class GuestRecord(Strict, frozen=True):
     deleting: bool
     pid: int
     descriptor_count: int
+    slot_index: int  # In the packet memory.
     dirty_mib_per_s: float | None
     working_set_mib: float | None
     migration_report: MigrationReport | None
@@ -27,7 +28,7 @@ class GuestRecord(Strict, frozen=True):
 
 
 class GuestInventory(Strict, frozen=True):
-    """Sent before the pause, with the descriptors of each guest in order."""
+    """Sent before the pause, with the packet memory and the descriptors of each guest in order."""
 
     guests: tuple[GuestRecord, ...]
 

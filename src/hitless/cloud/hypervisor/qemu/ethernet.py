@@ -9,8 +9,10 @@ import socket
 import sys
 import termios
 
+from hitless.cloud.hypervisor.packet_memory import PacketSlot
 from hitless.cloud.hypervisor.poller import Poller
 from hitless.cloud.hypervisor.relay import PacketHandler, PacketPath
+from hitless.linux import libc
 
 GUEST_MAC = bytes.fromhex("525400000002")
 _GATEWAY_MAC = bytes.fromhex("525400000001")
@@ -33,8 +35,8 @@ def create_link() -> tuple[socket.socket, socket.socket]:
 
 
 class InboundPath(PacketPath):
-    def __init__(self, poller: Poller, host_tun: int, link: int) -> None:
-        super().__init__(poller, host_tun, link)
+    def __init__(self, poller: Poller, host_tun: int, link: int, slot: PacketSlot) -> None:
+        super().__init__(poller, host_tun, link, slot)
         self.frame_count = 0
         self._log: collections.deque[bytes] = collections.deque(maxlen=0)
 
@@ -59,10 +61,19 @@ class InboundPath(PacketPath):
         frames = list(self._log)[-frame_count:] if 0 < frame_count <= len(self._log) else []
         return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(_IPV4_HEADER)]
 
+    def _write_and_record(self, content: bytes) -> None:
+        """A socket has no write count, so the slot's is 0 until the kernel has sent `content`."""
+        libc.send_message(self._destination, content, self._slot.message_header)
+        self._slot.reset()
+
 
 class OutboundPath(PacketPath):
-    def __init__(self, poller: Poller, link: int, host_tun: int, inbound: InboundPath) -> None:
-        super().__init__(poller, link, host_tun)
+    link_header_bytes = _HEADER_BYTES
+
+    def __init__(
+        self, poller: Poller, link: int, host_tun: int, slot: PacketSlot, inbound: InboundPath
+    ) -> None:
+        super().__init__(poller, link, host_tun, slot)
         self._inbound = inbound
         self._packet_handler: PacketHandler = self.inject
         self._handler = self._handle_frame

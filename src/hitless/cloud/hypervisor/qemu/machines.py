@@ -101,11 +101,17 @@ class VirtualMachine(Guest):
         return asyncio.Lock()
 
     def _connect_process(self) -> None:
-        self.inbound = ethernet.InboundPath(self._poller, self.host_tun, self.guest_tun)
+        inbound_slot, outbound_slot = self._slots
+        self.inbound = ethernet.InboundPath(
+            self._poller, self.host_tun, self.guest_tun, inbound_slot
+        )
         self.outbound = ethernet.OutboundPath(
-            self._poller, self.guest_tun, self.host_tun, self.inbound
+            self._poller, self.guest_tun, self.host_tun, outbound_slot, self.inbound
         )
         self.monitor = Monitor(self.control, self._poller)
+
+    def _read_inbound_write_count(self) -> int:
+        return 0  # See `InboundPath._write_and_record`.
 
     def read_release(self) -> str | None:
         """Return the release that launched the QEMU process, or None once it has exited."""
