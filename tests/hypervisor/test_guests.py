@@ -91,8 +91,9 @@ async def test_hypervisor_and_guests_have_their_own_cpus_before_and_after_a_hand
 
 async def test_launch_on_absent_cpus_names_the_key():
     async with run_host(msgspec.structs.replace(PROCESS_GUESTS, guest_cpus=(8191,))) as host:
-        with pytest.raises(RemoteError, match=r"hypervisor.guest_cpus=\[8191\]"):
-            await host.call_hypervisor(StartGuest(build_spec(0)))
+        for index in range(2):  # The second launch must not reuse the first one's launcher.
+            with pytest.raises(RemoteError, match=r"hypervisor.guest_cpus=\[8191\]"):
+                await host.call_hypervisor(StartGuest(build_spec(index)))
 
 
 async def test_delete_frees_the_memory_the_interface_and_every_descriptor(host):

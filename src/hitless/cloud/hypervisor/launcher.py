@@ -58,7 +58,7 @@ def get_user_id(address: str) -> int:
     return 0x4000_0000 | int.from_bytes(socket.inet_aton(address)) & 0x3FFF_FFFF
 
 
-def main(runtime: str, cpus: Sequence[int], paths: Sequence[str]) -> None:
+def main(runtime: str, paths: Sequence[str]) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     requests = socket.socket(fileno=0)
     device_directory = os.open("/dev", os.O_PATH)
@@ -70,7 +70,7 @@ def main(runtime: str, cpus: Sequence[int], paths: Sequence[str]) -> None:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.
             libc.unshare(libc.CLONE_NEWPID)
             if os.fork() == 0:
-                _run_child(channel, device_directory, cpus, is_qemu=is_qemu)
+                _run_child(channel, device_directory, is_qemu=is_qemu)
             libc.setns(own_pidfd, libc.CLONE_NEWPID)
 
 
@@ -107,9 +107,7 @@ def _bind_read_only(path: str) -> None:
     libc.mount("", f".{path}", flags=_READ_ONLY | libc.MS_NODEV)
 
 
-def _run_child(
-    channel: socket.socket, device_directory: int, cpus: Sequence[int], *, is_qemu: bool
-) -> NoReturn:
+def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) -> NoReturn:
     try:
         null = os.open("/dev/null", os.O_RDWR)
         for standard_descriptor in (0, 1, 2):
@@ -119,8 +117,6 @@ def _run_child(
         channel.close()
         channel = socket.socket(fileno=moved)
         sandbox = Sandbox(*marshal.loads(channel.recv(MAX_REQUEST_BYTES)))
-        if cpus:
-            _set_guest_cpus(cpus)
         _create_devices(channel, device_directory, sandbox)
         if is_qemu:
             _prepare_for_qemu()
@@ -131,13 +127,6 @@ def _run_child(
         channel.send(f"{type(error).__name__}: {error}".encode())
     finally:
         os._exit(1)
-
-
-def _set_guest_cpus(cpus: Sequence[int]) -> None:
-    try:
-        os.sched_setaffinity(0, cpus)
-    except OSError as error:
-        raise ValueError(f"hypervisor.guest_cpus={cpus}: {error.strerror}") from None
 
 
 def _prepare_for_qemu() -> None:
@@ -197,4 +186,4 @@ def _execute_guest(channel: socket.socket, sandbox: Sandbox) -> NoReturn:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], list(map(int, sys.argv[2].split())), sys.argv[3:])
+    main(sys.argv[1], sys.argv[2:])

@@ -1,7 +1,6 @@
 """The hypervisor's end of the protocol in `launcher.py`."""
 
 import asyncio
-import contextlib
 import marshal
 import os
 import socket
@@ -25,7 +24,7 @@ def _build_launch_error(reply: bytes) -> RemoteError:
 class LauncherClient:
     def __init__(self, runtime: str, command: Sequence[str], cpus: Sequence[int]) -> None:
         """The files that `command` names by absolute path become visible to the guests."""
-        self._arguments = [runtime, " ".join(map(str, cpus)), *filter(os.path.isabs, command)]
+        self._arguments = [runtime, *filter(os.path.isabs, command)]
         self._cpus = cpus
         self._requests: socket.socket | None = None
         self._idle_timer: asyncio.TimerHandle | None = None
@@ -70,10 +69,14 @@ class LauncherClient:
                     stdin=launcher_end.fileno(),
                     env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
                 )
-            if self._cpus:
-                with contextlib.suppress(OSError):  # Each launch reports CPUs that do not exist.
-                    set_cpus(process.pid, self._cpus)
             _reap_on_exit(process)
+            try:
+                if self._cpus:  # Before the first request, so every guest inherits them.
+                    set_cpus(process.pid, self._cpus)
+            except OSError as error:
+                requests.close()
+                detail = f"hypervisor.guest_cpus={list(self._cpus)}: {error.strerror}"
+                raise RemoteError("launch_failed", detail) from None
             requests.setblocking(False)
             self._requests = requests
         return self._requests
