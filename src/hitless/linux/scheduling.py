@@ -95,9 +95,16 @@ def replace_policy(pid: int, old_policy: int, new_policy: int) -> None:
     _apply_to_threads(pid, replace)
 
 
-def set_policy(pid: int, policy: int) -> None:
-    """Set the policy of every thread of `pid`. Raises OSError."""
-    _apply_to_threads(pid, lambda thread_id: _set_thread_policy(thread_id, policy))
+def set_session_nice(pid: int, nice: int) -> None:
+    """Set the nice value of the process group and session that `pid` leads. Raises OSError."""
+    os.setpriority(os.PRIO_PGRP, pid, nice)
+    set_autogroup_nice(pid, nice)
+
+
+def set_autogroup_nice(pid: int, nice: int) -> None:
+    """With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions. Raises OSError."""
+    with contextlib.suppress(FileNotFoundError), open(f"/proc/{pid}/autogroup", "r+b", 0) as file:
+        file.write(b"%d" % nice)
 
 
 def set_cpus(pid: int, cpus: Collection[int]) -> None:

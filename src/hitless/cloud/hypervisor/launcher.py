@@ -11,7 +11,6 @@ input, and exits at EOF. The child talks to the hypervisor over that socket:
 It runs without site-packages, and imports everything before its root changes.
 """
 
-import contextlib
 import fcntl
 import marshal
 import os
@@ -24,16 +23,16 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from hitless.linux import fuse, libc, tun
-from hitless.linux.scheduling import shorten_time_slice
+from hitless.linux.scheduling import set_session_nice, shorten_time_slice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
 
 READY = b"ready"
 GUEST_INTERFACE = "eth0"
 VOLUME_PATH = "/volume"
 MAX_REQUEST_BYTES = 128 << 10
+QEMU_NICE = -10  # A virtual CPU must not queue behind the host's other work, such as an upgrade.
 _MAX_GUEST_TASKS = 256
 _DESCRIPTOR_LIMIT = 16  # A program receives its descriptors under lower numbers.
-_QEMU_NICE = -10  # A virtual CPU must not queue behind the host's other work, such as an upgrade.
 _SIOCGSKNS = 0x894C
 _STAGING_ROOT = "/sys"  # Exists everywhere, and holds nothing that the new root needs.
 _SYSTEM_DIRECTORIES = ("/usr", "/bin", "/lib", "/lib64")
@@ -132,10 +131,7 @@ def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) 
 def _prepare_for_qemu() -> None:
     # QEMU opens its descriptors by path. It sees only its own PID namespace.
     libc.mount("proc", "/proc", "proc", libc.MS_NOSUID | libc.MS_NODEV, "subset=pid")
-    os.setpriority(os.PRIO_PROCESS, 0, _QEMU_NICE)
-    # With autogroups, sessions compete instead of tasks.
-    with contextlib.suppress(FileNotFoundError), open("/proc/self/autogroup", "r+b", 0) as file:
-        file.write(b"%d" % _QEMU_NICE)
+    set_session_nice(os.getpid(), QEMU_NICE)
 
 
 def _create_devices(channel: socket.socket, device_directory: int, sandbox: Sandbox) -> None:

@@ -1,18 +1,24 @@
-"""Runs a QEMU process ahead of other guests while its own guest is paused or catching up."""
+"""Gives a QEMU process more CPU than other guests while its own guest is paused or catching up.
+
+A real-time priority would stop the guests that are queued on its CPU for up to the whole boost
+(journal/qemu-runtime.md).
+"""
 
 import asyncio
 import contextlib
 import os
 import signal
 
-from hitless.linux.scheduling import set_policy
+from hitless.cloud.hypervisor.launcher import QEMU_NICE
+from hitless.linux.scheduling import set_session_nice
 
-BOOST_DURATION_S = 0.25  # Bounds how long a busy guest can keep a core to itself.
+BOOST_DURATION_S = 0.25
+BOOST_NICE = -15  # Three times the weight of another QEMU process.
 
 
 def boost_process(pid: int, pidfd: int) -> None:
-    """Give every thread a real-time priority below the relay's, for `BOOST_DURATION_S`."""
-    _set_policy(pid, pidfd, os.SCHED_RR)
+    """Give every thread `BOOST_NICE`, for `BOOST_DURATION_S`."""
+    _set_nice(pid, pidfd, BOOST_NICE)
     copy = os.dup(pidfd)
 
     def restore() -> None:
@@ -23,10 +29,10 @@ def boost_process(pid: int, pidfd: int) -> None:
 
 
 def restore_process(pid: int, pidfd: int) -> None:
-    _set_policy(pid, pidfd, os.SCHED_OTHER)
+    _set_nice(pid, pidfd, QEMU_NICE)
 
 
-def _set_policy(pid: int, pidfd: int, policy: int) -> None:
+def _set_nice(pid: int, pidfd: int, nice: int) -> None:
     with contextlib.suppress(OSError):
         signal.pidfd_send_signal(pidfd, 0)  # Otherwise `pid` may belong to another process.
-        set_policy(pid, policy)
+        set_session_nice(pid, nice)

@@ -36,7 +36,7 @@ from hitless.rpc.tasks import wait_for_event
 
 PAUSE_TIMEOUT_S = 0.15  # Then the old process continues, inside the 200 ms limit.
 CHECK_TIMEOUT_S = 12.0  # Below the node agent's timeout for a query.
-# Each one may occupy a core at real-time priority, which can delay the guests that still wait.
+# Each one may occupy a core at a higher weight, which can delay the guests that still wait.
 _CONCURRENT_REPLACEMENT_COUNT = max(1, min(8, len(os.sched_getaffinity(0)) // 4))
 _MAX_ATTEMPT_COUNT = 3
 _RETRY_INTERVAL_S = 0.5
