@@ -1,6 +1,7 @@
 """Real virtual machines on two hosts. scripts/setup-qemu.sh installs what they need."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import socket
@@ -12,7 +13,9 @@ import pytest
 
 from hitless.cloud.checks import GUESTS_QUERY, CheckReply
 from hitless.cloud.config import HypervisorConfig
+from hitless.cloud.hypervisor.launcher import QEMU_NICE
 from hitless.cloud.hypervisor.messages import DeleteGuest
+from hitless.cloud.hypervisor.qemu.priority import BOOST_NICE
 from hitless.lab.guest import image
 from hitless.lab.guest.build import build_guest
 from hitless.lab.guest.protocol import Operation, Workload, decode_reply, encode_request
@@ -121,6 +124,25 @@ async def test_packet_in_a_killed_hypervisor_is_delivered_exactly_once(cluster, 
     request = encode_request(Operation.ECHO, request_id)
     replies = await collect_replies_across_crash(host, spec.address, request)
     assert [decode_reply(reply).request_id for reply in replies] == [request_id]
+
+
+async def test_replaced_machine_is_boosted_without_a_real_time_priority(cluster, spec):
+    host, settings = cluster.hosts[0], set()
+    (previous_pid,) = host.list_guest_processes()
+
+    def read_setting(pid):
+        return os.sched_getscheduler(pid), os.getpriority(os.PRIO_PROCESS, pid)
+
+    replacement = asyncio.create_task(host.switch_release(2))
+    with contextlib.suppress(ProcessLookupError):
+        for _ in range(30_000):
+            settings.add(read_setting(previous_pid))
+            await asyncio.sleep(0.001)
+    assert (await replacement).state == "succeeded"
+    assert settings == {(os.SCHED_OTHER, QEMU_NICE), (os.SCHED_OTHER, BOOST_NICE)}
+    await wait_until_replaced(host)
+    (pid,) = host.list_guest_processes()
+    await wait_until(lambda: read_setting(pid) == (os.SCHED_OTHER, QEMU_NICE))
 
 
 async def test_machine_continues_when_its_destination_dies_or_stalls(cluster, spec):

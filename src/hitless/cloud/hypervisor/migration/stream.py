@@ -10,11 +10,12 @@ import socket
 import ssl
 import struct
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from hitless.cloud.hypervisor.migration.messages import STREAM_MESSAGES, Accepted, Refused
+from hitless.cloud.hypervisor.priority import MigrationExecutor
 from hitless.compat.codec import Codec
+from hitless.linux.throttling import throttle_thread
 from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 
@@ -55,7 +56,7 @@ class Stream:
         self._socket.settimeout(HANDSHAKE_TIMEOUT_S)
         self._socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
         self._tls: ssl.SSLSocket | None = None
-        self._executor = ThreadPoolExecutor(1, "migration")
+        self._executor = MigrationExecutor(1)
 
     async def run(self, function: Callable[[], T]) -> T:
         """Call `function` in the thread. Cancellation breaks the connection and waits for it."""
@@ -78,7 +79,10 @@ class Stream:
         self._tls.settimeout(STALL_TIMEOUT_S)
 
     def accept(self, context: ssl.SSLContext) -> Identity:
-        self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
+        try:
+            self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
+        finally:
+            throttle_thread()  # Also after a failure: any peer can cause a handshake.
         return get_identity(self._tls)
 
     def disable_timeout(self) -> None:
@@ -115,6 +119,7 @@ class Stream:
 
     def send_bytes(self, content: bytes | memoryview) -> None:
         self._get_tls().sendall(content)
+        throttle_thread()
 
     def receive(self, max_size: int = MAX_MESSAGE_BYTES) -> object:
         kind, version, size = _HEADER.unpack(self._receive_bytes(_HEADER.size))
@@ -131,6 +136,7 @@ class Stream:
             if not size:
                 raise ConnectionError("the other hypervisor closed the connection")
             buffer = buffer[size:]
+        throttle_thread()
 
     def call(self, request: object) -> None:
         self.send(request)
