@@ -1,4 +1,5 @@
 import contextlib
+import os
 import random
 import re
 import socket
@@ -113,6 +114,29 @@ def test_upgrade_and_rollback_lose_nothing(overlay):
                 block_until(lambda node=node: len(node.list_generations()) == 1)
                 assert node.list_generations()[0].startswith(f"r{release}_")
             assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT, timeout_s=0.05)
+
+
+def test_the_store_holds_only_the_serving_agents_netfilter_sockets(overlay):
+    host = overlay.hosts[0]
+
+    def list_inodes(descriptors):
+        return sorted(os.fstat(descriptor).st_ino for descriptor in descriptors)
+
+    def list_open_inodes():
+        lines = host.execute("cat", "/proc/net/netlink").splitlines()[1:]
+        return sorted(int(fields[-1]) for fields in map(str.split, lines) if fields[1] == "12")
+
+    def list_stored_inodes():
+        entry = host.agent.context.descriptors.get("netfilter_sockets")
+        return entry and list_inodes(entry.descriptors)
+
+    for release in (2, 1):
+        host.switch_agent(host.prepare_agent(release))
+        own_inodes = list_inodes(host.agent.nftables.socket_descriptors)
+        assert len(own_inodes) == 2
+        # The kernel's own socket has no descriptor.
+        block_until(lambda own=own_inodes: len(set(list_open_inodes()) - set(own)) == 1)
+        block_until(lambda own=own_inodes: host.call(list_stored_inodes) == own)
 
 
 def test_rule_changes_around_a_switch_are_kept(overlay):

@@ -3,6 +3,7 @@
 import ctypes
 import socket
 import struct
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -28,6 +29,10 @@ class NftablesError(OSError):
     pass
 
 
+def _list_sockets() -> set[int]:
+    return {int(path.name) for path in list(Path("/proc/self/fd").iterdir()) if path.is_socket()}
+
+
 class Nftables:
     """Blocking. Bound to the network namespace that it was created in."""
 
@@ -36,10 +41,12 @@ class Nftables:
         library.nft_ctx_new.restype = ctypes.c_void_p
         library.nft_ctx_get_output_buffer.restype = ctypes.c_char_p
         library.nft_ctx_get_error_buffer.restype = ctypes.c_char_p
+        earlier_sockets = _list_sockets()  # libnftables does not expose its own.
         self._context = ctypes.c_void_p(library.nft_ctx_new(0))
         library.nft_ctx_buffer_output(self._context)
         library.nft_ctx_buffer_error(self._context)
         self._netlink = Netlink(_NETLINK_NETFILTER)
+        self.socket_descriptors = _list_sockets() - earlier_sockets
 
     def close(self) -> None:
         self._library.nft_ctx_free(self._context)

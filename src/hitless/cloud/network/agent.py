@@ -11,6 +11,7 @@ than the one that they were built from.
 import abc
 import asyncio
 import logging
+import os
 import random
 from collections.abc import Mapping
 from pathlib import Path
@@ -39,12 +40,14 @@ from hitless.linux.routes import (
 )
 from hitless.protocol.configuration import Strict
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import Signal, wait_for_event
 
 GUEST_TABLE_ID = 100  # Routes to guests, for packets from the overlay or the public network.
 # VXLAN discards frames from the device's own address. A tunnel joins a host and a network node.
 HOST_MAC, GATEWAY_MAC = bytes.fromhex("02686c000001"), bytes.fromhex("02686c000002")
 AUDIT_INTERVAL_S = 15.0
+_SOCKETS_KEY = "netfilter_sockets"
 _OVERLAY_NEXT_HOP = "169.254.100.1"  # Resolves to the other role's MAC address.
 _OVERLAY_MTU = 1500
 # With a realm on its reverse path, a packet to the overlay gets an uncached route. Any route change
@@ -141,6 +144,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.serving = True
         self.converge(rules_changed=False)
         self.tasks.spawn(repeat_forever(self.report_state))
+        self.tasks.spawn(self._store_sockets(stored.get(_SOCKETS_KEY)))
 
     async def stop(self) -> None:
         await self.tasks.cancel()
@@ -171,6 +175,17 @@ class NetworkAgent(AgentBase, abc.ABC):
             return msgspec.json.decode(self._view_path.read_bytes(), type=AppliedView)
         except (FileNotFoundError, ValueError):
             return AppliedView(1, -1, ())
+
+    async def _store_sockets(self, previous: StoredEntry | None) -> None:
+        """Leave the last close of each netfilter socket to the node agent, which uses a thread.
+
+        After a rule change it waits for an RCU grace period. In this process's exit, that would
+        keep the node in maintenance for up to 400 ms (journal/flow-generations.md).
+        """
+        await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.
+        close_descriptors(previous.descriptors if previous else ())
+        copies = [os.dup(descriptor) for descriptor in self.nftables.socket_descriptors]
+        self.context.descriptors.store(_SOCKETS_KEY, b"", copies)
 
     def _create_generation(self) -> Generation:
         return Generation(self.nftables, self.context.release, self.build_base)
