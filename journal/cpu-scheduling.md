@@ -179,7 +179,7 @@ filled its CPUs. Four earlier histories have delays of 2 to 9 s too, which the c
 
 `benchmarks/cpu_stalls.py` was written for the unknown cause. On A it shows that a network node's successor keeps one CPU from even the highest priority for 80 to 160 ms,
 six times in each operation; that is presumably the transaction with its 18,000 map elements, on a kernel that does not preempt itself. These stalls now hit the control nodes' CPUs, and
-are a part of the API's p99. **Next:** load an inactive generation in several small transactions.
+are a part of the API's p99. [Small transactions ended them](flow-generations.md#what-a-network-nodes-work-cost-the-api).
 
 On B, the [closing check](closing-check.md) then caught the other kind twice: at least 13 CPUs stalled together for about 200 ms, with almost no stolen time, and
 G4 failed. That looks like a wait for one spinlock or one inter-processor interrupt. A had no such stall in 25 minutes of runs. **Next:** sample the stalled CPUs' kernel stacks on B.
@@ -218,3 +218,15 @@ share. Spreading those seconds would trade makespan for latency, and was not tri
   host's CPU: API p99 16, 28, 23 ms against 59, 62, 23 under the probes, but no clear gain in an upgrade.
 - **For the 1 ms probes at 40 hosts:** a short time slice for guests (p99 40, 20 ms), real-time guests on ten
   CPUs (18, 112) and no boost during a switch (37, 99). The machine slowed down meanwhile; none reached 10 ms.
+- **A slow start of the warm-ups**, two at once and one more with each that finishes, so that the first hosts would not wait. One upgrade and
+  one rollback each, on a machine that changed its speed meanwhile: the control nodes' phase took 5.8 s against 4.3, and a rollback's first hosts waited
+  6.4 s against 3.8. Hosts also wait later, for 3 s of an upgrade of 49 s, but then one of the hosts' 24 CPUs is idle: the limit is CPU time.
+- **Backfill batches of 4 or 5 ms** instead of 15. The backfill took 19 and 29 s instead of 11 and 13. API p99 was 39 against 50 ms in one
+  pair and 88 against 77 ms in the other.
+
+## The API without any upgrade
+
+Busy loops at `SCHED_IDLE` on the hosts' 24 CPUs, which the API never uses, alternated with none on one running lab, 10 s each:
+the API's median was 12.4, 14.2 and 13.1 ms with them, and 6.9, 8.9 and 7.0 ms without. Its p99 was 32, 45 and 56 ms against 42, 43 and 44, with
+one to three CPUs stolen throughout. So filling this virtual machine slows the control nodes by about 1.7 times by itself, presumably through shared cores and
+caches. An upgrade fills it, which leaves the target of 1.5 times out of reach on one machine.

@@ -63,3 +63,27 @@ address. So each create, delete or migration could lose another guest's packet (
 
 `test_route_changes_drop_no_concurrent_packet` sends 200,000 packets from four processes during route changes. It
 lost 141, 145 and 133 before. The kernel needs `CONFIG_IP_ROUTE_CLASSID`, or it ignores the realm.
+
+## What a network node's work cost the API
+
+In the lab, six network nodes share eight CPUs with the control nodes. A profile of those CPUs, cut at the API's slow
+requests, had the network agents on top in each of the ten bursts of 25 s *without* an upgrade. The guess had been the shared disk;
+a synced write beside the same load took 6 ms at p99.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| One transaction of 18,000 elements. The kernel does not preempt it | 200 elements for each transaction, while nothing refers to the map | Longest commit 268 and 343 ms before, and 6 ms with 250 elements; the whole load 149 ms. In whole operations, 18 stalls of a CPU for 86 to 151 ms in three before, and none over 65 ms in one after |
+| Each create or delete made all six read their maps and routes back, 3 s later and together, for 85 ms each | Only after an activation or someone else's transaction, and every 12 to 15 s | Not timed by itself. The same holds for the next row |
+| Each also rebuilt and compared all elements, in 7 to 11 ms | Only the changed guests' elements | |
+
+Declaring the map's `size` avoids the rehashing, and took 90 to 139 ms in one transaction. It was not kept, as it is a hard limit. A dump of one
+map is not flagged as interrupted by commits to another, so the predecessor can still read its own during the load; a test holds that.
+
+## The exit that waited for RCU
+
+Closing a netfilter socket flushes the work that frees a recent transaction's old rules, after an RCU grace period: 30 to 260 ms here.
+The lab changes the rules of the hosts that are next, so one predecessor in 18 took 30 to 435 ms to exit, and the gate waits for the exit.
+That was 10.8 ms of a mean maintenance of 97 ms. Closing the sockets in `stop` [only moved the wait](cpu-scheduling.md#tried-without-a-gain).
+
+Now each agent puts copies of its sockets into the node agent's descriptor store, where they replace the predecessor's. The node agent closes
+those in a thread. The replacement waits for the audit's delay, since the activation is itself such a transaction.
