@@ -47,7 +47,7 @@ async def servers():
 
 
 @pytest.fixture
-async def client(servers, tmp_path):
+async def config(servers, tmp_path):
     authority = create_authority()
     credential = issue_certificate(authority, "server", "orchestrator", ["127.0.0.1"])
     tls = write_credential(tmp_path, "server", credential, authority.certificate)
@@ -59,11 +59,15 @@ async def client(servers, tmp_path):
     ]
     urls = tuple(f"https://127.0.0.1:{item.sockets[0].getsockname()[1]}" for item in listeners)
     (tmp_path / "token").write_text("token")
-    config = ClientConfig(urls, tls.authority, str(tmp_path / "token"))
-    async with OperatorClient(config, retry_timeout_s=1) as client:
-        yield client
+    yield ClientConfig(urls, tls.authority, str(tmp_path / "token"))
     for listener in listeners:
         listener.close()
+
+
+@pytest.fixture
+async def client(config):
+    async with OperatorClient(config, retry_timeout_s=1) as client:
+        yield client
 
 
 async def test_error_has_the_reply_of_each_server(client):
@@ -116,3 +120,33 @@ async def test_retries_at_a_leader_that_fails_each_attempt_end(servers, client):
     with pytest.raises(ConnectionError, match="drain failed for 1 s: the state of a"):
         await asyncio.wait_for(client.run_host_action("host-0", "drain"), 20)
     assert server.command_count > 1
+
+
+async def test_command_ends_while_the_leader_keeps_changing(servers, config):
+    async with OperatorClient(config, retry_timeout_s=5, total_retry_timeout_s=1) as client:
+        command = asyncio.create_task(client.run_host_action("host-0", "drain"))
+        servers[0].is_leader = True
+        for index in range(30):
+            leader, successor = servers[index % 3], servers[(index + 1) % 3]
+            count = index // 3 + 1
+            await wait_until(lambda s=leader, n=count: s.command_count == n or command.done())
+            if command.done():
+                break
+            leader.is_leader, successor.is_leader = False, True
+            leader.command_result.set_result(False)
+        assert command.done()
+        with pytest.raises(ConnectionError, match=r"drain was interrupted \d+ times in over 1 s"):
+            command.result()
+
+
+async def test_long_attempts_do_not_count_towards_the_total_timeout(servers, config):
+    server = servers[0]
+    server.is_leader = True
+    async with OperatorClient(config, retry_timeout_s=1, total_retry_timeout_s=2) as client:
+        command = asyncio.create_task(client.run_host_action("host-0", "drain"))
+        for count, succeeds in enumerate((False, False, True), 1):
+            await wait_until(lambda count=count: server.command_count == count or command.done())
+            await asyncio.sleep(1.2)
+            server.command_result.set_result(succeeds)
+        await command
+    assert server.command_count == 3

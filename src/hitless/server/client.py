@@ -54,12 +54,21 @@ class OperatorClient:
     """Methods raise ApiError or ConnectionError.
 
     ConnectionError means `retry_timeout_s` without a leader, or of failed attempts at one leader.
-    Each change of leader restarts both periods, so a request's total duration has no limit.
+    Each change of leader restarts both periods, so a request also ends at the first failure after
+    `total_retry_timeout_s`. That total excludes attempts that ran for over `retry_timeout_s`,
+    and no timeout interrupts an attempt, because a command may run for hours.
     """
 
-    def __init__(self, config: ClientConfig, *, retry_timeout_s: float = 45) -> None:
+    def __init__(
+        self,
+        config: ClientConfig,
+        *,
+        retry_timeout_s: float = 45,
+        total_retry_timeout_s: float = 300,
+    ) -> None:
         self._urls = [url.rstrip("/") for url in config.urls]
         self._retry_timeout_s = retry_timeout_s
+        self._total_retry_timeout_s = total_retry_timeout_s
         self._leader_url: str | None = None
         token = read_secret(config.token_file)
         with name_files_in_errors(config.authority):
@@ -193,9 +202,12 @@ class OperatorClient:
         content = None if body is None else msgspec.json.encode(body)
         summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
         loop = asyncio.get_running_loop()
+        total_deadline = loop.time() + self._total_retry_timeout_s
         url = self._leader_url or await self._wait_for_leader(summary)
         deadline = None  # Limits the retries at a server that remains the leader.
+        attempt_count = 0
         while True:
+            attempt_count += 1
             self._leader_url, sent_at = url, loop.time()
             try:
                 response = await self._send_to_leader(url, method, path, content)
@@ -203,8 +215,15 @@ class OperatorClient:
                 return msgspec.json.decode(response.content, type=reply_type)
             except (httpx.TransportError, ConnectionError) as error:
                 self._leader_url = None
-                if deadline is None or loop.time() - sent_at > self._retry_timeout_s:
-                    deadline = loop.time() + self._retry_timeout_s
+                if (attempt_s := loop.time() - sent_at) > self._retry_timeout_s:
+                    deadline, total_deadline = None, total_deadline + attempt_s
+                deadline = deadline or loop.time() + self._retry_timeout_s
+                if loop.time() >= total_deadline:
+                    raise ConnectionError(
+                        f"{method} {path} was interrupted {attempt_count} times in over"
+                        f" {self._total_retry_timeout_s:g} s, because the leader keeps changing."
+                        f" It may have taken effect, and can be repeated: {_describe_error(error)}"
+                    ) from None
                 await asyncio.sleep(_RETRY_INTERVAL_S)
                 if not await self._is_leader(url):
                     # A long command may see several failovers. Each gets the whole timeout.
