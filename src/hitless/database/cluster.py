@@ -30,6 +30,7 @@ class _Authentication(msgspec.Struct):
 
 class _PostgresConfig(msgspec.Struct):
     connect_address: str
+    data_dir: str
     authentication: _Authentication
 
 
