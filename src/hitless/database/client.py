@@ -154,6 +154,11 @@ class Database:
             if failure := max(await asyncio.gather(*attempts)):
                 raise DatabaseUnavailableError(failure)
 
+    async def keep_warm(self) -> None:
+        """Like `warm_up`, for periodic calls: its query replaces connections to a lost primary."""
+        await self.warm_up()
+        await self.fetch_value("SELECT 1")
+
     async def warm_up_statement(self, sql: str, *arguments: object) -> None:
         """Have each idle connection prepare `sql`, which must change nothing with `arguments`."""
         primary = await self._finder.get_primary()

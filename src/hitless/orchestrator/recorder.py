@@ -46,9 +46,10 @@ class Recorder:
         return self._journal.epoch
 
     async def load(self) -> None:
+        """Apply the entries that the state lacks. Can be repeated until the first `submit`."""
         while True:
             try:
-                entries = await self._journal.read()
+                entries = await self._journal.read(self.state.sequence)
                 break
             except ConnectionError:
                 await asyncio.sleep(_RETRY_INTERVAL_S)

@@ -17,7 +17,7 @@ class BundleDirectory(Mapping[str, Bundle]):
         self._cache: dict[tuple[Path, int, int], Bundle | str] = {}  # The bundle, or its error.
 
     def __getitem__(self, release: str) -> Bundle:
-        results = self._scan()
+        results = self.load_bundles()
         bundles = {
             item.digest: item
             for item in results
@@ -32,12 +32,15 @@ class BundleDirectory(Mapping[str, Bundle]):
         return bundles.popitem()[1]
 
     def __iter__(self) -> Iterator[str]:
-        return iter(sorted({b.manifest.release for b in self._scan() if isinstance(b, Bundle)}))
+        return iter(
+            sorted({b.manifest.release for b in self.load_bundles() if isinstance(b, Bundle)})
+        )
 
     def __len__(self) -> int:
         return sum(1 for _ in self)
 
-    def _scan(self) -> list[Bundle | str]:
+    def load_bundles(self) -> list[Bundle | str]:
+        """Return each file's bundle or error. Only new and changed files are read."""
         cache = {}
         for path in sorted(self._directory.glob("*.bundle")):
             try:

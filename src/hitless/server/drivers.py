@@ -21,6 +21,9 @@ class ClosableDriver(Driver, Protocol):
     async def measure_api_latency(self) -> float | None:
         """Time one request to the cloud's API, in seconds. Return None if it fails."""
 
+    async def warm_up(self) -> None:
+        """Open what `fence` needs, with no effect. A standby server repeats this call."""
+
     async def close(self) -> None: ...
 
 

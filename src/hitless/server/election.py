@@ -30,6 +30,7 @@ async def win_election(
             report_reason(f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}")
             # A lease under this server's own name belongs to its previous process.
             is_free = lease.name in ("", name) or loop.time() - observed_at >= LEASE_S
+            is_free = is_free or not await store.has_session(lease.epoch)
             if is_free and (epoch := await store.take_lease(lease, name)):
                 return epoch
         except ConnectionError as error:

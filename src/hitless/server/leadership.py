@@ -1,4 +1,8 @@
-"""Runs an orchestrator for as long as this server is the leader."""
+"""Runs an orchestrator for as long as this server is the leader.
+
+A standby prepares its term before the election, so that a takeover needs no import, handshake or
+replay of the whole journal (journal/leader-election.md).
+"""
 
 import asyncio
 import contextlib
@@ -15,6 +19,7 @@ from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Node
 from hitless.orchestrator.manual import ManualOperations
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
+from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import create_context
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
@@ -28,19 +33,21 @@ from hitless.server.store import JournalStore, PostgresJournal
 T = TypeVar("T")
 _ADDRESS_CACHE_S = 2.0
 _CONNECT_INTERVAL_S = 15.0
+_WARM_UP_INTERVAL_S = 1.0
 _log = logging.getLogger(__name__)
 
 
 class Term:
-    """Everything that lives for one epoch."""
+    """Everything that lives for one epoch. It only reads until it has won the election."""
 
-    def __init__(self, leadership: "Leadership", epoch: int) -> None:
+    def __init__(self, leadership: "Leadership") -> None:
         config = leadership.config
-        self.epoch = epoch
-        self.lease = LeaseKeeper(leadership.store, epoch)
+        self.lease: LeaseKeeper | None = None
         self.is_ready = False
         self.has_ended = False
-        journal = PostgresJournal(leadership.store, epoch)
+        self._leadership = leadership
+        self._is_elected = asyncio.Event()
+        journal = self._journal = PostgresJournal(leadership.store)
         tls_context = create_context(config.tls, server_side=False)
         self._nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
         self.driver = leadership.create_driver(self._nodes)
@@ -60,10 +67,19 @@ class Term:
         self._nodes_listed_at = -float("inf")
         self._listing_lock = asyncio.Lock()
 
+    @property
+    def epoch(self) -> int:
+        return self._journal.epoch
+
     async def run(self) -> None:
+        """Wait for the election, then lead. Raises StaleEpochError."""
         try:
             await run_concurrently(
-                self.lease.run(), self.orchestrator.run(), self._mark_ready(), self._connect_ahead()
+                self._hold_lease(),
+                self._run_orchestrator(),
+                self._keep_warm(),
+                self._mark_ready(),
+                self._connect_ahead(),
             )
         finally:
             self.has_ended = True
@@ -85,6 +101,29 @@ class Term:
         if task.cancelled():
             raise StaleEpochError(f"the term of epoch {self.epoch} has ended")
         return task.result()
+
+    async def _hold_lease(self) -> NoReturn:
+        store, name = self._leadership.store, self._leadership.config.name
+        self._journal.epoch = await win_election(store, name, self._leadership.set_follower_reason)
+        _log.info("%s is the leader of epoch %d", name, self.epoch)
+        self.lease = LeaseKeeper(store, self.epoch)
+        self._is_elected.set()
+        await self.lease.run()
+
+    async def _run_orchestrator(self) -> None:
+        while not await wait_for_event(self._is_elected, _WARM_UP_INTERVAL_S):
+            await self.orchestrator.environment.recorder.load()
+        # Loads again: only a read that starts after the election has the predecessor's last entry.
+        await self.orchestrator.run()
+
+    async def _keep_warm(self) -> None:
+        while not self._is_elected.is_set():
+            with contextlib.suppress(ConnectionError):
+                await self.driver.warm_up()
+            with contextlib.suppress(ConnectionError):
+                await self._leadership.database.warm_up()
+            self._leadership.bundles.load_bundles()
+            await asyncio.sleep(_WARM_UP_INTERVAL_S)
 
     async def _mark_ready(self) -> None:
         await self.orchestrator.wait_until_ready()
@@ -133,12 +172,13 @@ class Leadership:
 
     def get_term(self) -> Term | None:
         term = self._term
-        is_leading = term and term.is_ready and term.lease.is_current and not term.has_ended
-        return term if is_leading else None
+        if term is None or term.lease is None or term.has_ended:
+            return None
+        return term if term.is_ready and term.lease.is_current else None
 
     def describe_refusal(self) -> str:
         """Return why `get_term` returns None."""
-        if (term := self._term) is None or term.has_ended:
+        if (term := self._term) is None or term.lease is None or term.has_ended:
             reason = self._follower_reason
         elif not term.lease.is_current:
             reason = term.lease.describe_expiry()
@@ -149,17 +189,15 @@ class Leadership:
     async def run(self) -> NoReturn:
         await self._create_tables()
         while True:
-            epoch = await win_election(self.store, self.config.name, self._set_follower_reason)
-            _log.info("%s is the leader of epoch %d", self.config.name, epoch)
-            self._term = Term(self, epoch)
+            self._term = Term(self)
             try:
                 await self._term.run()
             except StaleEpochError as error:
                 _log.warning("%s is no longer the leader: %s", self.config.name, error)
-                self._set_follower_reason(str(error))
+                self.set_follower_reason(str(error))
             await asyncio.sleep(0.1)
 
-    def _set_follower_reason(self, reason: str) -> None:
+    def set_follower_reason(self, reason: str) -> None:
         self._follower_reason = reason
 
     async def _create_tables(self) -> None:
@@ -170,5 +208,5 @@ class Leadership:
                 return self.has_tables.set()
             except ConnectionError as error:
                 _log.warning("waiting for the journal database: %s", error)
-                self._set_follower_reason(f"the journal database is unavailable: {error}")
+                self.set_follower_reason(f"the journal database is unavailable: {error}")
                 await asyncio.sleep(0.5)

@@ -11,6 +11,7 @@ from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 
 PAGE_SIZE = 2000
+NO_EPOCH = -1  # Of a standby. No lease has it, so every append is refused.
 _SCHEMA_SQL = """
 SELECT pg_advisory_xact_lock(hashtext('hitless journal schema'));
 CREATE TABLE IF NOT EXISTS leader_lease (
@@ -65,11 +66,17 @@ class JournalStore:
         rows = await self._database.fetch("SELECT epoch, name, renewal_count FROM leader_lease")
         return Lease(*rows[0].values())
 
+    async def has_session(self, epoch: int) -> bool:
+        """Return whether the session that took the lease of `epoch` is still open."""
+        sql = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1 AND objid = $1"
+        return bool(await self._database.fetch(sql, epoch))
+
     async def take_lease(self, observed: Lease, name: str) -> int | None:
         """Return the new epoch, or None if the lease has changed since it was `observed`."""
         rows = await self._database.execute_with_barrier(
             "UPDATE leader_lease SET epoch = epoch + 1, name = $1"
-            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}",
+            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL},"
+            " pg_advisory_lock_shared(1, epoch::int)",
             name,
             observed.epoch,
             observed.renewal_count,
@@ -112,16 +119,17 @@ class JournalStore:
 
 
 class PostgresJournal:
-    def __init__(self, store: JournalStore, epoch: int) -> None:
+    def __init__(self, store: JournalStore, epoch: int = NO_EPOCH) -> None:
         self.epoch = epoch
         self._store = store
 
     async def read(self, after_sequence: int = 0) -> list[Entry]:
         entries: list[Entry] = []
-        while page := await self._store.read_page(after_sequence):
-            entries += page
+        while True:
+            entries += (page := await self._store.read_page(after_sequence))
+            if len(page) < PAGE_SIZE:
+                return entries
             after_sequence = page[-1].sequence
-        return entries
 
     async def append(self, entries: Sequence[Entry]) -> None:
         await self._store.append(self.epoch, entries)

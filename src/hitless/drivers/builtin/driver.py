@@ -70,6 +70,9 @@ class BuiltinDriver:
         self._changed = asyncio.Event()
         self._database.listen(operations.CHANGE_CHANNEL, lambda _: self._changed.set())
 
+    async def warm_up(self) -> None:
+        await self._database.keep_warm()
+
     async def close(self) -> None:
         await self._http.aclose()
         await self._database.close()

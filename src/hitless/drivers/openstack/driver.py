@@ -57,6 +57,9 @@ class OpenStackDriver:
         self._migrations = Migrations(self._nova, self._store, self._hosts)
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
 
+    async def warm_up(self) -> None:
+        await self._database.keep_warm()
+
     async def close(self) -> None:
         await self._database.close()
 
