@@ -225,17 +225,17 @@ class OperatorClient:
                         f" It may have taken effect, and can be repeated: {_describe_error(error)}"
                     ) from None
                 await asyncio.sleep(_RETRY_INTERVAL_S)
-                if not await self._is_leader(url):
+                if (leader_url := await self._try_find_leader()) != url:
                     # A long command may see several failovers. Each gets the whole timeout.
-                    url, deadline = await self._wait_for_leader(summary), None
+                    url, deadline = leader_url or await self._wait_for_leader(summary), None
                 elif loop.time() >= deadline:
                     raise ConnectionError(f"{summary}: {_describe_error(error)}") from None
 
-    async def _is_leader(self, url: str) -> bool:
+    async def _try_find_leader(self) -> str | None:
         try:
-            return await self._find_leader() == url
+            return await self._find_leader()
         except ConnectionError:
-            return False
+            return None
 
     async def _wait_for_leader(self, error_summary: str) -> str:
         loop = asyncio.get_running_loop()

@@ -2,41 +2,91 @@
 
 A server takes the lease once it has seen it unchanged for `LEASE_S` on its own monotonic clock, so
 clock skew has no effect. A database outage restarts that time, and the leader keeps its lease.
+
+A server that has just started, or was stalled, knows only bounds of the lease's age. It assumes the
+upper bound if the holder's port is closed. The others still wait for a dead holder's lease, so that
+repeated crashes leave the servers time to restart (journal/leader-election.md).
 """
 
 import asyncio
 import logging
-from collections.abc import Callable
+import math
 from typing import NoReturn
 
-from hitless.server.store import JournalStore
+from hitless.database.client import Database
+from hitless.server.directory import is_leader_port_closed
+from hitless.server.store import JournalStore, Lease
 
 LEASE_S = 3.0
 _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
+_MIN_SILENCE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.
+_MIN_GAIN_S = 0.5  # Closer to the expiry, a connection attempt could delay the takeover.
 _log = logging.getLogger(__name__)
 
 
-async def win_election(
-    store: JournalStore, name: str, report_reason: Callable[[str], None] = lambda _: None
-) -> int:
-    """Return the new epoch. Until then, `report_reason` receives why this server does not lead."""
-    loop = asyncio.get_running_loop()
-    observed, observed_at = None, 0.0
-    while True:
-        try:
-            if (lease := await store.get_lease()) != observed:
-                observed, observed_at = lease, loop.time()
-            report_reason(f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}")
-            # A lease under this server's own name belongs to its previous process.
-            is_free = lease.name in ("", name) or loop.time() - observed_at >= LEASE_S
-            is_free = is_free or not await store.has_session(lease.epoch)
-            if is_free and (epoch := await store.take_lease(lease, name)):
-                return epoch
-        except ConnectionError as error:
-            observed = None
-            report_reason(f"the lease is unavailable: {error}")
-        await asyncio.sleep(_POLL_INTERVAL_S)
+class Candidate:
+    """One server's view of the lease."""
+
+    def __init__(self, database: Database, name: str) -> None:
+        self.reason = "it is connecting to the journal database"  # Why it does not lead.
+        self._database = database
+        self._store = JournalStore(database)
+        self._name = name
+        self._loop = asyncio.get_running_loop()
+        self._observed: Lease | None = None
+        self._has_changed = asyncio.Event()
+        self._read_at = -math.inf  # The start of the previous read, or the last failure.
+        self._changed_after = self._changed_before = 0.0  # The bounds of the last change's time.
+
+    async def observe_lease(self) -> Lease:
+        """Raises ConnectionError."""
+        started_at = self._loop.time()
+        if (lease := await self._store.get_lease()) != self._observed:
+            if self._observed is not None:
+                self._has_changed.set()
+            self._observed = lease
+            self._changed_after, self._changed_before = self._read_at, self._loop.time()
+        self._read_at = started_at
+        self.reason = f"{lease.name or 'no server'} holds the lease of epoch {lease.epoch}"
+        return lease
+
+    async def wait_for_renewal(self) -> None:
+        """Return once `win_election` has observed the next change of the lease."""
+        self._has_changed.clear()
+        await self._has_changed.wait()
+
+    def record_outage(self, error: ConnectionError) -> None:
+        """Restarts the lease's time, because the leader may have been unable to renew it."""
+        self._observed, self._read_at = None, self._loop.time()
+        self.reason = f"the journal database is unavailable: {error}"
+
+    async def win_election(self) -> int:
+        """Return the new epoch."""
+        while True:
+            try:
+                lease = await self.observe_lease()
+                if (remaining_s := await self._get_remaining_s(lease)) < _POLL_INTERVAL_S:
+                    await asyncio.sleep(remaining_s)  # A renewal meanwhile fails `take_lease`.
+                    if epoch := await self._store.take_lease(lease, self._name):
+                        return epoch
+            except ConnectionError as error:
+                self.record_outage(error)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _get_remaining_s(self, lease: Lease) -> float:
+        # A lease under this server's own name belongs to its previous process.
+        if lease.name in ("", self._name):
+            return 0
+        now = self._loop.time()
+        min_age_s, max_age_s = now - self._changed_before, now - self._changed_after
+        if (
+            max_age_s >= LEASE_S
+            and _MIN_SILENCE_S <= min_age_s < LEASE_S - _MIN_GAIN_S
+            and await is_leader_port_closed(self._database)
+        ):
+            return 0
+        return max(self._changed_before + LEASE_S - self._loop.time(), 0)
 
 
 class LeaseKeeper:

@@ -6,6 +6,7 @@ replay of the whole journal (journal/leader-election.md).
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Coroutine
 from typing import Any, NoReturn, TypeVar
@@ -25,7 +26,7 @@ from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
 from hitless.server.directory import publish_url
 from hitless.server.drivers import DriverFactory
-from hitless.server.election import LeaseKeeper, win_election
+from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
 from hitless.server.store import JournalStore, PostgresJournal
@@ -33,7 +34,7 @@ from hitless.server.store import JournalStore, PostgresJournal
 T = TypeVar("T")
 _ADDRESS_CACHE_S = 2.0
 _CONNECT_INTERVAL_S = 15.0
-_WARM_UP_INTERVAL_S = 1.0
+_REPLAY_INTERVAL_S = 1.0
 _log = logging.getLogger(__name__)
 
 
@@ -103,27 +104,32 @@ class Term:
         return task.result()
 
     async def _hold_lease(self) -> NoReturn:
-        store, name = self._leadership.store, self._leadership.config.name
-        self._journal.epoch = await win_election(store, name, self._leadership.set_follower_reason)
-        _log.info("%s is the leader of epoch %d", name, self.epoch)
-        self.lease = LeaseKeeper(store, self.epoch)
+        self._journal.epoch = await self._leadership.candidate.win_election()
+        _log.info("%s is the leader of epoch %d", self._leadership.config.name, self.epoch)
+        self.lease = LeaseKeeper(self._leadership.store, self.epoch)
         self._is_elected.set()
         await self.lease.run()
 
     async def _run_orchestrator(self) -> None:
-        while not await wait_for_event(self._is_elected, _WARM_UP_INTERVAL_S):
+        while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
         # Loads again: only a read that starts after the election has the predecessor's last entry.
         await self.orchestrator.run()
 
     async def _keep_warm(self) -> None:
-        while not self._is_elected.is_set():
+        """Run one step after each renewal by the leader, so that none delays a due takeover."""
+        leadership = self._leadership
+
+        async def load_bundles() -> None:
+            leadership.bundles.load_bundles()
+
+        # An HTTP client's first request imports modules, which would delay the first answer.
+        first_steps = (self.driver.warm_up, self.driver.measure_api_latency)
+        steps = itertools.cycle((load_bundles, leadership.database.warm_up, self.driver.warm_up))
+        for step in itertools.chain(first_steps, steps):
+            await leadership.candidate.wait_for_renewal()
             with contextlib.suppress(ConnectionError):
-                await self.driver.warm_up()
-            with contextlib.suppress(ConnectionError):
-                await self._leadership.database.warm_up()
-            self._leadership.bundles.load_bundles()
-            await asyncio.sleep(_WARM_UP_INTERVAL_S)
+                await step()
 
     async def _mark_ready(self) -> None:
         await self.orchestrator.wait_until_ready()
@@ -167,8 +173,8 @@ class Leadership:
         self.has_tables = asyncio.Event()
         self.create_driver = create_driver
         self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
+        self.candidate = Candidate(database, config.name)
         self._term: Term | None = None
-        self._follower_reason = "it is connecting to the journal database"
 
     def get_term(self) -> Term | None:
         term = self._term
@@ -179,7 +185,7 @@ class Leadership:
     def describe_refusal(self) -> str:
         """Return why `get_term` returns None."""
         if (term := self._term) is None or term.lease is None or term.has_ended:
-            reason = self._follower_reason
+            reason = self.candidate.reason
         elif not term.lease.is_current:
             reason = term.lease.describe_expiry()
         else:
@@ -187,26 +193,25 @@ class Leadership:
         return f"{self.config.name} is not the leader: {reason}"
 
     async def run(self) -> NoReturn:
-        await self._create_tables()
+        await self._join_election()
         while True:
             self._term = Term(self)
             try:
                 await self._term.run()
             except StaleEpochError as error:
-                _log.warning("%s is no longer the leader: %s", self.config.name, error)
-                self.set_follower_reason(str(error))
+                _log.warning("%s has ended its term: %s", self.config.name, error)
+                self.candidate.reason = str(error)
             await asyncio.sleep(0.1)
 
-    def set_follower_reason(self, reason: str) -> None:
-        self._follower_reason = reason
-
-    async def _create_tables(self) -> None:
+    async def _join_election(self) -> None:
         while True:
             try:
                 await self.store.create_tables()
+                # The rest of the start overlaps the wait for a dead leader's lease.
+                await self.candidate.observe_lease()
                 await publish_url(self.database, self.config.name, self.config.url)
                 return self.has_tables.set()
             except ConnectionError as error:
                 _log.warning("waiting for the journal database: %s", error)
-                self.set_follower_reason(f"the journal database is unavailable: {error}")
+                self.candidate.record_outage(error)
                 await asyncio.sleep(0.5)

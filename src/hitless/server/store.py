@@ -66,17 +66,11 @@ class JournalStore:
         rows = await self._database.fetch("SELECT epoch, name, renewal_count FROM leader_lease")
         return Lease(*rows[0].values())
 
-    async def has_session(self, epoch: int) -> bool:
-        """Return whether the session that took the lease of `epoch` is still open."""
-        sql = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1 AND objid = $1"
-        return bool(await self._database.fetch(sql, epoch))
-
     async def take_lease(self, observed: Lease, name: str) -> int | None:
         """Return the new epoch, or None if the lease has changed since it was `observed`."""
         rows = await self._database.execute_with_barrier(
             "UPDATE leader_lease SET epoch = epoch + 1, name = $1"
-            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL},"
-            " pg_advisory_lock_shared(1, epoch::int)",
+            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}",
             name,
             observed.epoch,
             observed.renewal_count,
@@ -122,8 +116,21 @@ class PostgresJournal:
     def __init__(self, store: JournalStore, epoch: int = NO_EPOCH) -> None:
         self.epoch = epoch
         self._store = store
+        self._last_entry: Entry | None = None
 
     async def read(self, after_sequence: int = 0) -> list[Entry]:
+        """Raises StaleEpochError if the previous read's last entry is gone, as after a restore."""
+        previous = self._last_entry
+        if previous is None or previous.sequence != after_sequence:
+            entries = await self._read_pages(after_sequence)
+        else:
+            entries = await self._read_pages(after_sequence - 1)
+            if not entries or entries.pop(0) != previous:
+                raise StaleEpochError(f"the journal has lost entry {after_sequence}")
+        self._last_entry = entries[-1] if entries else previous
+        return entries
+
+    async def _read_pages(self, after_sequence: int) -> list[Entry]:
         entries: list[Entry] = []
         while True:
             entries += (page := await self._store.read_page(after_sequence))
