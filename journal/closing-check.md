@@ -28,7 +28,8 @@ lease after 3.0 s, and its first answer came 2.4 s later. Meanwhile 1 to 4% of t
 and 42 to 88 tasks were runnable. The upgrade took 39 s, against 13 to 20 s in four earlier runs on other machines.
 
 The changes did not cause it: two runs of `bd9681b` on the same machine also failed O1, with 5.04 and 5.11 s.
-The lease leaves 2 s to load the journal, fence and answer, which a saturated machine can exceed. That is open.
+The lease leaves 2 s to load the journal, fence and answer, which a saturated machine can exceed. That was
+[shortened later](leader-election.md#takeovers-on-a-saturated-machine).
 
 The second round's separate script, which uses none of the checks, read all 50 histories:
 
