@@ -104,6 +104,17 @@ async def test_slot_counts_the_writes_of_both_threads_modulo_2_to_the_32(poller)
     assert slot.state[0] == 2  # With no packet.
 
 
+async def test_overflow_of_the_write_count_is_not_a_packet(poller):
+    slot = create_slot()
+    slot.reset(WRITE_COUNT_MASK)
+    poller.start()
+    with open_path(poller, slot) as (_, sender, receiver):
+        sender.send(b"packet")
+        assert receiver.recv(16) == b"packet"
+    assert slot.write_count[0] == 0
+    assert not slot.has_unwritten_packet(1 << 32)
+
+
 async def test_close_ends_the_thread_and_closes_its_descriptors():
     descriptors, threads = os.listdir("/proc/self/fd"), set(threading.enumerate())
     poller = Poller()

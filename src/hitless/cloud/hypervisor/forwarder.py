@@ -23,8 +23,8 @@ _MAX_EVENTS = 32  # A poll that returns this many indicates a backlog.
 _MAX_BURST_LENGTH = 64
 _log = logging.getLogger(__name__)
 
-# The destination, and a slot's buffer (also as the argument of `readv`) and state.
-_Path = tuple[int, memoryview, tuple[memoryview], memoryview]
+# The destination, and a slot's buffer (also as the argument of `readv`), state and write count.
+_Path = tuple[int, memoryview, tuple[memoryview], memoryview, memoryview]
 
 
 class PacketForwarder:
@@ -63,7 +63,13 @@ class PacketForwarder:
 
     def add_path(self, source: int, destination: int, slot: PacketSlot) -> None:
         """`source` must not have a path."""
-        self._paths[source] = (destination, slot.buffer, (slot.buffer,), slot.state)
+        self._paths[source] = (
+            destination,
+            slot.buffer,
+            (slot.buffer,),
+            slot.state,
+            slot.write_count,
+        )
         self._epoll.register(source, select.EPOLLIN)
 
     def remove_path(self, source: int) -> None:
@@ -93,7 +99,7 @@ class PacketForwarder:
             os._exit(1)
 
     def _forward_packets(self) -> None:
-        """Inlines `PacketSlot.record_write` and `PacketSlot.discard_packet`."""
+        """Inlines `PacketSlot.record_write`, without its mask, and `PacketSlot.discard_packet`."""
         poll, read, write, paths = self._epoll.poll, os.readv, os.write, self._paths
         while not self._stop_count or self._wait_for_start():
             events = poll(None, _MAX_EVENTS)
@@ -103,15 +109,15 @@ class PacketForwarder:
                 if self._stop_count:
                     break
                 try:
-                    destination, buffer, buffers, state = paths[source]
+                    destination, buffer, buffers, state, write_count = paths[source]
                     write(destination, buffer[: read(source, buffers)])
-                    state[0] = (state[0] + 1) & WRITE_COUNT_MASK
+                    state[0] = write_count[0] + 1
                     # A burst wakes its receiver once, and lets a busy path keep up with long
                     # rounds. Without a backlog, the second read would nearly always fail.
                     if is_backlogged:
                         for _ in range(_MAX_BURST_LENGTH - 1):
                             write(destination, buffer[: read(source, buffers)])
-                            state[0] = (state[0] + 1) & WRITE_COUNT_MASK
+                            state[0] = write_count[0] + 1
                 except KeyError:  # Removed after the poll.
                     pass
                 except BlockingIOError:

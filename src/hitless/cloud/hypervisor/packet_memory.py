@@ -19,7 +19,7 @@ from hitless.linux import libc
 
 PACKET_MEMORY_KEY = "packet-memory/1"  # With the version of the layout.
 WRITE_COUNT_MASK = 0xFFFF_FFFF
-_SLOT_BYTES = 2048
+_SLOT_BYTES = 1600  # Holds an Ethernet frame. With a power of two, the slots share cache sets.
 _MAX_GUEST_COUNT = 1 << 16  # Only the pages in use are allocated.
 
 
@@ -29,13 +29,13 @@ class PacketSlot:
         self.message_header = memory[: libc.MESSAGE_LENGTH_OFFSET + 8]
         self.state = self.message_header[libc.MESSAGE_LENGTH_OFFSET :].cast("Q")
         self.buffer = memory[libc.MESSAGE_LENGTH_OFFSET + 4 :]
-        self._write_count = self.message_header[libc.MESSAGE_LENGTH_OFFSET : -4].cast("I")
-        # Maps the page now: in a process that is being killed, a page fault fails the read.
-        self._write_count.tolist()
+        self.write_count = self.message_header[libc.MESSAGE_LENGTH_OFFSET : -4].cast("I")
+        # Maps the pages now: in a process that is being killed, a page fault fails the read.
+        _ = memory[0], memory[-1]
 
     def record_write(self, *, discard_packet: bool) -> None:
         """Without `discard_packet`, another thread may read into the buffer meanwhile."""
-        target = self.state if discard_packet else self._write_count
+        target = self.state if discard_packet else self.write_count
         target[0] = (target[0] + 1) & WRITE_COUNT_MASK
 
     def discard_packet(self) -> None:
@@ -46,8 +46,8 @@ class PacketSlot:
 
     def has_unwritten_packet(self, write_count: int) -> bool:
         """`write_count` is the destination's."""
-        has_packet = self.state[0] > WRITE_COUNT_MASK
-        return has_packet and self._write_count[0] == write_count & WRITE_COUNT_MASK
+        has_packet = self.state[0] >> 32 > 1  # 1 is the carry of the forwarder's count.
+        return has_packet and self.write_count[0] == write_count & WRITE_COUNT_MASK
 
 
 def create_packet_memory() -> int:
