@@ -95,7 +95,7 @@ threads are not real-time, so its scans do not sleep.
   checked the documented loss of at most one. `aa6ce2a` adds the original timing with that bound. In 24 more kills at
   random instants, under a ping every 2 ms to each of four guests, none was lost.
 - **F11. A successor that dies after taking the token can lose one ping**, which the old test had shown in 7 of 120 runs.
-  That breaks G5 for a successor's fault. It is now documented and not fixed, and the checker does not excuse it.
+  That breaks G5 for a successor's fault. It was documented at first, and has been [fixed](hypervisor-handoff.md#the-packet-in-a-killed-hypervisor) since; the tests allow no loss again.
 - **F12.** The tests' port blocks divided by zero if the ephemeral range began at 1024. Fixed in `aa6ce2a`.
 - The operator's client has no overall timeout while leaders keep changing, as its docstring says.
 

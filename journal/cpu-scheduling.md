@@ -147,7 +147,7 @@ alternated on an 8-core machine. "After" is the third option.
 | 64 | 79, 43, 122 | 14, 18, 12 | 231, 96, 491 before; none after |
 
 With four loops p99 was 1.9 to 2.1 ms before and 2.5 to 2.9 after; with 64 it did not change. Migration threads keep the normal priority, since they
-use whole cores, so the inversion remains possible during a migration.
+use whole cores, so the inversion remained possible during a migration, until [they became real-time too](migration.md#priority-inversion-during-a-migration).
 
 The watchdog then killed one more hypervisor, whose packets still passed. It had just deleted two guests, and the last `close` of a TUN takes RTNL,
 which all the lab's hosts share. A worker now closes them. That cause fits the times and the kernel's source, and was not reproduced.

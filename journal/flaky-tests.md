@@ -59,8 +59,10 @@ fails without the lock. This scenario's backfill is short, so the kill can come 
 
 ## One lost ping when a hypervisor is killed
 
-A hypervisor that dies between a packet's read and its write loses that packet
-([documented](../docs/hypervisor.md)). Two tests in `test_handoff.py` allow no loss, but killed it
+The loss has since been [fixed](hypervisor-handoff.md#the-packet-in-a-killed-hypervisor), and the changes to the tests
+below were reverted.
+
+A hypervisor that died between a packet's read and its write lost that packet. Two tests in `test_handoff.py` allow no loss, but killed it
 while its forwarder thread could be at that point. They still allow none, including for the pings
 of the outage; the signal now arrives between pings.
 

@@ -63,3 +63,58 @@ One exited guest made every recovery on its host fail.
 
 The handoff state changes with each release. The descriptor store's record does not: after a failed
 switch either release may have to recover, from entries that either of them wrote.
+
+## The packet in a killed hypervisor
+
+A process that died between a packet's read and its write lost it. For a handoff's successor that breaks G5. Keeping the
+packet in shared memory is easy. The difficulty is the duplicate: SIGKILL takes effect when a system call returns, and the
+forwarder spends most of its time in the write, so most kills leave a packet that was delivered and is not marked as such.
+
+| Option | Outcome |
+|---|---|
+| The successor forwards only after its reply to the node agent | Not built. It renames the fault, lengthens the pause, and a kill a moment later still loses the packet |
+| Always write the packet again | A duplicate for each kill in the write; the new test shows it |
+| A write that marks user memory: `io_submit`, io_uring | Not built. A `ctypes` call for each packet, and io_uring is often disabled |
+| **Compare a count of writes with the TUN's `rx_packets`** | Kept. The kernel counts within the write, and only a recovery reads its count |
+| **`sendmmsg` with its `msg_len` in the shared memory** | Kept for QEMU's socket, which has no such count |
+
+The count and the packet's first four bytes are one word, so one store after the write increments the first and clears
+the second. Two stores would leave a state in between that a recovery misreads. A count that differs for any other reason
+means "delivered", so an error cannot duplicate a packet; each recovery copies the kernel's counts. One memfd serves the
+host, because one for each guest would add a descriptor and a mapping for each to the handoff.
+
+On 8 cores, with the original tests of `test_handoff.py`, which allow no loss and no duplicate:
+
+| Test | Before | After |
+|---|---|---|
+| The successor is killed in `dispatch_events`, with pings every 1 ms | 5 of 120 failed | 0 of 120 |
+| The same at the test's 10 ms, with SIGKILL and with SIGSTOP | | 0 of 240 |
+| `test_killed_hypervisor_recovers_from_the_store` | | 0 of 120 |
+
+New tests kill the hypervisor after each of an echo's four system calls. With a recovery that never writes again, the two
+kills after a read lose the echo; with one that always does, the two after a write duplicate it.
+
+`handoff_pause`, alternated; the new source also has the migration's and QEMU's new priorities. No ping was lost.
+
+| Guests | Source | Pause: median, ms | Maximum, ms | Switch: median, ms |
+|---|---|---|---|---|
+| 25 | Old | 1.7, 1.7, 1.3 | 5.4, 6.7, 5.0 | 9.3, 10.5, 9.3 |
+| | New | 1.2, 1.8, 1.5 | 5.0, 5.3, 6.0 | 7.8, 10.4, 9.1 |
+| 200 | Old | 9.8, 21.4, 18.1 | 16, 38, 30 | 13.2, 19.6, 18.1 |
+| | New | 12.0, 24.9, 10.6 | 24, 30, 21 | 19.1, 20.8, 14.7 |
+
+**It is not free.** Whole runs could not resolve the cost (10.5, 13.6 and 12.8 µs of the hypervisor's CPU for a packet before; 14.3,
+14.4 and 12.6 after). So one host with 25 guests was handed off between the old loop and the new one, 30 times each way.
+The old loop took 7.4 to 7.7 µs, with pings every 1 ms. The figures above are from the first row's source.
+
+| New loop | More for each packet, µs, with the standard error |
+|---|---|
+| Slots of 2,048 bytes; the store masks the 64-bit word | 0.35 ± 0.07 and 0.43 ± 0.09 |
+| Slots of 1,600 bytes, which presumably spread over the cache's sets | 0.30 ± 0.05 |
+| **That, and the store adds 1 to a 32-bit view of the count**, with no long integer | 0.14 ± 0.07 |
+
+A recovery reads each guest's count. `handoff_pause --crash`, one run of four kills each, had a median of 67 ms before and 71 ms after.
+
+Still lost with a process: the packets that it holds for a migration's switchover, has yet to forward after it, or
+repeats for a new QEMU process. A successor takes over the forwarding, so its death can cost a guest that has just left
+the host some packets.

@@ -23,6 +23,44 @@ Packets must not wait behind bulk data. Pacing each stream at its admitted share
 wastes the link while the others are idle. Instead the send buffer holds a few milliseconds of the
 share, and the host's other copies wait while one guest is paused.
 
+### Priority inversion during a migration
+
+These threads had the normal priority, and take the GIL for each TLS record. `benchmarks/migration_neighbour.py` pings
+another guest every millisecond while busy loops share two CPUs with both hypervisors. One run of 6 s each, on 8 cores:
+
+| Migration threads | Longest round trip with 4 loops, ms | With 64 |
+|---|---|---|
+| Normal | 83 | 215 |
+| A time slice of 0.3 ms | 86 | 88 |
+| That, with nice -10 for the threads and their autogroup | 39 | 78 |
+| That, with nice -20 | 25 | 156 |
+| Nice -20 alone | 32 | 38 |
+| `SCHED_RR` 1 | 10 | 7 |
+| **`SCHED_RR` 1 within a CPU budget** | 3.9 | 4.6 |
+
+Wrong guess: a high weight would bound the wait. A process for each copy would have its own GIL, but costs an interpreter's
+start at both ends, and a TLS session cannot be passed to it; it was not built.
+
+An unlimited real-time thread [stops the normal ones on its CPU](qemu-runtime.md#the-boost-stalled-other-guests). So each
+sleeps after about a millisecond to stay under 75% of a CPU, and all share a token bucket of half the hypervisor's CPUs, which is
+what G7 leaves. A stream that waits for its link rarely sleeps. A new thread inherits its creator's priority, since the event
+loop waits for it to start. The workers now use the same throttle. Alternated, three times each:
+
+| Measure | Before | After |
+|---|---|---|
+| Longest round trip with 4 loops, ms | 71, 79, 48 | 3.4, 4.1, 4.3 |
+| With 64 | 149, 253, 121 | 5.3, 3.9, 5.3 |
+| Unshaped link, two migrations a run, MiB/s | 1,114 to 1,245 | 839 to 1,038 |
+| As a share of plain TLS | 116 to 157% | 84 to 122% |
+| Link of 100 MiB/s | 98% | 98% |
+| Pause of the migrating guest without busy loops: median, ms | 8.8, 6.4, 8.3 | 11.7, 12.3, 11.4 |
+| Its maximum, ms | 27, 31, 17 | 16, 18, 18 |
+| Another guest's longest round trip in those migrations: median, ms | 3.1, 2.0, 2.3 | 4.8, 4.3, 3.7 |
+
+So an idle host pays a fifth of its unshaped throughput and about 4 ms of the pause. Normal threads pay too. In one run each, a busy loop on each of
+the two CPUs kept 55 to 58% of it before, with gaps of up to 10 ms, and 30 to 32% after, with gaps of up to 20 ms. There, two hypervisors
+each had a budget of half of the same CPUs.
+
 ## Throughput on an unshaped link
 
 MiB/s, each beside plain TLS from a Python sender to a Python receiver that discards the data.

@@ -196,3 +196,25 @@ followed, alternated with the source before the change. The pauses follow the st
 |---|---|---|---|---|
 | `94556f7` | 1.4, 2.4, 2.8 | 76, 88, 93 | 180, 133, 183 | pass, invalid, pass |
 | `c364365` | 0.0, 3.4, 1.5 | 60, 108, 78 | 113, 319, 162 | pass, fail (G4, and G7 at 543 ms), pass |
+
+## The boost stalled other guests
+
+The exit was a coincidence of timing: an old QEMU exits just as its replacement starts to translate, at real-time priority and for
+up to 250 ms. Scheduler traces (`perf record -e sched:sched_switch`, with the wake-ups and migrations) of `qemu.toml` with 4 guests on 2
+hosts and 8 cores show other guests' threads queued behind that new process, for up to 54 ms. Other normal threads waited behind
+a boosted process for 93 ms with almost four CPUs idle, and a `ksoftirqd` for 240 ms. Both suspects were wrong: no QEMU exited with a real-time
+priority, and none of the longest waits of a QEMU thread was behind a worker. **The 243 ms itself was not reproduced**, and that run has no trace;
+its length and its moment fit this cause.
+
+| Boost | Waits of QEMU threads over 20 ms | The longest of a guest, ms | Handoff pause: median, ms | Maximum, ms |
+|---|---|---|---|---|
+| `SCHED_RR` | 7, 4, 6 | 54, 53, 44 | 84, 67, 64 | 122, 92, 121 |
+| Nice -20 | 1, 1 | | 52, 58 | 108, 99 |
+| Nice -15 | 1, 2 | | 55, 75 | 92, 109 |
+| Alternated: `SCHED_RR` | 5, 1 | 32, 24 | 50, 38 | 81, 63 |
+| Alternated: **nice -15** | 0, 0, 0 | | 69, 73, 30 | 111, 110, 42 |
+
+The waits with a nice value were all of the QEMU that tries KVM while the lab boots, and none of a guest.
+Nice -15 was kept, as it leaves a guest on the same CPU a quarter of it. The pauses drift too much to show a gain or a loss: in the two alternated pairs
+`SCHED_RR` was ahead by 19 and 34 ms at the median, and the next run with nice -15 was the best of all. All runs passed but the second
+with nice -15, which broke O4: with hosts of 1,024 MiB a drain paused for capacity. The alternated runs had 2,048 MiB.
