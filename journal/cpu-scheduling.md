@@ -229,4 +229,4 @@ share. Spreading those seconds would trade makespan for latency, and was not tri
 Busy loops at `SCHED_IDLE` on the hosts' 24 CPUs, which the API never uses, alternated with none on one running lab, 10 s each:
 the API's median was 12.4, 14.2 and 13.1 ms with them, and 6.9, 8.9 and 7.0 ms without. Its p99 was 32, 45 and 56 ms against 42, 43 and 44, with
 one to three CPUs stolen throughout. So filling this virtual machine slows the control nodes by about 1.7 times by itself, presumably through shared cores and
-caches. An upgrade fills it, which leaves the target of 1.5 times out of reach on one machine.
+caches. An upgrade fills it too. That is shown for the median only; the p99 of those windows is noise.
