@@ -230,3 +230,10 @@ Busy loops at `SCHED_IDLE` on the hosts' 24 CPUs, which the API never uses, alte
 the API's median was 12.4, 14.2 and 13.1 ms with them, and 6.9, 8.9 and 7.0 ms without. Its p99 was 32, 45 and 56 ms against 42, 43 and 44, with
 one to three CPUs stolen throughout. So filling this virtual machine slows the control nodes by about 1.7 times by itself, presumably through shared cores and
 caches. An upgrade fills it too. That is shown for the median only; the p99 of those windows is noise.
+
+## The handoff pause under 1 ms probes
+
+At 40 hosts on 32 CPUs, half of them idle, thirteen runs had medians of 6.5 to 28 ms and a p99 of 19 to 106 ms; those with under one CPU stolen had at most 9.7 and 27 ms.
+The guess was that guests queue behind the boosted agents. Two of the runs had no boost, and a p99 of 25 ms both. Timers in the forwarder then showed that guest I/O
+stops for only **0.9 to 1.8 ms**, in the six hosts with the longest pauses. The rest is backlog: the successor's forwarder then runs rounds of 3 to 9 ms, over three quarters of which are its own
+CPU time. The probes keep that thread nearly full, since in the lab its `write` also runs the network node's and the receiver's kernel paths. Steering that work to other CPUs was not tried.
