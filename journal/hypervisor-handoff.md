@@ -113,6 +113,10 @@ The old loop took 7.4 to 7.7 µs, with pings every 1 ms. The figures above are f
 | Slots of 1,600 bytes, which presumably spread over the cache's sets | 0.30 ± 0.05 |
 | **That, and the store adds 1 to a 32-bit view of the count**, with no long integer | 0.14 ± 0.07 |
 
+With that source, and the machine quieter, three more alternated pairs of 20 handoffs with 25 guests had median pauses of 0.50, 0.58 and 0.57 ms
+before, and 0.59, 0.52 and 0.66 after. The maxima were 1.2, 0.9 and 1.2 ms against 2.4, 1.0 and 2.9. The switch took 0.2 to 0.3 ms longer in each pair,
+of 3.3, presumably to map the memory and create the slots before the pause. The tests at 10 ms passed again, 360 of 360.
+
 A recovery reads each guest's count. `handoff_pause --crash`, one run of four kills each, had a median of 67 ms before and 71 ms after.
 
 Still lost with a process: the packets that it holds for a migration's switchover, has yet to forward after it, or
