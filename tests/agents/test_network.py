@@ -335,6 +335,22 @@ def test_network_node_applies_changes_without_reading_its_maps(overlay, monkeypa
     assert gateway.query_problems() == ()
 
 
+def test_network_node_deletes_a_generation_that_outlived_an_audit(overlay, monkeypatch):
+    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
+    gateway = overlay.gateways[0]
+    gateway.switch_agent(gateway.prepare_agent(1))
+    block_until(lambda: len(gateway.list_generations()) == 1)
+    successor = gateway.prepare_agent(2)
+    assert gateway.query_problems() == ()  # The serving agent has now seen the successor's commits.
+    gateway.run(successor.tasks.cancel())
+    successor._generation.abandon()
+    successor.nftables.close()
+    successor.netlink.close()
+
+    overlay.update_routes()
+    block_until(lambda: len(gateway.list_generations()) == 1)
+
+
 def test_network_node_switches_9000_guests(overlay):
     gateway = overlay.gateways[0]
     suffixes = [f"{index // 256}.{index % 256}" for index in range(256, 9256)]

@@ -6,7 +6,7 @@ import os
 import struct
 import subprocess
 from collections.abc import Callable, Collection, Iterator, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from hitless.linux import libc
 
@@ -94,7 +94,7 @@ def set_session_nice(pid: int, nice: int) -> None:
     set_autogroup_nice(pid, nice)
 
 
-def set_autogroup_nice(pid: int, nice: int) -> None:
+def set_autogroup_nice(pid: int | Literal["self"], nice: int) -> None:
     """With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions. Raises OSError."""
     with contextlib.suppress(FileNotFoundError), open(f"/proc/{pid}/autogroup", "r+b", 0) as file:
         file.write(b"%d" % nice)

@@ -2,9 +2,8 @@
 
 import contextlib
 import os
-from pathlib import Path
 
-from hitless.linux.scheduling import replace_policy
+from hitless.linux.scheduling import replace_policy, set_session_nice
 
 MAX_LOW_PRIORITY_S = 5.0  # A busy node must still get ready.
 _NICE_INCREMENT = _MAX_NICE = 19
@@ -23,6 +22,4 @@ def set_priority(pid: int, *, is_low: bool) -> None:
     with contextlib.suppress(OSError):
         replace_policy(pid, *policies)
     with contextlib.suppress(OSError):
-        os.setpriority(os.PRIO_PGRP, pid, nice)
-        # With CONFIG_SCHED_AUTOGROUP, only this value counts between sessions.
-        Path(f"/proc/{pid}/autogroup").write_text(str(nice))
+        set_session_nice(pid, nice)

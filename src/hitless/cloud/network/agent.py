@@ -80,7 +80,7 @@ class NetworkAgent(AgentBase, abc.ABC):
     own_mac: bytes
     peer_mac: bytes
     audit_delay_s: float  # Keeps the read-back and the deletion out of maintenance.
-    audits_each_change: bool  # Otherwise only one that activates, or that finds foreign commits.
+    audits_each_change: bool  # Otherwise only while `Generation.needs_audit`.
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec)
@@ -157,14 +157,8 @@ class NetworkAgent(AgentBase, abc.ABC):
     def converge(self, *, rules_changed: bool) -> None:
         """Bring the kernel to the current view. After a failure the audit tries again."""
         self._ruleset_outdated |= rules_changed
-        was_active = self._generation.active
         self._apply(audit=False)
-        if (
-            self.audits_each_change
-            or self.failure
-            or self._generation.active != was_active
-            or self._generation.has_foreign_commits()
-        ):
+        if self.audits_each_change or self.failure or self._generation.needs_audit():
             self._audit_due.set()
 
     def build_overlay_hop(self, tunnel_address: str) -> NextHop:

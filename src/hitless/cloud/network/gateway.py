@@ -64,7 +64,7 @@ class GatewayNetworkAgent(NetworkAgent):
             raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
         self._floating_addresses: dict[str, str] = {}  # By private address.
         # What the rules have for each address that changed since their update; None for nothing.
-        self._loaded_addresses: dict[str, str | None] = {}
+        self._previous_floating_addresses: dict[str, str | None] = {}
         self._routes: dict[str, tuple[NextHop, ...]] = {}
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
@@ -102,13 +102,15 @@ class GatewayNetworkAgent(NetworkAgent):
             return self.layout.build_translation(generation.prefix, self.config.network, present)
 
         if generation.is_loaded:
-            changed = {key: self._floating_addresses.get(key) for key in self._loaded_addresses}
+            changed = {
+                key: self._floating_addresses.get(key) for key in self._previous_floating_addresses
+            }
             generation.replace_elements(
-                build_ruleset(self._loaded_addresses), build_ruleset(changed)
+                build_ruleset(self._previous_floating_addresses), build_ruleset(changed)
             )
         else:
             generation.update(build_ruleset(self._floating_addresses))
-        self._loaded_addresses = {}
+        self._previous_floating_addresses = {}
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchRoutes(self.revision))
@@ -127,9 +129,9 @@ class GatewayNetworkAgent(NetworkAgent):
                 self._deleted_destinations.add(destination)
             self._changed_destinations.add(destination)
             if previous_address != self._floating_addresses.get(route.address):
-                self._loaded_addresses.setdefault(route.address, previous_address)
+                self._previous_floating_addresses.setdefault(route.address, previous_address)
         self.revision, self._draining = state.revision, state.draining
-        self.converge(rules_changed=bool(self._loaded_addresses))
+        self.converge(rules_changed=bool(self._previous_floating_addresses))
 
     def find_omitted_routes(self) -> list[str]:
         installed = self.guest_table.read()

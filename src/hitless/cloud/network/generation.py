@@ -98,9 +98,10 @@ class Generation:
             }
             self._loaded = Ruleset(self._loaded.chains, sets)
 
-    def has_foreign_commits(self) -> bool:
-        """Return whether anyone else has changed any rule since the last comparison."""
-        return self._nftables.get_commit_count() != self._expected_commit_count
+    def needs_audit(self) -> bool:
+        """Return whether another generation remains, or anyone else has changed a rule."""
+        has_foreign_commits = self._nftables.get_commit_count() != self._expected_commit_count
+        return has_foreign_commits or bool(self._others)
 
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""

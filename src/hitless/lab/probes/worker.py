@@ -4,7 +4,6 @@ Calls are pickled, and travel only over a socket pair between the parent and its
 """
 
 import asyncio
-import contextlib
 import gc
 import os
 import pickle
@@ -14,13 +13,12 @@ import subprocess
 import sys
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from pathlib import Path
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import uvloop
 
 from hitless.lab.checker.history import History
-from hitless.linux.scheduling import shorten_time_slice
+from hitless.linux.scheduling import set_autogroup_nice, shorten_time_slice
 from hitless.rpc.peer import Frame, Peer, RemoteError
 from hitless.rpc.tasks import TaskSet, wait_for_exit
 
@@ -122,8 +120,7 @@ def main() -> None:
     os.sched_setaffinity(0, map(int, sys.argv[2:]))
     os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
     shorten_time_slice()
-    with contextlib.suppress(FileNotFoundError):  # With autogroups, sessions compete, not tasks.
-        Path("/proc/self/autogroup").write_text(str(_NICENESS))
+    set_autogroup_nice("self", _NICENESS)
     # A full collection over the growing history would stop the probes for tens of milliseconds.
     gc.set_threshold(2000, 5, 1 << 30)
     uvloop.run(_serve(int(sys.argv[1])))
