@@ -61,6 +61,12 @@ So an idle host pays a fifth of its unshaped throughput and about 4 ms of the pa
 the two CPUs kept 55 to 58% of it before, with gaps of up to 10 ms, and 30 to 32% after, with gaps of up to 20 ms. There, two hypervisors
 each had a budget of half of the same CPUs.
 
+The first version did not throttle while it read or restored sockets, so a guest with many could hold a CPU for most of its pause. It now does after
+each socket. With 300 connections the transfer took 39, 38 and 38 ms, against 37, 30 and 26 ms with normal threads, alternated.
+
+Of the seeds 1 to 6 of `chaos-small.toml`, seed 5 was `invalid` twice, and passed once on the earlier source. Each time a migration began 3 or 11 ms
+before its guest's first fast ping, so the checker counted the gap before it. Whether these changes make that race likelier is not known.
+
 ## Throughput on an unshaped link
 
 MiB/s, each beside plain TLS from a Python sender to a Python receiver that discards the data.
