@@ -46,7 +46,7 @@ leader key, and the exemption holds only while that key names no other member.
 | Option | Why not |
 |---|---|
 | Patching Patroni's minimum | A primary that is starved of CPU for 7 s would be deposed |
-| Also revoking when PostgreSQL accepts connections and does not answer | That cannot be told from starvation. So a stopped PostgreSQL still takes 22 to 24 s. Alternated under a SIGSTOP, an SSLRequest with a timeout of 2 s shortened the write outage from 22.5, 22.7, 21.9 s to 9.1, 9.1, 8.7 s; it was not tested under starvation, and not kept |
+| Also revoking when PostgreSQL accepts connections and does not answer | That cannot be told from starvation. So a stopped PostgreSQL still took 22 to 24 s, [until later](#a-hung-primary). Alternated under a SIGSTOP, an SSLRequest with a timeout of 2 s shortened the write outage from 22.5, 22.7, 21.9 s to 9.1, 9.1, 8.7 s; it was not tested under starvation, and not kept |
 | Deleting the dead member's key first, to save Patroni's 2 s wait for it | That wait is its check for a live primary |
 | **Revoking a lease that is 7 s old if the port accepts no connection** | Chosen: `database/failure_detector.py`. The kernel completes a handshake however busy the node is |
 
@@ -66,6 +66,29 @@ of a core.
 An earlier pair at 500 requests/s took 22.4 and 11.0 s. A new etcd leader restarts the lease's age, which is the
 likely cause of the runs of 11 s. At 2,000 requests/s this machine is nearly saturated, so the backlog
 still takes most of the 30 s.
+
+## A hung primary
+
+Patroni's loop blocks on a stopped PostgreSQL and renews nothing, while the kernel still accepts connections. From
+another node that looks like starvation. On the primary's own node the scheduler distinguishes them: a connection
+makes a starved postmaster runnable, and leaves a stopped, frozen or blocked one as it was. So the primary's own
+detector connects, and revokes a lease that is 7 s old if the postmaster is not runnable and has had no context
+switch in 4 s. A detector that is starved itself only acts later.
+
+To check that, a postmaster was pinned to one CPU at a session's nice value of 19, beside eight busy loops at -20.
+It did not run for 30 s. The SSLRequest rejected above timed out in 5 of 5 checks, and the new check reported a hang
+in none. An earlier attempt with one real-time loop did not starve it, so both checks passed.
+
+SIGSTOP of all PostgreSQL processes for 30 s, at 500 requests/s, alternated. All six runs kept A1. Two more attempts,
+one of each, ended when kept logs had filled the disk.
+
+| | Write outage, s | p99 with retries, s |
+|---|---|---|
+| Before | 23.0, 22.9, 22.5 | 26.3, 26.1, 25.1 |
+| After | 10.0, 9.5, 9.6 | 12.2, 11.7, 11.0 |
+
+A postmaster that waits 4 s for one disk read also counts as hung, if Patroni has been silent for 7 s. That was not
+tested. Backends that hang under a responsive postmaster are not detected.
 
 ## Both standbys stall
 

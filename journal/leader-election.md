@@ -126,7 +126,7 @@ help once servers are killed faster than they start.
 
 ### What failed
 
-- **Taking over when the leader's database session closes** (commit `PROTOTYPE`). With 96 loops, six takeovers took
+- **Taking over when the leader's database session closes** (commit `5118e58`). With 96 loops, six takeovers took
   0.4 to 1.4 s, and the other four 5.7, 6.1, 14.5 and 17.6 s. The leaders were killed sooner, so all three servers were
   starting at once. The lease spreads the restarts' time evenly, which minimizes the longest gap. A database failover
   also closes the session of a live leader, which could then still answer reads. The probe of the port is used
@@ -146,3 +146,7 @@ A standby only reads. Its journal has an epoch that no lease can have, and its d
 journal again after the election, which has waited for every append of its predecessor. A read also checks that the
 last entry of the previous one is still there, because a database that was restored would otherwise leave the
 standby's state ahead of the journal.
+
+Without busy loops, the final code passed one run each of `smoke`, `crash` (3.4 s), `leader-stopped` (3.3 s),
+`failover`, `patroni-stopped`, `majority-loss`, `old-disk`, `reboot-all`, `clock-steps`, and seeds 1 to 3 of
+`chaos-small`. A first attempt at `clock-steps` did not start, because kept logs had filled the disk.
