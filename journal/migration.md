@@ -66,6 +66,8 @@ each socket. With 300 connections the transfer took 39, 38 and 38 ms, against 37
 
 Of the seeds 1 to 6 of `chaos-small.toml`, seed 5 was `invalid` twice, and passed once on the earlier source. Each time a migration began 3 or 11 ms
 before its guest's first fast ping, so the checker counted the gap before it. Whether these changes make that race likelier is not known.
+In the history that was kept, the host's maintenance began 9 ms before the destination's process, whose start time the kernel rounds down to 10 ms, and the first
+fast ping waited for its phase. It is now sent at once. The checker is unchanged.
 
 ## Throughput on an unshaped link
 

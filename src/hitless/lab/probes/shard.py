@@ -164,6 +164,8 @@ class ProbeShard:
             if previous is None or previous.interval_s != setting.interval_s:
                 now = time.monotonic()
                 self._fast_due[session] = align_time(now, setting.interval_s, session.phase_s)
+            if previous is None and not setting.is_coarse and session not in self._booting:
+                self._send_ping(session)  # A migration can begin before the first one is due.
         session.set_fast_probes(
             sampling=bool(setting and not setting.is_coarse),
             reading_fast=bool(setting and setting.disk_reads),
