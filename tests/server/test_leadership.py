@@ -147,6 +147,16 @@ async def test_standby_forgets_entries_that_a_restore_removed(predecessor, stand
     assert term.orchestrator.state.deferred_hosts == {"a"} | replacement
 
 
+async def test_standby_takes_over_after_a_failed_warm_up(predecessor, standby, caplog):
+    def load_bundles():
+        raise PermissionError("bundle_directory")
+
+    standby.bundles.load_bundles = load_bundles
+    await wait_until(lambda: "load_bundles failed: PermissionError" in caplog.text)
+    predecessor.renewal.cancel()
+    await wait_until(standby.get_term)
+
+
 async def test_starting_server_observes_the_lease_before_it_prepares_its_term(standby):
     [refusal] = await wait_until(lambda: standby.refusals_at_preparation)
     assert refusal == "standby is not the leader: predecessor holds the lease of epoch 1"

@@ -221,8 +221,8 @@ class OperatorClient:
                 if loop.time() >= total_deadline:
                     raise ConnectionError(
                         f"{method} {path} was interrupted {attempt_count} times in over"
-                        f" {self._total_retry_timeout_s:g} s, because the leader keeps changing."
-                        f" It may have taken effect, and can be repeated: {_describe_error(error)}"
+                        f" {self._total_retry_timeout_s:g} s. It may have taken effect, and can be"
+                        f" repeated. The last error: {_describe_error(error)}"
                     ) from None
                 await asyncio.sleep(_RETRY_INTERVAL_S)
                 if (leader_url := await self._try_find_leader()) != url:

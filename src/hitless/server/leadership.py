@@ -111,6 +111,7 @@ class Term:
         await self.lease.run()
 
     async def _run_orchestrator(self) -> None:
+        """JournalError also ends a standby, which could otherwise win a lease and not lead."""
         while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
         # Loads again: only a read that starts after the election has the predecessor's last entry.
@@ -128,8 +129,10 @@ class Term:
         steps = itertools.cycle((load_bundles, leadership.database.warm_up, self.driver.warm_up))
         for step in itertools.chain(first_steps, steps):
             await leadership.candidate.wait_for_renewal()
-            with contextlib.suppress(ConnectionError):
+            try:
                 await step()
+            except Exception as error:  # It only makes a takeover slower.
+                _log.warning("the standby's %s failed: %r", step.__name__, error)
 
     async def _mark_ready(self) -> None:
         await self.orchestrator.wait_until_ready()
