@@ -60,6 +60,15 @@ def prevent_restart(victim: Victim) -> Iterator[None]:
 
 async def reset_connections(node: LabNode, processes: Sequence[LabProcess] | None) -> None:
     """Abort the TCP connections of `processes`, or all of those on the management network."""
+    # The search can take over 100 ms, and this event loop also starts the fast probes.
+    terms = await asyncio.to_thread(_list_connection_terms, node, processes)
+    # The kernel limits the size of one filter.
+    for start in range(0, len(terms), 100):
+        expression = " or ".join(terms[start : start + 100])
+        await run_program(*node.command_prefix, "ss", "--kill", "--tcp", "--numeric", expression)
+
+
+def _list_connection_terms(node: LabNode, processes: Sequence[LabProcess] | None) -> list[str]:
     inodes = set()
     for process in processes or ():
         for path in (node.proc_directory / str(process.pid)).glob("fd/*"):
@@ -73,10 +82,7 @@ async def reset_connections(node: LabNode, processes: Sequence[LabProcess] | Non
         is_selected = is_management if processes is None else fields[9] in inodes
         if fields[3] == _TCP_ESTABLISHED and is_selected:
             terms.append(f"( src {local} dst {remote} )")
-    # The kernel limits the size of one filter.
-    for start in range(0, len(terms), 100):
-        expression = " or ".join(terms[start : start + 100])
-        await run_program(*node.command_prefix, "ss", "--kill", "--tcp", "--numeric", expression)
+    return terms
 
 
 def _parse_endpoint(field: str) -> str:
