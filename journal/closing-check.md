@@ -1,13 +1,124 @@
 # Closing check
 
+A model that had written none of the code reviewed the changes since `f3e38d8`, and ran the promise check on
+`1c8e54e` and on `af9df5b`, the final source, which changes only one of the lab's faults. The promises are those of
+[guarantees.md](../docs/guarantees.md), and the eight-hour window (S2). **No run violated a promise, and both runs at
+Morrow's size passed. Two runs were invalid**, each through a defect of the lab, of which one is open. No run was
+repeated on the same source. The [third](#the-third-round), the [second](#the-second-round) and the
+[first](#the-first-round) round follow this one, and earlier runs are in [fault-runs.md](fault-runs.md).
+
+## Under faults: 79 of 81 passed, and two were invalid
+
+Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, the third round's 20 named scenarios, and
+`drain-mixed.toml`. Each run was alone on a virtual machine of 8 cores. No run's mean steal time was over 10%.
+
+| | Seeds, `1c8e54e` | Named scenarios, `1c8e54e` | `drain-mixed`, `1c8e54e` | Seeds, `af9df5b` |
+|---|---|---|---|---|
+| Passed; failed; invalid | 29; 0; **1** (seed 17, F13) | 20; 0; 0 | 0; 0; **1** (F14) | 30; 0; 0 |
+| API requests | 185,012 | 116,195 | 2,736 | 178,055 |
+| Pings; those lost, all within a fault's recovery bound | 4,669,550; 30,694 | 1,148,213; 15,726 | 113,874; 0 | 4,418,122; 32,166 |
+| Longest handoff pause | 74 ms | 20 ms | 8 ms | 28 ms |
+| Longest migration pause | 97 ms | 105 ms | 162 ms | 114 ms |
+| Longest write outage | 12.1 s | 43.3 s, with two control nodes off for 40 s | None | 12.6 s |
+| Longest leader takeover | 3.5 s | 3.2 s | None | 3.5 s |
+| Required probes that were missing, in handoffs and network nodes' maintenance | 0 of 7,974 | 16 of 5,496 | 6 | 1 of 7,961 |
+
+The second round's separate script, which uses none of the checks, read all 81 histories. The counts are those of the
+80 without `drain-mixed`.
+
+| Promise | Evidence | Mismatches |
+|---|---|---|
+| G1, G6 | The nonces, counters and connections of 4,990 guests | 0 |
+| G2 | 89,109 page reads, and 6,467 checks of all pages | 0 |
+| G3 | 411,444 block reads, after 177,926 acknowledged writes | 0 |
+| G8 | 811,657 probes of a denied port | 0 |
+| A2, A3 | 65,988 updates; 514,351 returned records, each against every earlier reply | 0 |
+
+The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
+`machines.toml`, `handoff.toml`, QEMU, OpenStack, the upgrades that reboot 400 hosts, and the named scenarios on `af9df5b`.
+
+## At Morrow's size: two of two passed
+
+`hitless lab run scenarios/morrow.toml` ran twice in a row on `af9df5b`, alone on the 32-vCPU machine.
+`python -m benchmarks.cpu_stalls --limit-ms 120` ran beside each.
+
+| Run | 1 | 2 |
+|---|---|---|
+| Result | Pass | Pass |
+| Makespan, s | 39.4 | 43.3 |
+| Handoff pause p50, p99, max, ms | 5.0, 18.7, 35.8 | 5.7, 21.7, 60.0 |
+| Host in maintenance p50, p99, max, ms | 65, 170, 823 | 76, 176, 305 |
+| Pings; lost | 1,046,888; 0 | 1,110,759; 0 |
+| Requests; refused | 30,585; 0 | 32,678; 0 |
+| API p99; before the upgrade, ms | 46; 17 | 58; 14 |
+| Guests in a handoff; those that lacked clock samples; disk reads | 9,002; 18; 1 | 9,001; 6; 0 |
+| CPUs busy, idle, stolen | 25.0, 6.9, 0.1 | 24.9, 6.7, 0.4 |
+| Stalls of a CPU | 0 | One of 314 ms, while the lab stopped |
+
+The separate script found no mismatch in 18,061 guests, 277,104 block reads, 126,135 page reads and 163,431 returned
+records. Each run ended with all 1,615 services on release 2. One ping in each took over 200 ms (214 and 256 ms), 2 s
+after the upgrade had ended, during the final checks of every guest's memory and disk.
+
+No CPU stalled during either upgrade, and little time was stolen. So these runs do not show that the third round's failures, which came with
+stalls and stolen time, cannot recur.
+
+## The new promises
+
+These runs were on `1c8e54e`, on 8 cores. All but `crash` and `smoke` used scenarios written for this review. Every `lab run` passed,
+and the separate script found no mismatch in its history.
+
+| The documents now promise | Test from outside | Result |
+|---|---|---|
+| A killed hypervisor loses no packet, unless the guest is moving | 30 guests on 3 hosts, a ping to each every 5 ms, and 90 kills in each run. Seeds 901 to 903 | **0 of 3,798,810 pings lost in 270 kills.** The longest took 463 ms |
+| | The same on `f3e38d8`, seeds 901 and 902, to show that the test detects the loss | 4 of 2,527,468 lost in 180 kills, each sent within 0.2 ms of a kill |
+| Nor does a killed successor | The new hypervisor was killed 0 to 40 ms after each of 16 switches began. Seeds 901 and 902 | 0 of 23,034 lost in 32 kills, 11 of them while the predecessor still ran. The longest took 164 ms. So few pings are weak evidence |
+| A hung primary fails over as quickly as a lost one | PostgreSQL was stopped three times for 30 s, at 500 requests/s. Seed 901 | The primary's own detector revoked each lease. The longest write outage was 10.8 s, and none of 80,200 requests broke A1 |
+| A prepared standby takes over within 5 s | `crash`, seeds 901 and 902 | At most 1.6 s, but no standby took over (F15). In the 80 runs above, 11 had a takeover of at least 2.5 s, as after a lease's expiry, and the longest took 3.5 s |
+| A network node audits within 15 s, though no longer after each change | `smoke` without load. Both network nodes' guest routes were deleted four times, and their inbound maps flushed four times | Pings stopped each time. Both nodes were repaired after 8.0 to 13.0 s, and pings passed again |
+
+Not tested: duplicates of a packet, which the lab does not count; packets of QEMU guests; a starved primary, which
+must keep its lease; a takeover on a saturated machine; the CLI's total of 300 s; the migrations' CPU budget, and QEMU's nice value.
+
+## Review of the changes
+
+The changes to the product were read for a wrong result, a lost write, a hang and a leak, and none was found.
+
+- **F13. A fault's injection could delay the fast probes.** In seed 17 they began 177 ms after a host's maintenance was
+  announced, when the migration of its 4 MiB guest had ended. Meanwhile the lab searched `/proc` for the database's connections,
+  in the event loop that also starts the probes. Other pings and the API load were on time; no trace was taken.
+  Since `af9df5b` that search is in a thread, but the search for a fault's process is not. A seed does not fix the timing, so
+  seed 17's later pass is weak evidence.
+- **F14, open. The network sample can include guests that are too new for a peer's pings.** In `drain-mixed`, 3 of the 100 were under 3 s old and got
+  no prober, while the checker expected 100, since the cloud had that many older guests. It needs over 100 guests, and
+  can only make a run invalid.
+- **F15, open. With idle CPUs, `crash` does not test a standby.** In all 20 takeovers of seeds 901 and 902, the killed server restarted and took
+  its own lease back. `leader-stopped` and the seeds' faults do make a standby take over.
+- **F16, open. The checker does not enforce the promise of no lost packet.** It still excuses a host's pings for 5 s after its hypervisor is
+  killed, so the two runs of `f3e38d8` passed. The tests in `tests/hypervisor` do enforce it.
+- `GuestRecord` has a new required field under the same version, so an earlier build's hypervisor cannot hand off to
+  this one. The changelog says to deploy again.
+
+No test, probe or check became less strict. The scenarios and the checker's rules and limits did not change.
+
+| Change | Finding |
+|---|---|
+| The tests of a hypervisor's and a successor's death | Stricter: they allow no loss, and no longer pause the pings or the forwarder. New ones kill after each of an echo's four system calls |
+| A guest's first fast ping is sent at once | As strict: one more real ping |
+| The search for connections to reset is in a thread | As strict: the same connections are reset |
+| The tests of the election, the client and the failure detector | As strict. Their assertions follow the new interfaces, and the others are new |
+| The test that a starved postmaster is not hung | Its samples are scripted. Real starvation was only [tried by the change's author](failover.md#a-hung-primary) |
+| A network node's audit | A weaker product promise, and documented: a damaged route can now remain for 15 s, where any change used to cause an audit within 3 s |
+
+## The third round
+
 A model that had written none of the code reviewed the changes since `bd9681b`, and ran the promise check on
-`c364365`, the final source. The promises are those of [guarantees.md](../docs/guarantees.md), and the
+`c364365`, that round's final source. The promises are those of [guarantees.md](../docs/guarantees.md), and the
 eight-hour window (S2). No run had a wrong result or a lost write. **Time limits were broken in 1 of the 50
 runs under faults, and in 3 of the 6 runs at Morrow's size.** No failed run was repeated. The
 [second](#the-second-round) and the [first](#the-first-round) round follow this one, and earlier runs are in
 [fault-runs.md](fault-runs.md).
 
-## Under faults: `crash` failed O1
+### Under faults: `crash` failed O1
 
 Seeds 1 to 30 of `chaos-small.toml`, which is `make chaos`, and the second round's 20 named scenarios. Each ran
 once, alone on a virtual machine of 8 cores. No run's mean steal time was over 9%.
@@ -44,7 +155,7 @@ The second round's separate script, which uses none of the checks, read all 50 h
 The V and O promises and the time limits under faults rest on the checker alone. Not run: `chaos.toml`,
 `machines.toml`, `handoff.toml`, QEMU, OpenStack, and the upgrades that reboot 400 hosts.
 
-## At Morrow's size: three of six passed
+### At Morrow's size: three of six passed
 
 `hitless lab run scenarios/morrow.toml` ran six times in a row on a separate machine of 32 vCPUs. The odd runs
 were on `5405b9f`, which has the same source. `python -m benchmarks.cpu_stalls --limit-ms 120` ran beside each.
@@ -80,7 +191,7 @@ So G4 still does not hold reliably with 400 hosts on one machine. A shortened fo
 mismatch in the six runs' 54,186 guests, 871,600 block reads, 409,235 page reads and 528,683 returned records. Each run
 ended with all 1,615 services on release 2.
 
-## Review of the changes
+### Review of the changes
 
 The changes can touch G4 and G5 (the hypervisor's threads and its launcher), G2 and G7 (the throttled scan of dirty
 pages), A2 (deletes), O1 (the operator's client, and SIGINT in the node agent), and the evidence for G1, V3 and S1 (the
