@@ -35,14 +35,12 @@ async def write_periodically(connection):
 
 
 @contextlib.contextmanager
-def occupy_cores(process_count, cpus=None):
+def occupy_cores(process_count):
     """Run busy loops, each in its own session as a guest is."""
     program = f"import time\nend = time.time() + {MAX_DURATION_S}\nwhile time.time() < end: pass"
     command = ["/usr/bin/python3", "-S", "-c", program]
     processes = [subprocess.Popen(command, start_new_session=True) for _ in range(process_count)]
     try:
-        for process in processes if cpus else ():
-            os.sched_setaffinity(process.pid, cpus)
         yield
     finally:
         for process in processes:

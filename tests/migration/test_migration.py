@@ -1,8 +1,6 @@
 """Migrations between two real hypervisors, observed by the guest's clients."""
 
 import asyncio
-import contextlib
-import os
 import socket
 import subprocess
 import time
@@ -51,22 +49,6 @@ async def test_large_guest_migrates_over_several_streams(guest_path):
         spec = await cluster.start_guest(200, Workload(0, 30, 0.2))
         async with Load(spec.address):
             assert (await cluster.migrate(spec)).status == "switched"
-
-
-async def test_every_thread_is_real_time_during_a_migration(cluster):
-    spec = await cluster.start_guest(32)
-    await connect(spec.address)
-    pids = [await host.get_hypervisor_pid() for host in cluster.hosts]
-    priorities = {pid: set() for pid in pids}
-    migration = asyncio.create_task(cluster.migrate(spec))
-    while not migration.done():
-        for pid in pids:
-            for thread_id in os.listdir(f"/proc/{pid}/task"):
-                with contextlib.suppress(ProcessLookupError):
-                    priorities[pid].add(os.sched_getparam(int(thread_id)).sched_priority)
-        await asyncio.sleep(0.001)
-    assert migration.result().status == "switched"
-    assert list(priorities.values()) == [{1, 2, 3}] * 2
 
 
 async def test_concurrent_migrations_with_many_connections(cluster):

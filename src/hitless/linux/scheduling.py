@@ -5,6 +5,7 @@ import ctypes
 import os
 import struct
 import subprocess
+import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, Literal
 
@@ -34,15 +35,17 @@ def set_real_time_priority(thread_id: int, priority: int) -> None:
     os.sched_setscheduler(thread_id, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
 
 
-@contextlib.contextmanager
-def pass_priority_to_children() -> Iterator[None]:
-    """Let the threads and processes that the caller starts in the block inherit its policy."""
-    policy, parameter = os.sched_getscheduler(0), os.sched_getparam(0)
-    os.sched_setscheduler(0, policy & ~os.SCHED_RESET_ON_FORK, parameter)
-    try:
-        yield
-    finally:
-        os.sched_setscheduler(0, policy, parameter)
+def iterate_throttled_chunks(start: int, end: int, chunk_size: int) -> Iterator[tuple[int, int]]:
+    """Yield the start and end of each chunk.
+
+    After each chunk a real-time thread sleeps for as long as it ran, so it takes half of a CPU.
+    """
+    is_real_time = os.sched_getparam(0).sched_priority > 0
+    for chunk_start in range(start, end, chunk_size):
+        started_cpu_s = time.thread_time()
+        yield chunk_start, min(chunk_start + chunk_size, end)
+        if is_real_time:
+            time.sleep(time.thread_time() - started_cpu_s)
 
 
 def start_normal_process(command: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
@@ -51,10 +54,14 @@ def start_normal_process(command: Sequence[str], **options: Any) -> subprocess.P
     Popen holds the GIL until the child's exec, so the child has the caller's priority until then.
     It must lower that by itself: on the same CPU, the caller could not preempt it.
     """
+    policy, parameter = os.sched_getscheduler(0), os.sched_getparam(0)
     # The child inherits this value, which has no effect on a real-time caller.
     os.setpriority(os.PRIO_PROCESS, 0, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
-    with pass_priority_to_children():
+    os.sched_setscheduler(0, policy & ~os.SCHED_RESET_ON_FORK, parameter)
+    try:
         return subprocess.Popen(["chrt", "--other", "0", *command], **options)
+    finally:
+        os.sched_setscheduler(0, policy, parameter)
 
 
 def can_boost() -> bool:

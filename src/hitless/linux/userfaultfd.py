@@ -5,7 +5,7 @@ import fcntl
 import os
 import struct
 
-from hitless.linux.throttling import iterate_throttled_chunks
+from hitless.linux.scheduling import iterate_throttled_chunks
 
 PAGE_SIZE = 4096
 

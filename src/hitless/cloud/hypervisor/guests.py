@@ -31,7 +31,7 @@ from hitless.cloud.hypervisor.state import GuestRecord, GuestState
 from hitless.cloud.messages import GuestSpec
 from hitless.linux import libc, tun
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.throttling import iterate_throttled_chunks
+from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet

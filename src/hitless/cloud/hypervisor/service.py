@@ -23,7 +23,7 @@ from hitless.cloud.hypervisor.messages import (
     StartGuest,
     WatchGuests,
 )
-from hitless.cloud.hypervisor.priority import EVENT_LOOP_PRIORITY, MigrationExecutor, raise_priority
+from hitless.cloud.hypervisor.priority import EVENT_LOOP_PRIORITY, raise_priority
 from hitless.cloud.hypervisor.runtime import GuestRuntime, RuntimeContext
 from hitless.cloud.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless.cloud.service import LISTENER_KEY, AgentBase, adopt_listener
@@ -70,7 +70,6 @@ class HypervisorService(AgentBase):
                 detail = f"hypervisor.cpus={list(cpus)}: {error.strerror}"
                 raise ConfigurationError(f"{self.context.config_path}: {detail}") from None
         raise_priority(0, EVENT_LOOP_PRIORITY)
-        asyncio.get_running_loop().set_default_executor(MigrationExecutor())
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)

@@ -5,17 +5,14 @@ the machine's own host must supply the page (journal/migration.md).
 """
 
 import mmap
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from hitless.cloud.hypervisor.priority import MigrationExecutor
 from hitless.linux import libc
-from hitless.linux.throttling import iterate_throttled_chunks
 
 _MAX_CHUNK_BYTES = 8 << 20  # With 2 MiB, the copy was 20% slower.
 _MIN_CHUNK_COUNT = 8  # The stream waits for the first chunk, so a small guest has smaller ones.
 _LOOKAHEAD_CHUNK_COUNT = 8
 _THREAD_COUNT = 3
-_ADVICE_BYTES = 1 << 20  # Of one system call.
 
 
 class MemoryAllocator:
@@ -25,7 +22,7 @@ class MemoryAllocator:
         """`memory` is a memfd of a whole number of MiB."""
         self._mapping = mmap.mmap(memory, 0)
         self._chunk_size = min(len(self._mapping) // _MIN_CHUNK_COUNT, _MAX_CHUNK_BYTES)
-        self._executor = MigrationExecutor(_THREAD_COUNT)
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "migration-memory")
         self._allocations: dict[int, Future[None]] = {}  # By chunk index.
 
     def map_range(self, offset: int, size: int) -> memoryview:
@@ -57,6 +54,5 @@ class MemoryAllocator:
 
     def _advise_chunk(self, index: int, advice: int) -> None:
         offset = index * self._chunk_size
-        chunk_end = min(offset + self._chunk_size, len(self._mapping))
-        for start, end in iterate_throttled_chunks(offset, chunk_end, _ADVICE_BYTES):
-            libc.madvise(self._mapping, start, end - start, advice)
+        size = min(self._chunk_size, len(self._mapping) - offset)
+        libc.madvise(self._mapping, offset, size, advice)

@@ -14,7 +14,6 @@ from hitless.linux import libc, packets, tcp_diag, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.packets import Address
 from hitless.linux.tcp_repair import TcpState
-from hitless.linux.throttling import throttle_thread
 from hitless.protocol.guest import (
     MAX_INSTALL_COUNT,
     USERFAULT_DESCRIPTOR,
@@ -81,7 +80,6 @@ def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
         protocol = get_protocol(descriptor, connection)
         states.append(read_socket(descriptor, protocol, connection))
         open_count += protocol == "tcp" and tcp_repair.get_state(connection) is not TcpState.CLOSE
-        throttle_thread()
     # The guest may have closed one since they were listed, which takes too long to repeat here.
     kernel_count = tcp_diag.count_sockets(guest.pid)
     if kernel_count != open_count:
@@ -102,16 +100,16 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
-            connections = []
-            for state in states:
-                socket_type = _TYPES[state.protocol] | socket.SOCK_NONBLOCK
-                connections.append(stack.enter_context(socket.socket(type=socket_type)))
-                throttle_thread()
+            connections = [
+                stack.enter_context(
+                    socket.socket(type=_TYPES[state.protocol] | socket.SOCK_NONBLOCK)
+                )
+                for state in states
+            ]
         # Listeners come first: only a socket in repair mode may share a port unconditionally.
         pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
         for state, connection in pairs:
             restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
-            throttle_thread()
         # The others are closed at the end of this block, and then deliver their data as orphans.
         descriptors = [
             (state.descriptor, connection.fileno())

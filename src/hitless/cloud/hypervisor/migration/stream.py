@@ -10,12 +10,11 @@ import socket
 import ssl
 import struct
 from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from hitless.cloud.hypervisor.migration.messages import STREAM_MESSAGES, Accepted, Refused
-from hitless.cloud.hypervisor.priority import MigrationExecutor
 from hitless.compat.codec import Codec
-from hitless.linux.throttling import throttle_thread
 from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 
@@ -56,7 +55,7 @@ class Stream:
         self._socket.settimeout(HANDSHAKE_TIMEOUT_S)
         self._socket.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
         self._tls: ssl.SSLSocket | None = None
-        self._executor = MigrationExecutor(1)
+        self._executor = ThreadPoolExecutor(1, "migration")
 
     async def run(self, function: Callable[[], T]) -> T:
         """Call `function` in the thread. Cancellation breaks the connection and waits for it."""
@@ -79,10 +78,7 @@ class Stream:
         self._tls.settimeout(STALL_TIMEOUT_S)
 
     def accept(self, context: ssl.SSLContext) -> Identity:
-        try:
-            self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
-        finally:
-            throttle_thread()  # Also after a failure: any peer can cause a handshake.
+        self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
         return get_identity(self._tls)
 
     def disable_timeout(self) -> None:
@@ -119,7 +115,6 @@ class Stream:
 
     def send_bytes(self, content: bytes | memoryview) -> None:
         self._get_tls().sendall(content)
-        throttle_thread()
 
     def receive(self, max_size: int = MAX_MESSAGE_BYTES) -> object:
         kind, version, size = _HEADER.unpack(self._receive_bytes(_HEADER.size))
@@ -136,7 +131,6 @@ class Stream:
             if not size:
                 raise ConnectionError("the other hypervisor closed the connection")
             buffer = buffer[size:]
-        throttle_thread()
 
     def call(self, request: object) -> None:
         self.send(request)
