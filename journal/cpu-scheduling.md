@@ -184,6 +184,43 @@ are a part of the API's p99. [Small transactions ended them](flow-generations.md
 On B, the [closing check](closing-check.md) then caught the other kind twice: at least 13 CPUs stalled together for about 200 ms, with almost no stolen time, and
 G4 failed. That looks like a wait for one spinlock or one inter-processor interrupt. A had no such stall in 25 minutes of runs. **Next:** sample the stalled CPUs' kernel stacks on B.
 
+## The runs of `c364365`, and of its successors
+
+| Machine and option | CPUs stolen | Makespan, s | Longest handoff pause, ms | API p99 (before), ms | Result |
+|---|---|---|---|---|---|
+| `c364365`: B | 0.1, 0.1, 0.2 | 30.3, 34.2, 34.9 | 24, 31, 22 | 38 (12), 36 (20), 40 (19) | Pass |
+| A, with a rollback of 36.3 s | 0.3 | 38.0, 48.9 | 62 | 81 (42) | Pass |
+| A, then Ansible in 1,299 s | 2.3 | 95.0 | 188 | 169 (80) | Pass |
+| B | 0.1, 0.2 | 32.9, 35.8 | 120, 642 | 347 (32), 350 (12) | Fail: G4, as many CPUs stalled |
+| A, power loss | 1.8 | 75.1 | 229 | 153 (63) | Fail: G4 |
+| B | 3.9 | 111.1 | 1,904 | 3,680 (159) | Fail: G4, A1, and 6,206 pings lost |
+| A, 2,000 requests/s | 2.6 | 134.4 | 412 | 60,956 (529) | Fail: G4, G8, A1 |
+| `f3e38d8`, the same source: A, with a rollback of 65.1 s | 0.9 | 61.0, 64.2 | 62 | 113 (118) | Invalid: gaps in one host's fast pings |
+| `dc36394`: A, power loss | 0.8 | 54.9 | 63 | 68 (20) | Pass; the members were back in 1.3 s |
+
+Two series on B alternated `f3e38d8` with later commits. Only the second ran `benchmarks.cpu_stalls`.
+
+| Commit | CPUs stolen | Makespan, s | Maintenance p50, p99, ms | API p99 (before), ms | Result |
+|---|---|---|---|---|---|
+| `f3e38d8` | 0.2 | 40.0 | 53, 602 | 38 (19) | Pass |
+| `f9ccffa`, the network nodes' changes alone | 0.1 | 38.6 | 56, 628 | 936 (10) | Fail: G4, 470 ms. Cause unknown |
+| `f3e38d8` | | | | | Timed out; its vCPUs waited 3,132 s |
+| `f9ccffa` | | | | | The load's worker ended, perhaps beside the remains of that run |
+| `f3e38d8` | 2.2 | 75.4 | 130, 653 | 105 (31) | Pass |
+| `f9ccffa` | 3.1 | 78.6 | 137, 740 | 128 (23) | Pass |
+| | | | | | |
+| `f3e38d8` | 0.9 | 63.4 | 75, 681 | 4,471 (52) | Fail: A1, and 9,330 pings lost. About 20 CPUs stalled together, for up to 1.4 s |
+| `1c8e54e` | 0.0 | 29.9 | 53, 123 | 30 (17) | Pass |
+| `f3e38d8` | 0.1 | 32.3 | 54, 253 | 89 (20) | Fail: G4. Over 20 CPUs stalled together twice, for 0.13 s |
+| `1c8e54e` | 3.2 | 69.7 | 127, 402 | 156 (125) | Fail: G4 |
+| `f3e38d8` | 0.0 | 31.6 | 58, 190 | 37 (12) | Pass |
+| `1c8e54e` | 1.6 | 42.3 | 78, 259 | 69 (18) | Pass |
+| `f3e38d8` | 1.3 | 42.0 | 78, 233 | 74 (16) | Pass |
+| `1c8e54e` | 0.1 | 30.6 | 59, 108 | 26 (16) | Pass |
+
+**No gain in the makespan is established**: the medians are 37.2 and 36.5 s. In the two runs of each with at most 0.1 CPUs stolen, chosen afterwards, it was 2 s shorter and the
+maintenance's p99 halved. No run of `1c8e54e` had a stall of many CPUs, but nothing in it is known to prevent one, and the failure of `f9ccffa` looks like one.
+
 ## The guests' time slice
 
 A guest that wakes up should not queue behind a burst of agents, which have 0.3 ms in the lab. Its gain is **not

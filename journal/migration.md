@@ -69,6 +69,25 @@ before its guest's first fast ping, so the checker counted the gap before it. Wh
 In the history that was kept, the host's maintenance began 9 ms before the destination's process, whose start time the kernel rounds down to 10 ms, and the first
 fast ping waited for its phase. It is now sent at once. The checker is unchanged.
 
+### Real-time threads broke a whole drain
+
+That design had passed its tests, the chaos seeds and every named scenario, all on 8 cores. Nobody had run `scenarios/drain.toml`, with 40 hosts of which
+four drain at once, for many commits. On 32 cores, two thirds of them idle, in this order:
+
+| Source | CPUs stolen | Migration pause p50, p99, max, ms | Pings lost | Result |
+|---|---|---|---|---|
+| `af9df5b`, real-time threads | 1.1 | 46, 1,366, 1,729 | 15,688 | G4, G5, G7, and two G8 findings that were not examined |
+| That, with the normal priority | 0.3 | 15, 199, 269 | 0 | G4 |
+| `f3e38d8`, before any of this | 0.6 | 19, 448, 643 | 0 | G4, and over G7's limit |
+| `71312c3`, the revert | 0.2 | 15, 257, 377 | 0 | G4, at 398 ms |
+| `29f6a51`: the forwarder keeps the GIL for a burst | 4.7 | 50, 334, 688 | 0 | G4, and over G7's limit |
+
+So the real-time threads were **reverted**, on one run each; `d089627` has them, with `benchmarks/migration_neighbour.py`. The older failure was new to us: the manual's figures
+for this scenario (p99 63 ms, no violation) came from a much earlier commit. Which commit ended that is not known.
+
+In the run of the revert, a sampler at a high priority read the hypervisors' thread states every 20 ms. No forwarder or event loop waited for over 60 ms without running, and no CPU stalled for over 91 ms. The round trips
+of a host's guests rise and fall together, as a queue's do. The hypothesis is that the forwarder, which regains the GIL twice for each packet, falls behind while the migrations' threads compete for it.
+
 ## Throughput on an unshaped link
 
 MiB/s, each beside plain TLS from a Python sender to a Python receiver that discards the data.

@@ -218,3 +218,8 @@ The waits with a nice value were all of the QEMU that tries KVM while the lab bo
 Nice -15 was kept, as it leaves a guest on the same CPU a quarter of it. The pauses drift too much to show a gain or a loss: in the two alternated pairs
 `SCHED_RR` was ahead by 19 and 34 ms at the median, and the next run with nice -15 was the best of all. All runs passed but the second
 with nice -15, which broke O4: with hosts of 1,024 MiB a drain paused for capacity. The alternated runs had 2,048 MiB.
+
+With nice -15, `qemu.toml` then ran five times on 32 cores. On `4203fac` one run passed, with handoff pauses of 67 ms at the median and 106 at most. The other was `invalid` (70 and 114 ms): 5 of 42 handoffs lacked
+100 Hz pings from another guest, as the probing guests sent only 2 to 7 in about 0.1 s; three of them were on the host in maintenance. The three runs of `af9df5b` are in [the manual](../docs/qemu.md#measured-pauses).
+
+The five consecutive runs of `8218c37`, with the real-time boost, had migration pauses of 121 to 166 ms at the median and 284 ms at most.
