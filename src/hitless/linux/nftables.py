@@ -1,9 +1,11 @@
 """nftables through libnftables. A small transaction takes 0.2 ms; running `nft` takes 24 ms."""
 
+import contextlib
 import ctypes
+import os
 import socket
+import stat
 import struct
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -29,8 +31,14 @@ class NftablesError(OSError):
     pass
 
 
-def _list_sockets() -> set[int]:
-    return {int(path.name) for path in list(Path("/proc/self/fd").iterdir()) if path.is_socket()}
+def _list_sockets() -> dict[int, int]:
+    """Return a descriptor for each of this process's sockets, by inode."""
+    descriptors = {}
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # The listing's own descriptor is closed by now.
+            if stat.S_ISSOCK((status := os.fstat(descriptor)).st_mode):
+                descriptors[status.st_ino] = descriptor
+    return descriptors
 
 
 class Nftables:
@@ -46,7 +54,8 @@ class Nftables:
         library.nft_ctx_buffer_output(self._context)
         library.nft_ctx_buffer_error(self._context)
         self._netlink = Netlink(_NETLINK_NETFILTER)
-        self.socket_descriptors = _list_sockets() - earlier_sockets
+        sockets = _list_sockets()
+        self.socket_descriptors = [sockets[inode] for inode in sockets.keys() - earlier_sockets]
 
     def close(self) -> None:
         self._library.nft_ctx_free(self._context)
