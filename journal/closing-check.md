@@ -1,11 +1,49 @@
 # Closing check
 
 A model that had written none of the code reviewed the changes since `f3e38d8`, and ran the promise check on
-`1c8e54e` and on `af9df5b`, the final source, which changes only one of the lab's faults. The promises are those of
-[guarantees.md](../docs/guarantees.md), and the eight-hour window (S2). **No run violated a promise, and both runs at
-Morrow's size passed. Two runs were invalid**, each through a defect of the lab, of which one is open. No run was
+`1c8e54e` and on `af9df5b`, which changes only one of the lab's faults. The promises are those of
+[guarantees.md](../docs/guarantees.md), and the eight-hour window (S2). **None of those runs violated a promise, and both runs at
+Morrow's size passed. Two runs were invalid**, each through a defect of the lab, of which one is open.
+
+Neither commit is the final source. `scenarios/drain.toml`, which this check did not run,
+[then failed](migration.md#real-time-threads-broke-a-whole-drain), and `71312c3` reverted the real-time migration threads.
+[After the revert](#after-the-revert-61-of-62-passed-and-one-failed-a1), **31 of 31 runs passed on `71312c3`, and one of 31 failed A1 on `29f6a51`**, a
+trial on top of it. The later `3d55e10`, which changes how libnftables' socket is found, was read but not run. No run was
 repeated on the same source. The [third](#the-third-round), the [second](#the-second-round) and the
 [first](#the-first-round) round follow this one, and earlier runs are in [fault-runs.md](fault-runs.md).
+
+## After the revert: 61 of 62 passed, and one failed A1
+
+Seeds 1 to 30 of `chaos-small.toml`, and `reboot-all.toml`, ran once on each commit, each alone on a virtual machine of 8 cores.
+`29f6a51` adds `_forward_burst`, which keeps the GIL. No run's mean steal time was over 10%. The two commits ran
+on different machines, so the pauses do not compare them.
+
+| | `71312c3` | `29f6a51` |
+|---|---|---|
+| Passed; failed; invalid | 31; 0; 0 | 30; **1** (seed 9, F17); 0 |
+| API requests | 183,900 | 183,693 |
+| Pings; those lost, all within a fault's recovery bound | 4,570,802; 29,887 | 4,688,361; 27,763 |
+| Longest handoff pause; migration pause | 57 ms; 78 ms | 21 ms; 104 ms |
+| Longest write outage; leader takeover | 12.4 s; 3.7 s | 11.4 s; 3.5 s |
+| Required probes that were missing | 0 of 8,127 | 0 of 8,095 |
+| The separate script: guests; block reads; returned records | 2,143; 174,296; 193,968 | 2,142; 174,237; 192,688 |
+| Its mismatches | 0 | 0 |
+
+Not run on either commit: the other named scenarios and `morrow.toml`. These runs do not contradict `drain.toml`'s failure of G4:
+the same seeds and `reboot-all` also passed with the real-time threads.
+
+- **F17, open. On saturated CPUs, the restart of a killed primary can exceed A1's 5 s.** In seed 9 no write succeeded for 5.02 s after
+  the postmaster's SIGKILL. Patroni noticed after 0.7 s, and took 2.0 s more to start the process. PostgreSQL logged its first line 1.0 s later
+  and recovered in 0.7 s, and the first write succeeded after another 0.6 s. Meanwhile 2 to 6% of the CPU was idle, 2 to 4% was stolen, and 30 to 52 tasks
+  were runnable. Clients that searched for the primary added load, with 170 rejected write probes on one standby; their share was not measured.
+  The forwarder is not on this path, so `71312c3` is presumably as exposed. The 11 other runs that killed PostgreSQL had outages of 1.9 to 3.3 s.
+- **The revert is complete.** Only QEMU's separate change distinguishes its files from those before `d089627`. The three deleted tests covered only
+  the removed code. No remaining test, scenario or check changed in either commit.
+- **`_forward_burst` neither lost nor duplicated a packet.** It keeps the order of the read, the write and the slot's single store. A forwarder with 20 backlogged
+  paths between real TUNs was killed 1,000 times, and `recover_packet` ran after each kill. At least 920 kills were within a burst, 448 of them after a read and 469 after
+  an unrecorded write. All 2,560,000 packets arrived once and in order. As controls, 200 kills without the recovery lost 94 packets, and 200 that ignored the write count duplicated 118.
+- No test in the repository kills the hypervisor within `_forward_burst`: the tests' hooks wrap `os.readv` and `os.write`, which it does not call.
+  A failed write drops its packet as before, but is no longer logged.
 
 ## Under faults: 79 of 81 passed, and two were invalid
 
