@@ -76,7 +76,7 @@ four drain at once, for many commits. On 32 cores, two thirds of them idle, in t
 
 | Source | CPUs stolen | Migration pause p50, p99, max, ms | Pings lost | Result |
 |---|---|---|---|---|
-| `af9df5b`, real-time threads | 1.1 | 46, 1,366, 1,729 | 15,688 | G4, G5, G7, and two G8 findings that were not examined |
+| `af9df5b`, real-time threads | 1.1 | 46, 1,366, 1,729 | 15,688 | G4, G5, G7 and G8: two newly permitted ports missed a probe's 1 s while those guests' pings took 0.7 to 2 s |
 | That, with the normal priority | 0.3 | 15, 199, 269 | 0 | G4 |
 | `f3e38d8`, before any of this | 0.6 | 19, 448, 643 | 0 | G4, and over G7's limit |
 | `71312c3`, the revert | 0.2 | 15, 257, 377 | 0 | G4, at 398 ms |
