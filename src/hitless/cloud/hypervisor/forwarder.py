@@ -9,6 +9,7 @@ accesses, so at least one of the two threads sees the other's write.
 """
 
 import contextlib
+import ctypes
 import errno
 import logging
 import os
@@ -19,12 +20,31 @@ from collections.abc import Iterator
 from hitless.cloud.hypervisor.packet_memory import WRITE_COUNT_MASK, PacketSlot
 from hitless.cloud.hypervisor.priority import FORWARDER_PRIORITY, raise_priority
 
-_MAX_EVENTS = 32  # A poll that returns this many indicates a backlog.
+_MAX_EVENTS = 32
+_MIN_BACKLOG_EVENTS = 16
 _MAX_BURST_LENGTH = 64
+_libc_with_gil = ctypes.PyDLL(None)
 _log = logging.getLogger(__name__)
 
 # The destination, and a slot's buffer (also as the argument of `readv`), state and write count.
 _Path = tuple[int, memoryview, tuple[memoryview], memoryview, memoryview]
+
+
+def _forward_burst(
+    source: int, destination: int, buffer: memoryview, state: memoryview, write_count: memoryview
+) -> None:
+    """Keeps the GIL: beside a migration's threads, regaining it costs more than a packet.
+
+    Neither descriptor blocks. A lasting error recurs after the next poll, and is handled there.
+    """
+    read, write = _libc_with_gil.read, _libc_with_gil.write
+    pointer = ctypes.byref(ctypes.c_char.from_buffer(buffer))
+    for _ in range(_MAX_BURST_LENGTH - 1):
+        size = read(source, pointer, ctypes.c_size_t(len(buffer)))
+        if size < 0 or write(destination, pointer, ctypes.c_size_t(size)) < 0:
+            state[0] &= WRITE_COUNT_MASK
+            return
+        state[0] = write_count[0] + 1
 
 
 class PacketForwarder:
@@ -104,7 +124,7 @@ class PacketForwarder:
         while not self._stop_count or self._wait_for_start():
             events = poll(None, _MAX_EVENTS)
             self._copying = True
-            is_backlogged = len(events) == _MAX_EVENTS
+            is_backlogged = len(events) >= _MIN_BACKLOG_EVENTS
             for source, mask in events:
                 if self._stop_count:
                     break
@@ -115,9 +135,7 @@ class PacketForwarder:
                     # A burst wakes its receiver once, and lets a busy path keep up with long
                     # rounds. Without a backlog, the second read would nearly always fail.
                     if is_backlogged:
-                        for _ in range(_MAX_BURST_LENGTH - 1):
-                            write(destination, buffer[: read(source, buffers)])
-                            state[0] = write_count[0] + 1
+                        _forward_burst(source, destination, buffer, state, write_count)
                 except KeyError:  # Removed after the poll.
                     pass
                 except BlockingIOError:
