@@ -88,6 +88,16 @@ for this scenario (p99 63 ms, no violation) came from a much earlier commit. Whi
 In the run of the revert, a sampler at a high priority read the hypervisors' thread states every 20 ms. No forwarder or event loop waited for over 60 ms without running, and no CPU stalled for over 91 ms. The round trips
 of a host's guests rise and fall together, as a queue's do. The hypothesis is that the forwarder, which regains the GIL twice for each packet, falls behind while the migrations' threads compete for it.
 
+`29f6a51` acts on that: from 16 ready devices on, instead of 32, it copies each burst through `ctypes.PyDLL`, which keeps the GIL. Its run above says nothing, given the stolen time. It was then
+alternated with the revert on a separate machine, where under 0.5 CPUs were stolen, and **kept**. The two parts were not timed apart.
+
+| Source | Result | Migration pause p99, ms | Maximum, ms | Makespan, s |
+|---|---|---|---|---|
+| `71312c3` | fail (G4, G7), pass, fail (G4) | 321, 69, 97 | 704, 124, 231 | 102, 102, 98 |
+| `29f6a51` | pass, pass, pass | 82, 86, 81 | 100, 118, 101 | 102, 103, 99 |
+
+Keeping the GIL for every packet was not tried: the event loop and the copies would then wait for each of the forwarder's rounds.
+
 ## Throughput on an unshaped link
 
 MiB/s, each beside plain TLS from a Python sender to a Python receiver that discards the data.

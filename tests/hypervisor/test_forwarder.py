@@ -137,6 +137,21 @@ async def test_backlog_of_many_paths_is_delivered_in_order(poller):
             assert [receiver.recv(16) for _ in expected] == expected
 
 
+async def test_bursts_record_each_write_and_leave_no_packet_to_recover(poller):
+    slots = [create_slot() for _ in range(20)]
+    with contextlib.ExitStack() as stack:
+        paths = [stack.enter_context(open_path(poller, slot)) for slot in slots]
+        for _, sender, _ in paths:
+            for _ in range(10):
+                sender.send(b"packet")
+        poller.start()
+        for _, _, receiver in paths:
+            assert [receiver.recv(16) for _ in range(10)] == [b"packet"] * 10
+        poller.stop()
+        assert [slot.write_count[0] for slot in slots] == [10] * len(slots)
+        assert not any(slot.has_unwritten_packet(10) for slot in slots)
+
+
 def test_unexpected_error_in_the_thread_ends_the_process():
     program = """
 import os, time
