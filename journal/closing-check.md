@@ -8,8 +8,16 @@ Morrow's size passed. Two runs were invalid**, each through a defect of the lab,
 Neither commit is the final source. `scenarios/drain.toml`, which this check did not run,
 [then failed](migration.md#real-time-threads-broke-a-whole-drain), and `71312c3` reverted the real-time migration threads.
 [After the revert](#after-the-revert-61-of-62-passed-and-one-failed-a1), **31 of 31 runs passed on `71312c3`, and one of 31 failed A1 on `29f6a51`**, a
-trial on top of it. The later `3d55e10`, which changes how libnftables' socket is found, was read but not run. No run was
-repeated on the same source. The [third](#the-third-round), the [second](#the-second-round) and the
+change on top of it that was adopted as `8c1a724`. The final source is that of `f9e24e1`, whose `src/` differs from `29f6a51`'s only by
+`3d55e10`, which changes how libnftables' socket is found.
+
+**The one run of `scenarios/morrow.toml` on `f9e24e1` failed G4**, alone on the 32-vCPU machine with 1.9 CPUs stolen: the checker found 109 pauses over 200 ms in the
+handoffs of 6 of the 400 hosts, and 73 reasons to call the run invalid (72 probe gaps, and 99 of 8,997 guests without fast pings, against a limit of 1%).
+The makespan was 70.6 s, the maintenance p50 104 ms, the handoff pause p50, p99 and max 8.4, 221 and 676 ms, and the API p99 120 ms against 14 ms before the upgrade;
+none of 1,636,294 pings was lost, none of 46,575 requests was refused, and the separate script found no mismatch in 9,047 guests, 194,889 block reads and 117,315 returned records.
+Steal time was 5 to 20% around those six handoffs, but one run cannot separate its effect from that of the changes since `af9df5b`, which passed twice with at most 0.4 CPUs stolen.
+
+No run was repeated on the same source. The [third](#the-third-round), the [second](#the-second-round) and the
 [first](#the-first-round) round follow this one, and earlier runs are in [fault-runs.md](fault-runs.md).
 
 ## After the revert: 61 of 62 passed, and one failed A1
