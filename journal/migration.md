@@ -88,7 +88,7 @@ for this scenario (p99 63 ms, no violation) came from a much earlier commit. Whi
 In the run of the revert, a sampler at a high priority read the hypervisors' thread states every 20 ms. No forwarder or event loop waited for over 60 ms without running, and no CPU stalled for over 91 ms. The round trips
 of a host's guests rise and fall together, as a queue's do. The hypothesis is that the forwarder, which regains the GIL twice for each packet, falls behind while the migrations' threads compete for it.
 
-`29f6a51` acts on that: from 16 ready devices on, instead of 32, it copies each burst through `ctypes.PyDLL`, which keeps the GIL. Its run above says nothing, given the stolen time. It was then
+`29f6a51`, which is `8c1a724` on the main branch, acts on that: from 16 ready devices on, instead of 32, it copies each burst through `ctypes.PyDLL`, which keeps the GIL. Its run above says nothing, given the stolen time. It was then
 alternated with the revert on a separate machine, where under 0.5 CPUs were stolen, and **kept**. The two parts were not timed apart.
 
 | Source | Result | Migration pause p99, ms | Maximum, ms | Makespan, s |
