@@ -96,6 +96,9 @@ alternated with the revert on a separate machine, where under 0.5 CPUs were stol
 | `71312c3` | fail (G4, G7), pass, fail (G4) | 321, 69, 97 | 704, 124, 231 | 102, 102, 98 |
 | `29f6a51` | pass, pass, pass | 82, 86, 81 | 100, 118, 101 | 102, 103, 99 |
 
+With it, `benchmarks.handoff_pause` had longest pauses of 4.4 ms for 25 guests, 58 ms for 200 and 9.4 ms beside busy loops, and lost no ping. `morrow.toml` failed G4 once, with 1.9 CPUs stolen,
+and then passed with none stolen and 25.4 CPUs busy, against 24.6 to 25.0 in earlier such runs. Its pings arrive in bursts of about 22, so it takes this path too; a cost there is **not excluded**.
+
 Keeping the GIL for every packet was not tried: the event loop and the copies would then wait for each of the forwarder's rounds.
 
 ## Throughput on an unshaped link
