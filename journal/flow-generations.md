@@ -73,8 +73,11 @@ a synced write beside the same load took 6 ms at p99.
 | Cause | Change | Gain by itself |
 |---|---|---|
 | One transaction of 18,000 elements. The kernel does not preempt it | 200 elements for each transaction, while nothing refers to the map | Longest commit 268 and 343 ms before, and 6 ms with 250 elements; the whole load 149 ms. In whole operations, 18 stalls of a CPU for 86 to 151 ms in three before, and none over 65 ms in one after |
-| Each create or delete made all six read their maps and routes back, 3 s later and together, for 85 ms each | Only after an activation or someone else's transaction, and every 12 to 15 s | Not timed by itself. The same holds for the next row |
+| Each create or delete made all six read their maps and routes back, 3 s later and together, for 85 ms each | Only while another generation remains or after someone else's transaction, and every 12 to 15 s | Not timed by itself. The same holds for the next row |
 | Each also rebuilt and compared all elements, in 7 to 11 ms | Only the changed guests' elements | |
+
+The first version audited after an activation instead of while another generation remains. A review found that an audit before the predecessor's exit then left
+its maps for up to 15 s; a test now reproduces that with an abandoned successor.
 
 Declaring the map's `size` avoids the rehashing, and took 90 to 139 ms in one transaction. It was not kept, as it is a hard limit. A dump of one
 map is not flagged as interrupted by commits to another, so the predecessor can still read its own during the load; a test holds that.
