@@ -1,0 +1,5 @@
+"""Flow layout 4."""
+
+from hitless.releases.v3 import flows as previous
+
+LAYOUT = previous.LAYOUT
