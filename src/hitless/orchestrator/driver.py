@@ -82,6 +82,20 @@ class Move(msgspec.Struct, frozen=True):
     destination: str
 
 
+class DestinationRefusal(msgspec.Struct, frozen=True):
+    """The cloud keeps a guest off `hosts` by a rule that `Host` and `Guest` do not express."""
+
+    guest_id: str
+    hosts: frozenset[str]
+    detail: str
+
+
+class ReservationRefusedError(Exception):
+    def __init__(self, *refusals: DestinationRefusal) -> None:
+        super().__init__("; ".join(f"{item.guest_id}: {item.detail}" for item in refusals))
+        self.refusals = refusals
+
+
 class Migration(msgspec.Struct, frozen=True):
     """In the last two states both hosts have cleaned up and the spare claim is released.
 
@@ -165,7 +179,8 @@ class Driver(Protocol):
         """Claim every destination, and cordon the host `cordon` for `owner`, or change nothing.
 
         Returns False if a placement rule refuses a move, if a guest is no longer on its source, or
-        if `cordon` would keep an incoming reservation.
+        if `cordon` would keep an incoming reservation. Raises ReservationRefusedError for any other
+        rule of the cloud, such as a limit of vCPUs or a zone.
         """
 
     async def start_migration(
