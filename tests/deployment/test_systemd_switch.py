@@ -1,5 +1,6 @@
 """The manifest's `systemd` switch method, with a node agent and a unit under a real systemd."""
 
+import asyncio
 import os
 from pathlib import Path
 
@@ -18,6 +19,8 @@ ExecStart=/bin/sh -c 'printf %%s "$$TEXT" >/run/web/text; exec env -i sleep 600'
 RuntimeDirectory=web
 Restart=always
 """
+SLOW_UNIT = UNIT.replace("printf", "until [ -e /run/proceed ]; do sleep 0.1; done; printf")
+START_TIMEOUT_S = 5
 TEXT = "two words \"quoted\" 'single' $HOME `id` \\n %n # é\nsecond line"
 
 
@@ -30,7 +33,7 @@ def build_bundle(node, release, text):
         "environment": {"TEXT": text},
         "readiness_command": ["test", "-s", "/run/web/text"],
         "pre_stop_command": ["sh", "-c", f"echo {release} >>/run/stopped"],
-        "start_timeout_s": 5,
+        "start_timeout_s": START_TIMEOUT_S,
     }
     return node.build_bundle(release, components=[component])
 
@@ -111,3 +114,23 @@ async def test_unit_is_started_again_after_systemd_has_given_up(machine, node):
     machine.run_script("systemctl daemon-reload")
     assert (await node.switch_to(build_bundle(node, "2", "crash"), "up")).state == "failed"
     assert machine.run_script("cat /run/web/text") == "first"
+
+
+async def test_unit_that_is_ready_after_its_start_timeout_is_reported_serving(machine, node):
+    (machine.root / "etc/systemd/system/web.service").write_text(SLOW_UNIT)
+    machine.run_script(
+        "systemctl daemon-reload; systemctl stop web; systemctl restart hitless-node"
+    )
+    await asyncio.sleep(START_TIMEOUT_S + 3)
+    [process] = (await node.client.get_status(node.name)).processes
+    assert process.phase == "activating"
+    machine.run_script("touch /run/proceed")
+    assert await get_unit_process(node) == ("1", process.pid)
+
+
+async def test_unit_whose_restore_is_late_is_reported_serving(machine, node):
+    (machine.root / "etc/systemd/system/web.service").write_text(SLOW_UNIT)
+    machine.run_script("systemctl daemon-reload")
+    assert (await node.switch_to(build_bundle(node, "2", "second"), "up")).state == "failed"
+    machine.run_script("touch /run/proceed")
+    assert (await get_unit_process(node))[0] == "1"

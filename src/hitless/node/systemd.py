@@ -21,6 +21,7 @@ from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.tasks import TaskSet
 
+_RETRY_INTERVAL_S = 1.0
 _log = logging.getLogger(__name__)
 
 
@@ -52,7 +53,7 @@ class SystemdSupervisor:
         self._tasks = TaskSet()
 
     def start(self) -> None:
-        self._tasks.spawn(self._start_selected())
+        self._tasks.spawn(self._keep_ready())
 
     async def get_statuses(self) -> list[ProcessStatus]:
         """systemctl fails during a shutdown, when the orchestrator polls for the new boot ID."""
@@ -86,6 +87,7 @@ class SystemdSupervisor:
             self.release = release
 
     async def remove(self) -> None:
+        await self._tasks.cancel()
         await self._run_systemctl(self.release, "stop")
 
     async def query(self, name: str, argument: bytes) -> bytes:
@@ -101,17 +103,24 @@ class SystemdSupervisor:
         release = self._find_release(invocation_id)
         return [ProcessStatus(self._name, release, invocation_id, pid, phase)]
 
-    async def _start_selected(self) -> None:
-        async with self._lock:
+    async def _keep_ready(self) -> None:
+        """A unit can become ready after its start timeout, in a boot or in a failed switch."""
+        while True:
             try:
-                running = {status.release for status in await self._query_statuses()}
-                if running <= {self.release.name}:
-                    await self._run_release(self.release, "start")
-                else:
-                    await self._run_pre_stop_command()
-                    await self._run_release(self.release, "restart")
+                async with self._lock:
+                    if not self._ready:
+                        await self._start_selected()
             except ServiceError as error:
                 _log.error("%s", error)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def _start_selected(self) -> None:
+        running = {status.release for status in await self._query_statuses()}
+        if running <= {self.release.name}:
+            await self._run_release(self.release, "start")
+        else:
+            await self._run_pre_stop_command()
+            await self._run_release(self.release, "restart")
 
     async def _run_pre_stop_command(self) -> None:
         """A unit that is not known to be ready may have traffic, but must remain replaceable."""
