@@ -52,4 +52,5 @@ test: lint
 test-openstack:
 	@scripts/setup-openstack.sh
 	unshare --net --pid --kill-child --mount-proc sh -c 'ip link set lo up && \
-		mount -t tmpfs tmpfs /dev/shm && $(BIN)/pytest -s tests/openstack/test_upgrade.py; exit $$?'
+		mount -t tmpfs tmpfs /dev/shm && $(BIN)/pytest -s \
+		tests/openstack/test_upgrade.py tests/openstack/test_driver.py; exit $$?'

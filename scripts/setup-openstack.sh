@@ -11,3 +11,6 @@ for name in nova-32 nova-33 identity; do
     VIRTUAL_ENV=$directory .tools/bin/uv pip sync --quiet --compile-bytecode "$lock"
     cp "$lock" "$directory/"
 done
+for directory in .openstack/nova-*/lib/python3*/site-packages/nova/virt; do
+    cp tests/openstack/persistent_fake.py "$directory/"
+done

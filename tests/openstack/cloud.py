@@ -11,12 +11,15 @@ import socket
 import subprocess
 import sys
 import time
+import types
 from pathlib import Path
 
 import msgspec
 import openstack
 import openstack.config
 
+from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
+from hitless.drivers.openstack.driver import OpenStackDriver
 from hitless.node import certificates
 from hitless.protocol.bundle import pack_bundle
 from tests.deployment.machines import REPOSITORY, create_control_group
@@ -31,6 +34,7 @@ CONTROL_NODES = ["control-0", "control-1"]
 COMPUTE_NODES = [f"compute-{index}" for index in range(6)]
 REBOOTING_NODES = ["compute-1", "compute-2"]
 KEYSTONE_PORT, PLACEMENT_PORT, STUB_PORT, API_PORT, SERVER_PORT = 5000, 8778, 9292, 8774, 7003
+CELL_DATABASE_PORT = 3307  # Of the same server, so that a test can cut off the cell alone.
 AUTH_URL = f"http://127.0.0.1:{KEYSTONE_PORT}/v3"
 PASSWORD = secrets.token_hex(8)
 CREDENTIALS = {
@@ -88,7 +92,8 @@ def write_ini(path, sections):
 
 
 def get_database_url(name):
-    return f"mysql+pymysql://root@127.0.0.1/{name}"
+    port = CELL_DATABASE_PORT if name == "nova" else 3306
+    return f"mysql+pymysql://root@127.0.0.1:{port}/{name}"
 
 
 class Cloud:
@@ -126,6 +131,20 @@ class Cloud:
         self._configure_server()
         self.start_server()
 
+    async def create_driver(self, names):
+        """Return a driver with a database of its own, which can only read the node agents."""
+
+        async def get_status(node):
+            return types.SimpleNamespace(**self.query_hitless("node", "status", node))
+
+        nodes = tuple(OpenStackNode(name, name.split("-")[0], "") for name in names)
+        clouds_file = str(self.directory / "clouds.yaml")
+        config = OpenStackConfig("openstack", clouds_file, "lab", OLD_RELEASE, nodes)
+        node_api = types.SimpleNamespace(get_status=get_status)
+        driver = OpenStackDriver(config, node_api, self.postgres.create_database())
+        await driver.fence(1)
+        return driver
+
     def connect(self):
         loader = openstack.config.OpenStackConfig([str(self.directory / "clouds.yaml")])
         return openstack.connection.Connection(config=loader.get_one("lab", api_timeout=60))
@@ -148,10 +167,10 @@ class Cloud:
             "server", HITLESS, "server", "--config", self.directory / "hitless.toml"
         )
 
-    def start_slow_compute(self, name, release):
-        """Start an unmanaged compute whose migrations run for 5 s, and can be aborted."""
+    def start_unmanaged_compute(self, name, **settings):
+        [release] = set(self.find_processes(CONTROL_NODES[0], "nova-conductor").values())
         sections = self._build_nova_settings(name)
-        sections["DEFAULT"]["compute_driver"] = "fake.FakeLiveMigrateDriver"
+        sections["DEFAULT"] |= settings
         write_ini(self.directory / name / "nova.conf", sections)
         program = NOVA_ROOT / f"nova-{release}/bin/nova-compute"
         self.spawn(name, program, f"--config-dir={self.directory / name}")
@@ -182,6 +201,9 @@ class Cloud:
                     releases[int(path.parent.name)] = command.split("/nova-")[1][:2]
         return releases
 
+    def read_attached_volume_ids(self):
+        return set((self.directory / "stubs.log").read_text().split())
+
     def read_compute_requests(self):
         return [json.loads(line) for line in (self.directory / "tap.log").read_text().splitlines()]
 
@@ -189,6 +211,7 @@ class Cloud:
         options = ["--no-defaults", "--user=root", f"--datadir={self.directory / 'mariadb'}"]
         self.run("mariadb", "mariadb-install-db", *options, "--skip-test-db")
         options += ["--bind-address=127.0.0.1", f"--socket={self.directory / 'mariadb.sock'}"]
+        options += [f"--extra-port={CELL_DATABASE_PORT}", "--extra-max-connections=150"]
         self.spawn("mariadb", "mariadbd", *options, "--skip-grant-tables", "--skip-networking=0")
         wait_for_port(3306)
         names = ("keystone", "placement", "nova_api", "nova", "nova_cell0")
@@ -253,7 +276,7 @@ class Cloud:
         manage = NOVA_ROOT / f"nova-{OLD_RELEASE}/bin/nova-manage"
         commands = [
             "api_db sync",
-            "cell_v2 map_cell0",
+            f"cell_v2 map_cell0 --database_connection={get_database_url('nova_cell0')}",
             "cell_v2 create_cell --name=cell1",
             "db sync",
         ]
@@ -340,15 +363,13 @@ class Cloud:
                 "my_ip": "127.0.0.1",
                 "state_path": self.directory / name,
                 "transport_url": "rabbit://guest:guest@127.0.0.1/",
-                "compute_driver": "fake.FakeDriverWithoutFakeNodes",
+                "compute_driver": "persistent_fake.Driver",
                 "rpc_ping_enabled": True,
                 "max_concurrent_live_migrations": 8,
                 "periodic_fuzzy_delay": 1,  # The default delays host discovery by up to 60 s.
                 "report_interval": 3,
                 "service_down_time": 30,
                 "manager_shutdown_timeout": 2,
-                # The fake driver forgets its instances in a restart, and would report them off.
-                "sync_power_state_interval": -1,
             },
             "oslo_concurrency": {"lock_path": self.directory / name},
             "keystone_authtoken": AUTHENTICATION,
@@ -356,6 +377,10 @@ class Cloud:
             "service_user": {"send_service_user_token": True, **AUTHENTICATION},
             "neutron": stub,
             "glance": stub,
+            "cinder": {
+                "endpoint_template": f"http://127.0.0.1:{STUB_PORT}/volume/v3",
+                **{key: value for key, value in AUTHENTICATION.items() if key != "region_name"},
+            },
             "conductor": {"workers": 1},
             "scheduler": {"workers": 1, "discover_hosts_in_cells_interval": 2},
             "quota": {"driver": "nova.quota.NoopQuotaDriver"},

@@ -1,24 +1,17 @@
 """One cloud and one tenant load, through a rollback and then a whole upgrade with faults."""
 
 import asyncio
-import collections
 import os
 import re
-import shutil
 import signal
 import subprocess
-import tempfile
-import threading
 import time
 import tomllib
-import types
 from pathlib import Path
 
 import pytest
 
-from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
-from hitless.drivers.openstack.driver import OpenStackDriver
-from hitless.orchestrator.driver import BlockedError, Move
+from hitless.orchestrator.driver import BlockedError
 from tests.openstack.cloud import (
     COMPUTE_NODES,
     CONTROL_NODES,
@@ -27,79 +20,15 @@ from tests.openstack.cloud import (
     OLD_RELEASE,
     OLD_RPC_VERSION,
     REBOOTING_NODES,
-    Cloud,
     wait_until,
 )
 from tests.openstack.nodes import find_units
-from tests.openstack.stubs import IMAGE
+from tests.openstack.tenants import Tenant, VolumeTenant
 
 pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:::openstack.*")]
-DISABLED_NODE, STRAGGLER = "compute-4", "compute-5"
-MAX_LOAD_S = 2400
-LIVE_SERVER_COUNT = 10
+VOLUME_NODE, DISABLED_NODE, STRAGGLER = "compute-0", "compute-4", "compute-5"
 EXPAND_COMMANDS = ["api_db_sync", "db_sync", "upgrade_check"]
 APPLY = ("apply", "--to", NEW_RELEASE, "--soak=0s", "--max-hosts-in-maintenance=2", "--yes")
-
-
-class Tenant(threading.Thread):
-    """Creates, lists and deletes servers, with no retries."""
-
-    def __init__(self, cloud):
-        super().__init__(daemon=True)
-        self.compute = cloud.connect().compute
-        self.flavor = self.compute.create_flavor(name=self.name, ram=512, vcpus=1, disk=1)
-        self.live_ids, self.deleted_ids = collections.deque(), set()
-        self.errors, self.request_count = [], 0
-        self.avoided_host = None  # Nova would queue the delete of a stopped compute's server.
-        self.stopping = threading.Event()
-
-    def create_server(self, **options):
-        return self.compute.create_server(
-            name="server",
-            image_id=IMAGE["id"],
-            flavor_id=self.flavor.id,
-            networks="none",
-            **options,
-        ).id
-
-    def list_servers(self):
-        return {server.id: server for server in self.compute.servers()}
-
-    def run(self):
-        deadline = time.monotonic() + MAX_LOAD_S
-        while not self.stopping.wait(1) and time.monotonic() < deadline:
-            try:
-                self._run_round()
-            except Exception as error:
-                self.errors.append(f"{time.strftime('%X')} {error!r}")
-
-    def _run_round(self):
-        self.live_ids.append(self.create_server())
-        servers = self.list_servers()
-        self.request_count += 2
-        assert set(self.live_ids) <= servers.keys(), "a list lacks an accepted server"
-        # Two deletes for each create, so that the backlog of a slow period shrinks again.
-        for _ in range(min(2, len(self.live_ids) - LIVE_SERVER_COUNT)):
-            oldest = servers[self.live_ids[0]]
-            assert oldest.status != "ERROR", f"{oldest.id} failed: {oldest.fault}"
-            if oldest.status == "ACTIVE" and oldest.compute_host != self.avoided_host:
-                self.compute.delete_server(oldest, ignore_missing=False)
-                self.deleted_ids.add(self.live_ids.popleft())
-                self.request_count += 1
-            else:
-                self.live_ids.rotate(-1)
-
-
-@pytest.fixture(scope="module")
-def cloud(request):
-    directory = Path(tempfile.mkdtemp(prefix="hitless-openstack-"))
-    print(f"\nLogs are in {directory}, which is kept if the test fails.")
-    cloud = Cloud(directory)
-    with cloud.cleanups:
-        cloud.start()
-        yield cloud
-    if not request.session.testsfailed:
-        shutil.rmtree(directory, ignore_errors=True)
 
 
 def get_releases(cloud, nodes, program):
@@ -129,24 +58,9 @@ def log_phase(text):
     print(time.strftime("%X"), text)
 
 
-async def create_driver(cloud, names):
-    """Return a driver with a database of its own, which can only read the node agents."""
-
-    async def get_status(node):
-        return types.SimpleNamespace(**cloud.query_hitless("node", "status", node))
-
-    nodes = tuple(OpenStackNode(name, name.split("-")[0], "") for name in names)
-    clouds_file = str(cloud.directory / "clouds.yaml")
-    config = OpenStackConfig("openstack", clouds_file, "lab", OLD_RELEASE, nodes)
-    node_api = types.SimpleNamespace(get_status=get_status)
-    driver = OpenStackDriver(config, node_api, cloud.postgres.create_database())
-    await driver.fence(1)
-    return driver
-
-
 async def list_pin_holders(cloud):
     """The orchestrator stops before it asks, so this reaches the driver's own refusal."""
-    driver = await create_driver(cloud, (*CONTROL_NODES, *COMPUTE_NODES))
+    driver = await cloud.create_driver((*CONTROL_NODES, *COMPUTE_NODES))
     with pytest.raises(BlockedError) as refusal:
         await driver.set_cap(NEW_RELEASE)
     await driver.close()
@@ -176,6 +90,15 @@ def check_killed_orchestrator(cloud):
     cloud.run_hitless("wait", "--state", "ready_to_finalize", "--timeout", "10m")
     assert conductors.keys() <= cloud.find_processes(CONTROL_NODES[0], "nova-conductor").keys()
     assert get_releases(cloud, CONTROL_NODES, "nova-conductor") == [{NEW_RELEASE}, {OLD_RELEASE}]
+
+
+def check_attachments(cloud, volume_tenant):
+    volume_tenant.stopping.set()
+    volume_tenant.join()
+    log_phase(f"{len(volume_tenant.volume_ids)} attachments, {len(volume_tenant.errors)} errors")
+    assert volume_tenant.errors == []
+    assert volume_tenant.volume_ids
+    assert cloud.read_attached_volume_ids() == volume_tenant.volume_ids
 
 
 def check_straggler(cloud, tenant, compute):
@@ -260,9 +183,13 @@ def test_upgrade_loses_no_accepted_request(cloud):
     compute.disable_service(get_service(compute, DISABLED_NODE), disabled_reason="failing fan")
     boot_ids = {node: (cloud.directory / node / "boot_id").read_text() for node in COMPUTE_NODES}
     tenant.start()
+    volume_server_ids = [key for key, node in resident_ids.items() if node == VOLUME_NODE]
+    volume_tenant = VolumeTenant(cloud, volume_server_ids)
+    volume_tenant.start()
 
     check_rollback(cloud)
     check_killed_orchestrator(cloud)
+    check_attachments(cloud, volume_tenant)
     check_straggler(cloud, tenant, compute)
     unpinned_at = time.time()
     release_straggler(cloud, tenant, compute)
@@ -295,74 +222,3 @@ def test_upgrade_loses_no_accepted_request(cloud):
     assert {consumer_id for [consumer_id] in consumers} == servers.keys()
     log_phase(f"{tenant.request_count} requests, {len(tenant.deleted_ids)} deletes, no error")
     print(cloud.run_hitless("report"))
-
-
-async def wait_for_migration(driver, move, condition):
-    async with asyncio.timeout(120):
-        while True:
-            [migration] = await driver.list_migrations([move.migration_id])
-            if condition(migration):
-                return migration
-            assert migration.state == "running", migration
-            await asyncio.sleep(0.1)
-
-
-async def check_cordon_waits_for_build(cloud, driver, server_id, host):
-    """Hold the server in the state that follows a build's claim: a host, and no task state."""
-    sql = f"UPDATE nova.instances SET vm_state = '{{}}' WHERE uuid = '{server_id}'"
-    cloud.query_database(sql.format("building"))
-    cordon = asyncio.create_task(driver.cordon(host, "test"))
-    await asyncio.wait([cordon], timeout=5)
-    assert not cordon.done()
-    cloud.query_database(sql.format("active"))
-    await cordon
-
-
-async def check_source_cleanup(driver, tenant, move):
-    """The source is neither empty nor restartable between the server's arrival and its cleanup."""
-    assert await driver.reserve([move], cordon=None, owner="test")
-    await driver.start_migration(move.migration_id, 1100, 0)
-    wait_until(lambda: tenant.compute.get_server(move.guest_id).compute_host == move.destination)
-    [guest] = (await driver.get_host(move.source)).guests
-    assert (guest.guest_id, guest.handoff) == (move.guest_id, False)
-    with pytest.raises(BlockedError, match=move.guest_id):
-        await driver.prepare_reboot(move.source)
-    await wait_for_migration(driver, move, lambda item: item.state == "completed")
-    await driver.prepare_reboot(move.source)
-
-
-async def test_driver_aborts_a_requested_or_running_migration(cloud):
-    source, destination = "compute-slow", COMPUTE_NODES[3]
-    [[release]] = get_releases(cloud, CONTROL_NODES[:1], "nova-conductor")
-    cloud.start_slow_compute(source, release)
-    tenant = Tenant(cloud)
-    server_id = tenant.create_server(availability_zone=f"nova:{source}")
-    tenant.compute.wait_for_server(tenant.compute.get_server(server_id), interval=0.5)
-    driver = await create_driver(cloud, (source, destination))
-    allocations_sql = "SELECT resource_provider_id, consumer_id, used FROM placement.allocations"
-    allocations = sorted(cloud.query_database(allocations_sql))
-
-    for phase in ("requested", "running"):
-        move = Move(phase, server_id, source, destination)
-        assert await driver.reserve([move], cordon=None, owner="test")
-        [incoming] = (await driver.get_host(destination)).incoming
-        assert incoming.guest_id == server_id
-        await driver.start_migration(phase, 1100, 0)
-        if phase == "running":
-            await wait_for_migration(driver, move, lambda item: item.is_waiting)
-            await wait_for_migration(driver, move, lambda item: not item.is_waiting)
-            # The fake driver copies nothing, so write the counter as libvirt's monitor would.
-            cloud.query_database(
-                f"UPDATE nova.migrations SET memory_processed = 3 << 20"
-                f" WHERE instance_uuid = '{server_id}' AND status = 'running'"
-            )
-            await wait_for_migration(driver, move, lambda item: item.copied_mib == 3)
-        await driver.cancel_migration(phase)
-        migration = await wait_for_migration(driver, move, lambda item: item.state != "running")
-        assert (migration.state, migration.reason) == ("aborted", "cancelled")
-        server = tenant.compute.get_server(server_id)
-        assert (server.status, server.compute_host) == ("ACTIVE", source)
-        assert sorted(cloud.query_database(allocations_sql)) == allocations
-    await check_cordon_waits_for_build(cloud, driver, server_id, source)
-    await check_source_cleanup(driver, tenant, Move("last", server_id, source, destination))
-    await driver.close()

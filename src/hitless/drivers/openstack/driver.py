@@ -15,9 +15,14 @@ import msgspec
 from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
 from hitless.drivers.openstack.config import OpenStackConfig
-from hitless.drivers.openstack.hosts import COMPUTE_BINARY, Hosts
+from hitless.drivers.openstack.cordons import Cordons
+from hitless.drivers.openstack.guest_checks import GuestChecks
+from hitless.drivers.openstack.hosts import Hosts
 from hitless.drivers.openstack.migrations import Migrations
-from hitless.drivers.openstack.nova import Nova, Service
+from hitless.drivers.openstack.nova import COMPUTE_BINARY, Nova, Service
+from hitless.drivers.openstack.occupancy import Occupancies
+from hitless.drivers.openstack.providers import Providers
+from hitless.drivers.openstack.reservations import Reservations
 from hitless.drivers.openstack.state import StateStore
 from hitless.orchestrator.driver import (
     BlockedError,
@@ -53,9 +58,15 @@ class OpenStackDriver:
         self._database = Database(database)
         self._store = StateStore(self._database, config.initial_release)
         self._nova = Nova(config)
-        self._hosts = Hosts(config, self._nova, self._store)
-        self._migrations = Migrations(self._nova, self._store, self._hosts)
+        providers = Providers(self._nova)
+        self._occupancies = Occupancies(self._nova, self._store, providers)
+        self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
+        self._cordons = Cordons(self._nova, self._store, self._occupancies)
+        self._guest_checks = GuestChecks(self._nova, self._occupancies)
+        self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
+        self._migrations = Migrations(self._nova, self._store)
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
+        self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
 
     async def warm_up(self) -> None:
         await self._database.keep_warm()
@@ -122,11 +133,11 @@ class OpenStackDriver:
 
     async def cordon(self, node: str, owner: str) -> None:
         if self._hosts.is_host(node):
-            await self._hosts.cordon(node, owner)
+            await self._cordons.cordon(node, owner)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         if self._hosts.is_host(node):
-            await self._hosts.uncordon(node, owner)
+            await self._cordons.uncordon(node, owner)
             if preferred is not None:
                 others = self._store.state.preferred - {node}
                 await self.set_preferred(others | {node} if preferred else others)
@@ -137,13 +148,25 @@ class OpenStackDriver:
             state.preferred = set(hosts)
 
     async def prepare_reboot(self, node: str) -> None:
-        if (host := await self.get_host(node)) and host.guests:
-            detail = f"still has server {host.guests[0].guest_id}"
+        if not self._hosts.is_host(node):
+            return
+        occupancy = await self._occupancies.load_occupancy(node)
+        server_ids = {server.id for server in occupancy.resident + occupancy.arriving}
+        if server_ids := server_ids | occupancy.departing_ids:
+            raise BlockedError(Blocker("step_failed", node, f"still has server {min(server_ids)}"))
+        if consumer_ids := occupancy.other_consumer_ids:
+            detail = (
+                f"still has an allocation of the consumer {min(consumer_ids)} in Placement:"
+                " confirm the resizes from it, or run `nova-manage placement audit`"
+            )
             raise BlockedError(Blocker("step_failed", node, detail))
 
     async def record_baseline(self, node: str) -> bytes:
-        servers = await self._nova.list_servers(host=node, status="ACTIVE")
-        return msgspec.json.encode([server.id for server in servers])
+        services = await self._nova.list_compute_services(node) if self._hosts.is_host(node) else []
+        if not services:
+            return b""
+        is_up = services[0].state == "up"
+        return msgspec.json.encode(await self._guest_checks.list_running_ids(node, is_up=is_up))
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         services = await self._wait_for_heartbeats(node)
@@ -154,23 +177,32 @@ class OpenStackDriver:
         ]
         if not services:
             blockers.append(Blocker("step_failed", node, "Nova has no service on this node"))
-        active_ids = msgspec.json.decode(baseline or b"[]", type=set[str])
-        return blockers + [
-            Blocker("guest_probe_failed", server.id, f"was ACTIVE on {node}, and is now ERROR")
-            for server in await self._nova.list_servers(status="ERROR")
-            if server.id in active_ids
-        ]
+        if server_ids := msgspec.json.decode(baseline or b"[]", type=list[str]):
+            blockers += await self._guest_checks.check_guests(node, server_ids, is_up=not blockers)
+        return blockers
 
     async def check_cloud(self) -> list[Blocker]:
         try:
             await self._nova.probe_api()
+            services = await self._nova.list_services()
         except (ConnectionError, BlockedError) as error:
             return [Blocker("api_unhealthy", "nova-api", str(error))]
-        return []
+        # Such a service would hold the pin, which is lifted only after rollback has ended.
+        names = {node.name for node in self._config.nodes}
+        detail = "is not on one of the driver's `nodes`: add its node, or delete the service"
+        return [
+            Blocker("member_version_mismatch", f"{service.host}/{service.binary}", detail)
+            for service in services
+            if service.host not in names
+        ]
 
     async def measure_api_latency(self) -> float | None:
         started_at = time.monotonic()
-        return None if await self.check_cloud() else time.monotonic() - started_at
+        try:
+            await self._nova.probe_api()
+        except (ConnectionError, BlockedError):
+            return None
+        return time.monotonic() - started_at
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         hosts = await self._hosts.load_hosts()
@@ -181,9 +213,9 @@ class OpenStackDriver:
         return (await self._hosts.load_hosts(name)).get(name) if self._hosts.is_host(name) else None
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
-        if cordon is not None and self._hosts.list_incoming_moves(cordon):
+        if any(move.destination == cordon for move in self._store.state.list_moves()):
             return False
-        if not await self._migrations.reserve(moves):
+        if not await self._reservations.reserve(moves):
             return False
         if cordon is not None:
             await self.cordon(cordon, owner)
@@ -210,7 +242,8 @@ class OpenStackDriver:
 
     async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
         """Nova deletes a compute service only once its servers are evacuated or deleted."""
-        if servers := await self._nova.list_servers(host=host):
+        has_service = await self._nova.list_compute_services(host)
+        if has_service and (servers := (await self._occupancies.load_occupancy(host)).resident):
             detail = f"evacuate or delete its servers first: {', '.join(s.id for s in servers)}"
             raise BlockedError(Blocker("step_failed", host, detail))
         await self.remove_member(host, COMPUTE_BINARY)
@@ -251,10 +284,16 @@ class OpenStackDriver:
 
     async def _unpin_node(self, node: str, release: str) -> None:
         await self.cordon(node, _UNPIN_OWNER)
+        if self._hosts.is_host(node):
+            await self._cordons.wait_for_migrations(node)
+        if node not in self._unpin_baselines:
+            self._unpin_baselines[node] = await self.record_baseline(node)
         self._unpinning_nodes.add(node)
         try:
             await self._run_command(node, release, UNPIN_COMMAND)
-            if blockers := await self.check_node(node, baseline=b""):
+            blockers = await self.check_node(node, self._unpin_baselines[node])
+            del self._unpin_baselines[node]  # A resume accepts the guests as they are now.
+            if blockers:
                 raise BlockedError(*blockers)
         finally:
             self._unpinning_nodes.discard(node)

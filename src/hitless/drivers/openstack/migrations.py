@@ -5,25 +5,21 @@ released just before the request; a create that wins that gap makes the migratio
 """
 
 import asyncio
-import contextlib
 import time
-import uuid
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
 
-from hitless.drivers.openstack.hosts import Hosts
-from hitless.drivers.openstack.nova import Nova, RequestRefusedError
+from hitless.drivers.openstack.nova import Nova, RequestRefusedError, Server
+from hitless.drivers.openstack.occupancy import CLEANUP_TIMEOUT_S, get_reservation_id
 from hitless.drivers.openstack.state import StateStore
 from hitless.orchestrator.driver import Migration, Move
 
 _RETAINED_COUNT = 200  # Of finished migrations.
-_CLEANUP_TIMEOUT_S = 60.0  # A source that crashed never releases its allocation.
-
-
-def _get_consumer_id(move: Move) -> str:
-    return str(uuid.uuid5(uuid.NAMESPACE_URL, f"hitless:{move.migration_id}"))
+# An abort gets one of these when the migration has just ended.
+_ENDED_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT)
 
 
 def _is_unfinished(migration: Migration) -> bool:
@@ -31,10 +27,9 @@ def _is_unfinished(migration: Migration) -> bool:
 
 
 class Migrations:
-    def __init__(self, nova: Nova, store: StateStore, hosts: Hosts) -> None:
+    def __init__(self, nova: Nova, store: StateStore) -> None:
         self._nova = nova
         self._store = store
-        self._hosts = hosts
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
         # The deadline and the source's consumer IDs, by migration ID.
         self._cleanups: dict[str, tuple[float, list[str]]] = {}
@@ -42,33 +37,13 @@ class Migrations:
         # Whether Nova has accepted the abort, by migration ID. A new leader cancels again.
         self._cancellations: dict[str, bool] = {}
 
-    async def reserve(self, moves: Sequence[Move]) -> bool:
-        claims = {}
-        for move in moves:
-            if (claim := await self._build_claim(move)) is None:
-                return False
-            claims[_get_consumer_id(move)] = claim
-        # Recorded first, so that a claim is never left without a record that releases it.
-        async with self._store.edit() as state:
-            for move in moves:
-                state.migrations.setdefault(move.migration_id, Migration(move, "reserved"))
-        try:
-            if claims:
-                await self._nova.set_allocations(claims)
-        except RequestRefusedError:
-            async with self._store.edit() as state:
-                for move in moves:
-                    del state.migrations[move.migration_id]
-            return False
-        return True
-
     async def start(self, migration_id: str, link_mib_per_s: float) -> None:
         async with self._lock:
             migration = self._store.state.migrations.get(migration_id)
             if migration is None or migration.state != "reserved":
                 return
             move = migration.move
-            await self._nova.delete_allocations(_get_consumer_id(move))
+            await self._nova.delete_allocations(get_reservation_id(move))
             await self._update(migration, state="running", link_mib_per_s=link_mib_per_s)
             try:
                 await self._nova.migrate_server(move.guest_id, move.destination)
@@ -81,7 +56,7 @@ class Migrations:
         async with self._lock:
             migration = self._store.state.migrations.get(migration_id)
             if migration is not None and migration.state == "reserved":
-                await self._nova.delete_allocations(_get_consumer_id(migration.move))
+                await self._nova.delete_allocations(get_reservation_id(migration.move))
                 await self._update(migration, state="aborted", reason="cancelled")
             elif migration is not None and migration.state == "running":
                 self._cancellations.setdefault(migration_id, False)
@@ -98,18 +73,24 @@ class Migrations:
     async def _observe(self, migration: Migration) -> None:
         server = await self._nova.find_server(migration.move.guest_id)
         if server is None or server.is_deleted:
-            if await self._has_cleanup_ended(migration.move):
+            if await self._has_cleanup_ended(migration.move, is_deleted=True):
                 await self._update(migration, state="aborted", reason="cancelled")
         elif server.task_state is not None:
             await self._follow_copy(migration)
         elif server.host == migration.move.destination and server.status != "ERROR":
-            if await self._has_cleanup_ended(migration.move):
+            if await self._has_cleanup_ended(migration.move, is_deleted=False):
                 await self._update(migration, state="completed", copied_mib=server.flavor.ram)
         else:
-            detail = f"the server is {server.status} on {server.host}"
+            detail = await self._describe_failure(server)
             is_cancelled = self._cancellations.get(migration.move.migration_id)
             reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
             await self._update(migration, state="aborted", reason=reason, detail=detail)
+
+    async def _describe_failure(self, server: Server) -> str:
+        """Nova accepts the request first, so its scheduler's refusal is only in the action log."""
+        action = await self._nova.find_last_action(server.id, "live-migration")
+        errors = await self._nova.list_action_errors(server.id, action) if action else []
+        return ": ".join([f"the server is {server.status} on {server.host}", *errors[:1]])
 
     async def _follow_copy(self, migration: Migration) -> None:
         """Record the progress, and send a pending abort as soon as Nova can accept one."""
@@ -121,39 +102,31 @@ class Migrations:
             is_waiting=record is not None and record.status in ("queued", "preparing"),
         )
         if record is not None and self._cancellations.get(key) is False:
-            with contextlib.suppress(RequestRefusedError):  # It has just ended.
+            try:
                 await self._nova.abort_live_migration(server_id, record)
                 self._cancellations[key] = True
+            except RequestRefusedError as error:
+                if error.status_code not in _ENDED_STATUSES:
+                    del self._cancellations[key]  # Reported once; the migration goes on.
+                    raise
 
-    async def _has_cleanup_ended(self, move: Move) -> bool:
+    async def _has_cleanup_ended(self, move: Move, *, is_deleted: bool) -> bool:
         """The server changes host first; the source releases its allocation as its last step."""
         if move.migration_id not in self._cleanups:
             # Listed once, because Nova deletes a server's migration records with the server.
-            consumer_ids = await self._nova.list_migration_ids(move.guest_id, move.source)
-            deadline = time.monotonic() + _CLEANUP_TIMEOUT_S
-            self._cleanups[move.migration_id] = (deadline, consumer_ids)
+            records = await self._nova.list_migrations(
+                instance_uuid=move.guest_id, source_compute=move.source
+            )
+            if not (records or is_deleted):  # Such a listing omits a failing cell too.
+                raise ConnectionError(f"Nova lists no migration of the server {move.guest_id}")
+            deadline = time.monotonic() + CLEANUP_TIMEOUT_S
+            self._cleanups[move.migration_id] = (deadline, [item.uuid for item in records])
         deadline, consumer_ids = self._cleanups[move.migration_id]
         if time.monotonic() < deadline:
             for consumer_id in consumer_ids:
                 if (await self._nova.get_allocations(consumer_id))["allocations"]:
                     return False
         return True
-
-    async def _build_claim(self, move: Move) -> dict[str, Any] | None:
-        """Return a claim of what the guest uses on its source, or None if it is not there."""
-        current = await self._nova.get_allocations(move.guest_id)
-        source = current["allocations"].get(await self._hosts.get_provider_id(move.source))
-        if source is None:
-            return None
-        destination_id = await self._hosts.get_provider_id(move.destination)
-        previous = await self._nova.get_allocations(_get_consumer_id(move))
-        return {
-            "allocations": {destination_id: {"resources": source["resources"]}},
-            # Not the tenant's project, whose quota it would count against.
-            "project_id": "hitless",
-            "user_id": "hitless",
-            "consumer_generation": previous.get("consumer_generation"),
-        }
 
     async def _update(self, migration: Migration, **changes: Any) -> None:
         async with self._store.edit() as state:

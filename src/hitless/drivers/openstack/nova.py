@@ -15,7 +15,13 @@ from hitless.drivers.openstack.config import OpenStackConfig
 from hitless.orchestrator.driver import BlockedError, Blocker
 
 T = TypeVar("T")
+Resources = dict[str, int]  # Amounts, by Placement's resource class.
+COMPUTE_BINARY = "nova-compute"
 _MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
+# From 2.69 on, the list of services marks the hosts of a failing cell. But a request for a server
+# there then succeeds with a partial record, so other requests keep 2.68.
+_SERVICES_MICROVERSION = "2.69"
+_EVENT_DETAILS_MICROVERSION = "2.84"
 _REQUEST_TIMEOUT_S = 30
 _RETRYABLE_STATUSES = (401, 408, 429)
 
@@ -27,12 +33,12 @@ class RequestRefusedError(BlockedError):
 
 
 class Service(msgspec.Struct):
-    id: str
     binary: str
     host: str
-    status: str
-    state: str  # Also "down" when it is forced down.
-    disabled_reason: str | None
+    status: str  # With "UNKNOWN", the other fields are missing.
+    id: str = ""
+    state: str = ""  # Also "down" when it is forced down.
+    disabled_reason: str | None = None
 
 
 class Flavor(msgspec.Struct):
@@ -45,6 +51,7 @@ class Server(msgspec.Struct):
     flavor: Flavor
     host: str | None = msgspec.field(name="OS-EXT-SRV-ATTR:host")
     task_state: str | None = msgspec.field(name="OS-EXT-STS:task_state")
+    power_state: int | None = msgspec.field(name="OS-EXT-STS:power_state")
 
     @property
     def is_deleted(self) -> bool:
@@ -58,8 +65,15 @@ class ServerGroup(msgspec.Struct):
     members: list[str]
 
 
-class _MigrationRecord(msgspec.Struct):
-    uuid: str
+class ServerAction(msgspec.Struct):
+    action: str
+    request_id: str
+    user_id: str | None
+
+
+class MigrationRecord(msgspec.Struct):
+    uuid: str  # Also the consumer that holds the server's allocation on the source meanwhile.
+    instance_uuid: str
 
 
 class LiveMigration(msgspec.Struct):
@@ -91,8 +105,15 @@ class Nova:
         self._connection = openstack.connection.Connection(config=region)
 
     async def list_services(self, host: str = "") -> list[Service]:
-        path = "/os-services"
-        return await self._list(path, "services", Service, {"host": host} if host else {})
+        options = {"params": {"host": host} if host else {}, "microversion": _SERVICES_MICROVERSION}
+        page = await self._request("compute", "GET", "/os-services", **options)
+        services = msgspec.convert(page["services"], list[Service])
+        if hosts := [service.host for service in services if service.status == "UNKNOWN"]:
+            raise ConnectionError(f"Nova cannot read the database of the cell of {hosts[0]}")
+        return services
+
+    async def list_compute_services(self, host: str) -> list[Service]:
+        return [item for item in await self.list_services(host) if item.binary == COMPUTE_BINARY]
 
     async def update_service(self, service: Service, fields: Mapping[str, object]) -> None:
         await self._request("compute", "PUT", f"/os-services/{service.id}", json=fields)
@@ -101,12 +122,35 @@ class Nova:
         await self._request("compute", "DELETE", f"/os-services/{service.id}")
 
     async def list_servers(self, **filters: str) -> list[Server]:
+        """Omits the servers of a cell whose database fails, so an absence proves nothing."""
         return await self._list(
             "/servers/detail", "servers", Server, {"all_tenants": "1"} | filters
         )
 
     async def find_server(self, server_id: str) -> Server | None:
-        return next(iter(await self.list_servers(uuid=server_id)), None)
+        document = await self._find(f"/servers/{server_id}")
+        return msgspec.convert(document["server"], Server) if document else None
+
+    async def is_guest_running(self, server_id: str) -> bool:
+        """Ask the hypervisor, through the server's compute service."""
+        try:
+            return await self._find(f"/servers/{server_id}/diagnostics") is not None
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.CONFLICT:
+                raise
+            return False
+
+    async def find_last_action(self, server_id: str, name: str) -> ServerAction | None:
+        document = await self._find(f"/servers/{server_id}/os-instance-actions")
+        newest_first = document["instanceActions"] if document else []
+        actions = msgspec.convert(newest_first, list[ServerAction])
+        return next((action for action in actions if action.action == name), None)
+
+    async def list_action_errors(self, server_id: str, action: ServerAction) -> list[str]:
+        path = f"/servers/{server_id}/os-instance-actions/{action.request_id}"
+        document = await self._find(path, microversion=_EVENT_DETAILS_MICROVERSION)
+        events = document["instanceAction"].get("events", []) if document else []
+        return [event["details"] for event in events if event.get("details")]
 
     async def list_server_groups(self) -> list[ServerGroup]:
         groups: list[ServerGroup] = []
@@ -129,27 +173,41 @@ class Nova:
 
     async def find_live_migration(self, server_id: str) -> LiveMigration | None:
         """Return None until the source has received the request, and after the migration."""
-        try:
-            path = f"/servers/{server_id}/migrations"
-            return next(iter(await self._list(path, "migrations", LiveMigration, {})), None)
-        except RequestRefusedError as error:
-            if error.status_code != HTTPStatus.NOT_FOUND:  # The server was deleted.
-                raise
-            return None
+        document = await self._find(f"/servers/{server_id}/migrations")
+        migrations = document["migrations"] if document else []
+        return msgspec.convert(migrations[0], LiveMigration) if migrations else None
 
     async def abort_live_migration(self, server_id: str, migration: LiveMigration) -> None:
         await self._request("compute", "DELETE", f"/servers/{server_id}/migrations/{migration.id}")
 
-    async def list_migration_ids(self, server_id: str, source: str) -> list[str]:
-        """Each is also the consumer that holds the server's allocation on `source` meanwhile."""
-        filters = {"instance_uuid": server_id, "source_compute": source}
-        records = await self._list("/os-migrations", "migrations", _MigrationRecord, filters)
-        return [record.uuid for record in records]
+    async def list_migrations(self, **filters: str) -> list[MigrationRecord]:
+        return await self._list("/os-migrations", "migrations", MigrationRecord, filters)
 
-    async def get_memory_mib(self, provider_id: str) -> int:
-        path = f"/resource_providers/{provider_id}/inventories/MEMORY_MB"
-        inventory = await self._request("placement", "GET", path)
-        return int((inventory["total"] - inventory["reserved"]) * inventory["allocation_ratio"])
+    async def list_provider_generations(self, **filters: str) -> dict[str, int]:
+        page = await self._request("placement", "GET", "/resource_providers", params=filters)
+        return {item["uuid"]: item["generation"] for item in page["resource_providers"]}
+
+    async def list_providers_with_capacity(self, resources: Resources) -> set[str]:
+        amounts = ",".join(f"{name}:{count}" for name, count in resources.items())
+        return set(await self.list_provider_generations(resources=amounts))
+
+    async def list_consumers(self, provider_id: str) -> tuple[int, frozenset[str]]:
+        """Return the provider's generation, and the consumers that have allocations on it."""
+        path = f"/resource_providers/{provider_id}/allocations"
+        document = await self._request("placement", "GET", path)
+        return document["resource_provider_generation"], frozenset(document["allocations"])
+
+    async def get_capacities(self, provider_id: str) -> Resources:
+        path = f"/resource_providers/{provider_id}/inventories"
+        inventories = (await self._request("placement", "GET", path))["inventories"]
+        return {
+            name: int((item["total"] - item["reserved"]) * item["allocation_ratio"])
+            for name, item in inventories.items()
+        }
+
+    async def get_usages(self, provider_id: str) -> Resources:
+        path = f"/resource_providers/{provider_id}/usages"
+        return dict((await self._request("placement", "GET", path))["usages"])
 
     async def get_allocations(self, consumer_id: str) -> dict[str, Any]:
         return dict(await self._request("placement", "GET", f"/allocations/{consumer_id}"))
@@ -165,6 +223,15 @@ class Nova:
     async def probe_api(self) -> None:
         await self._request("compute", "GET", "/flavors", params={"limit": "1"})
 
+    async def _find(self, path: str, **options: Any) -> Any:
+        """Return None for HTTP 404."""
+        try:
+            return await self._request("compute", "GET", path, **options)
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.NOT_FOUND:
+                raise
+            return None
+
     async def _list(
         self, path: str, key: str, item_type: type[T], parameters: dict[str, str]
     ) -> list[T]:
@@ -174,12 +241,14 @@ class Nova:
             items += (msgspec.convert(item, item_type) for item in page[key])
             if not page.get(f"{key}_links"):
                 return items
-            parameters = parameters | {"marker": page[key][-1]["id"]}
+            last = page[key][-1]
+            parameters = parameters | {"marker": last.get("uuid", last["id"])}
 
     async def _request(self, service: str, method: str, path: str, **options: Any) -> Any:
+        options.setdefault("microversion", _MICROVERSIONS[service])
+
         def send() -> Any:
-            proxy = getattr(self._connection, service)
-            return proxy.request(path, method, microversion=_MICROVERSIONS[service], **options)
+            return getattr(self._connection, service).request(path, method, **options)
 
         try:
             response = await asyncio.to_thread(send)

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from hitless.database.client import Database
-from hitless.orchestrator.driver import CloudVersion, Migration
+from hitless.orchestrator.driver import CloudVersion, Migration, Move
 from hitless.protocol.node_api import StaleEpochError
 
 _SCHEMA_SQL = """
@@ -33,6 +33,11 @@ class State(msgspec.Struct, forbid_unknown_fields=True):
     unpinned: dict[str, str] = {}  # The release whose pin each node has lifted.
     migrations: dict[str, Migration] = {}
     removed: set[str] = set()
+
+    def list_moves(self, only: Literal["reserved", "running"] | None = None) -> list[Move]:
+        """Return the moves of the unfinished migrations, or of those in the state `only`."""
+        states = (only,) if only else ("reserved", "running")
+        return [item.move for item in self.migrations.values() if item.state in states]
 
 
 class StateStore:
