@@ -3,7 +3,8 @@ import datetime
 import pytest
 
 from hitless.cli.durations import parse_duration, parse_window
-from hitless.cli.formatting import escape_controls, format_duration
+from hitless.cli.formatting import format_duration
+from hitless.protocol.escaping import escape_controls
 
 NOW = datetime.datetime(2030, 1, 30, 22, 0)
 

@@ -146,7 +146,7 @@ async def test_invalid_input_is_refused_with_its_cause(cloud):
         assert cause in response.json()["error"]["message"]
     for content in (b"", b"[" * 60000, b'{"memory_mib": 1, "name": "\xff"}'):
         assert (await cloud.client.post("/v1/servers", content=content)).status_code == 400
-    response = await cloud.client.post("/v1/servers", content=b" " * 70000)
+    response = await cloud.client.post("/v1/servers", content=b" " * 330000)
     assert get_error(response) == (413, "body_too_large")
     assert get_error(await cloud.client.get("/v1/servers?limit=1001")) == (400, "invalid_request")
     assert get_error(await cloud.client.put("/v1/servers")) == (405, "method_not_allowed")

@@ -14,6 +14,7 @@ from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.lab.guest.protocol import Operation, Workload
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.releases.v1.messages import CODEC
+from hitless.rpc.peer import split_address
 from hitless.rpc.tls import create_context
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
@@ -193,3 +194,20 @@ async def test_only_the_source_can_open_a_stream_and_only_in_order(cluster):
     with pytest.raises(ConnectionError, match="expected Pages or Checkpoint"):
         await send_requests(source.config.tls, hello, Forward([]))
     assert (await migration.destination.get_report(spec)).state == "incoming"
+
+
+async def test_silent_connections_do_not_exclude_the_source(cluster):
+    spec = await cluster.start_guest(4)
+    await connect(spec.address)
+    migration = Migration(cluster, spec)
+    await migration.advance("preparing")
+    address, tls = migration.row.destination_address, migration.source.config.tls
+    with contextlib.ExitStack() as stack:
+        with enter_network_namespace(migration.source.namespace):
+            for _ in range(100):
+                stack.enter_context(socket.create_connection(split_address(address)))
+            stream = stack.enter_context(contextlib.closing(Stream(socket.socket(), CODEC)))
+        stream.version = 1
+        stream.connect(address, migration.destination.name, create_context(tls, server_side=False))
+        stream.call(Hello(spec.guest_id, migration.row.migration_id, "copy"))
+        assert (await migration.destination.get_report(spec)).state == "incoming"

@@ -153,3 +153,26 @@ async def test_silent_clients_do_not_delay_a_handshake(address, tmp_path):
     assert not any(reader.at_eof() for reader, _ in silent)
     for connection in (peer, *(writer for _, writer in silent)):
         connection.close()
+
+
+async def test_handshake_over_the_limit_ends_the_oldest(address, tmp_path, monkeypatch):
+    monkeypatch.setattr("hitless.rpc.acceptor.MAX_HANDSHAKE_COUNT", 4, raising=False)
+    silent = []
+    for _ in range(4):
+        silent.append(await asyncio.open_connection(*address.split(":")))
+        await asyncio.sleep(0.01)
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    assert await peer.call("echo", b"", timeout_s=30) == b"client"
+    assert [reader.at_eof() for reader, _ in silent] == [True, False, False, False]
+    for connection in (peer, *(writer for _, writer in silent)):
+        connection.close()
+
+
+async def test_caller_that_reads_no_reply_is_disconnected(address, tmp_path):
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    peer._transport.pause_reading()
+    for _ in range(10):
+        with pytest.raises(OSError):
+            await peer.call("echo", bytes(MAX_FRAME_BYTES - 100), timeout_s=0.5)
+    peer._transport.resume_reading()
+    await asyncio.wait_for(peer.closed.wait(), 5)

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import shutil
 import textwrap
 import time
@@ -10,17 +11,20 @@ from collections.abc import Sequence
 import click
 
 from hitless.orchestrator.status import BlockerStatus
+from hitless.protocol.escaping import escape_controls
 
 _MAX_WIDTH = 100
+_STYLE_SEQUENCE = re.compile(r"(\x1b\[(?:0|1|3[1-6])m)")
 
 
 def style(text: str, colour: str | None = None, *, bold: bool = False) -> str:
     return text if os.environ.get("NO_COLOR") else click.style(text, fg=colour, bold=bold or None)
 
 
-def escape_controls(text: str) -> str:
-    """Details come from nodes, hooks and users, and must not act on the terminal."""
-    return "".join(c if c.isprintable() else " " if c.isspace() else ascii(c)[1:-1] for c in text)
+def escape_line(line: str) -> str:
+    """Escape everything but the sequences of `style`, in case a view left some text unescaped."""
+    parts = _STYLE_SEQUENCE.split(line)
+    return "".join(part if index % 2 else escape_controls(part) for index, part in enumerate(parts))
 
 
 def wrap_text(text: str, indent: str = "", later_indent: str = "") -> list[str]:

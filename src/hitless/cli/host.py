@@ -2,7 +2,7 @@
 
 import click
 
-from hitless.cli.formatting import escape_controls, format_count, format_memory, format_table
+from hitless.cli.formatting import format_count, format_memory, format_table
 from hitless.cli.options import json_option, yes_option
 from hitless.cli.session import confirm, pass_client, print_json, print_lines
 from hitless.server.client import OperatorClient
@@ -96,7 +96,7 @@ async def remove_host(
         print_json(reply)
         return
     click.echo(f"{name} is removed. It had {format_count(len(reply.guest_ids), 'guest')}.")
-    print_lines(f"  {escape_controls(guest_id)}" for guest_id in reply.guest_ids)
+    print_lines(f"  {guest_id}" for guest_id in reply.guest_ids)
     if reply.guest_ids and not powered_off:
         click.echo("They may still run. Once the host is off, release their volumes with:")
         click.echo(f"  hitless host remove --powered-off {name}")

@@ -5,6 +5,7 @@ import importlib
 import click
 
 from hitless.cli.options import config_option
+from hitless.protocol.escaping import escape_controls
 
 # Command name to "MODULE:ATTRIBUTE" under hitless.cli.
 _COMMANDS = {
@@ -43,6 +44,16 @@ class _LazyGroup(click.Group):
             importlib.import_module(f"hitless.cli.{module}"), attribute
         )
         return command
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except click.ClickException as error:  # It may quote a server, a node or a file.
+            message = "\n".join(map(escape_controls, error.format_message().split("\n")))
+            if message == error.format_message():
+                raise
+            is_usage_error = isinstance(error, click.UsageError)
+            raise (click.UsageError if is_usage_error else click.ClickException)(message) from None
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})

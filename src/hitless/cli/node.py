@@ -83,7 +83,7 @@ def check_node(name: str) -> None:
 def _print_node_status(
     request: "Callable[[OperatorClient], Awaitable[NodeStatus]]", as_json: bool
 ) -> None:
-    from hitless.cli.formatting import escape_controls, format_table
+    from hitless.cli.formatting import format_table
     from hitless.cli.session import print_json, print_lines, run_with_client
 
     async def run(client: "OperatorClient") -> None:
@@ -92,7 +92,7 @@ def _print_node_status(
             print_json(status)
             return
         staged = ", ".join(sorted(status.staged))
-        click.echo(escape_controls(f"{status.name} ({status.role}); staged releases: {staged}"))
+        print_lines([f"{status.name} ({status.role}); staged releases: {staged}"])
         rows = [(item.component, item.release, item.phase, item.pid) for item in status.processes]
         print_lines(format_table(("COMPONENT", "RELEASE", "PHASE", "PID"), rows))
 

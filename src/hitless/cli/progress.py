@@ -8,16 +8,16 @@ from collections.abc import Callable
 from typing import get_args
 
 import click
-import msgspec
 
 from hitless.cli.durations import DURATION
-from hitless.cli.formatting import escape_controls, format_blockers, format_time
+from hitless.cli.formatting import escape_line, format_blockers, format_time
 from hitless.cli.options import EXIT_BLOCKED, EXIT_TIMEOUT, json_option
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.cli.status_view import format_headline, format_status, group_phases
 from hitless.orchestrator import records
 from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import State, Status
+from hitless.protocol.escaping import encode_json, escape_controls
 from hitless.server.client import OperatorClient
 
 _POLL_INTERVAL_S = 0.25
@@ -37,7 +37,7 @@ class TerminalView:
             lines = [*lines[: height - 2], lines[-1]]
         # Wrapping is off meanwhile, so that each line takes exactly one row.
         rewind = f"\x1b[{self._line_count}F" if self._line_count else ""
-        body = "".join(f"{line}\x1b[K\n" for line in lines)
+        body = "".join(f"{escape_line(line)}\x1b[K\n" for line in lines)
         click.echo(f"{rewind}\x1b[?7l{body}\x1b[?7h\x1b[J", nl=False)
         self._line_count = len(lines)
 
@@ -75,7 +75,7 @@ class JsonLinesView:
 
     def __call__(self, status: Status) -> None:
         if status.sequence != self._sequence:
-            click.echo(msgspec.json.encode(status))
+            click.echo(encode_json(status))
         self._sequence = status.sequence
 
 
@@ -113,7 +113,7 @@ async def attach(client: OperatorClient, started: Status, *, wait_on_pause: bool
     if isinstance(view, LogView):
         if status.state == "paused" and not status.needs_resume:
             click.echo("The pause ends by itself once its cause is gone.")
-        click.echo(f"Next: {status.next_command}")
+        print_lines([f"Next: {status.next_command}"])
     if status.state == "paused":
         raise click.exceptions.Exit(EXIT_BLOCKED)
 

@@ -9,11 +9,12 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
-from hitless.cli.formatting import format_blockers
+from hitless.cli.formatting import escape_line, format_blockers
 from hitless.cli.options import EXIT_BLOCKED, config_option, get_config_path, report_errors
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.status import describe_blockers
 from hitless.protocol.configuration import ConfigurationError, load_toml
+from hitless.protocol.escaping import encode_json
 from hitless.server.client import ApiError, OperatorClient
 from hitless.server.config import OperatorConfig
 
@@ -54,11 +55,11 @@ def exit_blocked(blockers: Iterable[Blocker]) -> NoReturn:
 
 def print_lines(lines: Iterable[str], *, err: bool = False) -> None:
     for line in lines:
-        click.echo(line, err=err)
+        click.echo(escape_line(line), err=err)
 
 
 def print_json(value: object) -> None:
-    click.echo(msgspec.json.format(msgspec.json.encode(value), indent=2))
+    click.echo(msgspec.json.format(encode_json(value), indent=2))
 
 
 def confirm(question: str, *, yes: bool, expected_answer: str = "yes") -> None:

@@ -16,6 +16,7 @@ from hitless.cli.status_view import format_headline, format_status
 from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import Status
+from hitless.protocol.escaping import encode_json
 from hitless.server.client import OperatorClient
 from hitless.server.messages import ApplyRequest, PolicyChange, RollbackRequest
 
@@ -203,7 +204,7 @@ async def show_plan(
     else:
         print_lines(format_plan(plan, details=details))
     if out:
-        out.write_bytes(msgspec.json.format(msgspec.json.encode(plan)) + b"\n")
+        out.write_bytes(msgspec.json.format(encode_json(plan)) + b"\n")
         command = "rollback" if rollback else "apply"
         click.echo(f"Saved. To run it: hitless {command} --plan {out}", err=True)
     if export_scenario:

@@ -7,6 +7,8 @@ from typing import Literal
 
 import msgspec
 
+from hitless.protocol.escaping import encode_json, escape_controls
+
 Result = Literal["pass", "fail", "invalid"]
 MAX_LISTED_PAUSES = 12  # A failover can name every member. The JSON report has them all.
 
@@ -124,7 +126,7 @@ def decide_result(violations: Sequence[Violation], invalid_reasons: Sequence[str
 
 
 def write_report(report: Report, path: str | Path) -> None:
-    Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    Path(path).write_bytes(msgspec.json.format(encode_json(report)) + b"\n")
 
 
 def format_report(report: Report) -> str:
@@ -174,4 +176,4 @@ def format_report(report: Report) -> str:
         rows.append(("Promises", "no violation; docs/guarantees.md lists them"))
     rows += [(f"Violation {item.promise}", item.detail) for item in report.violations]
     rows += [("Invalid", reason) for reason in report.invalid_reasons]
-    return "\n".join(f"{name:<19}{text}" for name, text in rows)
+    return "\n".join(escape_controls(f"{name:<19}{text}") for name, text in rows)

@@ -13,6 +13,7 @@ import msgspec
 import uvloop
 
 from hitless.protocol import supervision
+from hitless.protocol.escaping import EscapingFormatter
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
 from hitless.rpc.channel import Channel, close_descriptors
@@ -36,7 +37,9 @@ def run_service(create_service: Callable[[ServiceContext], Service]) -> NoReturn
 
 def configure_process(name: str) -> None:
     log_format = f"%(asctime)s {name.replace('%', '%%')}[%(process)d] %(levelname)s %(message)s"
-    logging.basicConfig(level=logging.INFO, format=log_format)
+    handler = logging.StreamHandler()
+    handler.setFormatter(EscapingFormatter(log_format))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 

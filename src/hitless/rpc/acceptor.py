@@ -18,6 +18,7 @@ from hitless.rpc.tasks import TaskSet
 MAX_PENDING_CONNECTIONS = 4096  # Further ones wait in the kernel's queue.
 # Limits the rate rather than the concurrency, which silent clients could exhaust.
 HANDSHAKES_PER_ITERATION = 2
+MAX_HANDSHAKE_COUNT = 2048  # Bounds memory and descriptors. A further one ends the oldest.
 _ACCEPT_RETRY_DELAY_S = 0.1
 _log = logging.getLogger(__name__)
 
@@ -47,18 +48,27 @@ class Acceptor:
         self._context = context
         self._handshake_timeout_s = handshake_timeout_s
         self._pending: list[socket.socket] = []
+        self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # The oldest first.
         self._has_work = asyncio.Event()
         self._tasks = TaskSet()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._socket.fileno(), self._has_work.set)
         self._tasks.spawn(self._admit_connections())
 
-    def close(self) -> None:
-        """Close the connections that have not finished their handshake. Idempotent."""
+    def has_handshakes(self) -> bool:
+        return bool(self._pending or self._handshakes)
+
+    def stop_accepting(self) -> None:
+        """The accepted connections still finish their handshakes. Idempotent."""
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+
+    def close(self) -> None:
+        """Close the connections that have not finished their handshake. Idempotent."""
+        self.stop_accepting()
         self._tasks.request_cancellation()
-        for connection in (self._socket, *self._pending):
+        for connection in self._pending:
             connection.close()
 
     async def _admit_connections(self) -> None:
@@ -71,7 +81,7 @@ class Acceptor:
                 if _has_disconnected(connection):
                     connection.close()
                 else:
-                    self._tasks.spawn(self._run_handshake(connection))
+                    self._start_handshake(connection)
                     started_count += 1
             if not self._pending:
                 self._has_work.clear()
@@ -79,7 +89,7 @@ class Acceptor:
 
     def _accept_queued(self) -> None:
         try:
-            while len(self._pending) < MAX_PENDING_CONNECTIONS:
+            while self._socket.fileno() >= 0 and len(self._pending) < MAX_PENDING_CONNECTIONS:
                 self._pending.append(self._socket.accept()[0])
         except (BlockingIOError, ConnectionAbortedError):
             pass
@@ -90,7 +100,14 @@ class Acceptor:
 
     async def _resume_accepting(self) -> None:
         await asyncio.sleep(_ACCEPT_RETRY_DELAY_S)
-        self._loop.add_reader(self._socket.fileno(), self._has_work.set)
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket.fileno(), self._has_work.set)
+
+    def _start_handshake(self, connection: socket.socket) -> None:
+        if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
+            self._handshakes.pop(next(iter(self._handshakes))).cancel()
+        task = self._handshakes[connection] = self._tasks.spawn(self._run_handshake(connection))
+        task.add_done_callback(lambda _: self._handshakes.pop(connection, None))
 
     async def _run_handshake(self, connection: socket.socket) -> None:
         with contextlib.suppress(OSError):

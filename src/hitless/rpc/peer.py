@@ -21,6 +21,7 @@ from hitless.rpc.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 16 << 20
 MAX_CONCURRENT_REQUESTS = 1024
+MAX_UNREAD_BYTES = 4 * MAX_FRAME_BYTES  # Of replies to a caller that does not read them.
 HANDSHAKE_TIMEOUT_S = 5.0
 _HEADER_BYTES = 4
 _log = logging.getLogger(__name__)
@@ -168,6 +169,11 @@ class Peer(asyncio.Protocol):
         if request.call_id in self._awaited_call_ids:
             self._send(msgspec.structs.replace(request, kind=kind, body=body))
             self._awaited_call_ids.remove(request.call_id)
+            if (
+                not self.closed.is_set()
+                and self._transport.get_write_buffer_size() > MAX_UNREAD_BYTES
+            ):
+                self._reject(f"its unread replies exceed {MAX_UNREAD_BYTES} bytes")
 
     def _send(self, frame: Frame) -> None:
         payload = msgspec.msgpack.encode(frame)

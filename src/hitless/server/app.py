@@ -1,9 +1,10 @@
 """`hitless server`: the operator API, and the orchestrator while this server is the leader."""
 
 import asyncio
+import signal
 import socket
+import ssl
 
-import uvicorn
 from starlette.applications import Starlette
 from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
@@ -11,8 +12,10 @@ from starlette.routing import Route
 
 from hitless.database.client import Database
 from hitless.linux.notify import notify_ready
+from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
 from hitless.rpc.rate_limit import RateLimiter
+from hitless.rpc.tls import name_files_in_errors
 from hitless.server import fleet_routes, monitor_routes, upgrade_routes
 from hitless.server.config import ServerConfig
 from hitless.server.drivers import DriverFactory
@@ -20,9 +23,7 @@ from hitless.server.leadership import Leadership
 from hitless.server.monitor import Monitor
 from hitless.server.notifications import WebhookSender
 from hitless.server.openapi import build_document
-from hitless.server.routing import REQUESTS_PER_S, create_route
-
-MAX_CONNECTION_COUNT = 1000
+from hitless.server.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_route
 
 
 def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
@@ -48,36 +49,30 @@ async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:
     leadership = Leadership(config, database, create_driver)
     monitor = Monitor(leadership)
     senders = [WebhookSender(webhook, leadership) for webhook in config.webhooks]
-    http_config = uvicorn.Config(
-        create_app(leadership, monitor),
-        ssl_certfile=config.tls.certificate,
-        ssl_keyfile=config.tls.key,
-        http="httptools",
-        ws="none",
-        lifespan="off",
-        log_config=None,
-        log_level="warning",
-        access_log=False,
-        server_header=False,
-        proxy_headers=False,
-        limit_concurrency=MAX_CONNECTION_COUNT,
-        timeout_keep_alive=30,
-        timeout_graceful_shutdown=1,
-    )
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    with name_files_in_errors(config.tls.certificate, config.tls.key):
+        tls_context.load_cert_chain(config.tls.certificate, config.tls.key)
+    application = ConcurrencyLimiter(create_app(leadership, monitor), config.users)
+    http_server = HttpServer(application, tls_context)
+    is_stopping = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
     # Bound before the election: only one process can then run under this server's name.
-    with socket.create_server(split_address(config.listen)) as listener:
-        tasks = [
-            asyncio.create_task(uvicorn.Server(http_config).serve([listener])),
-            asyncio.create_task(leadership.run()),
-            asyncio.create_task(monitor.run()),
-            asyncio.create_task(notify_ready()),
-            *(asyncio.create_task(sender.run()) for sender in senders),
-        ]
-        try:
-            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
-                task.result()
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
-            await database.close()
+    listener = socket.create_server(split_address(config.listen))
+    http_server.start(listener)
+    tasks = [
+        asyncio.create_task(is_stopping.wait()),
+        asyncio.create_task(leadership.run()),
+        asyncio.create_task(monitor.run()),
+        asyncio.create_task(notify_ready()),
+        *(asyncio.create_task(sender.run()) for sender in senders),
+    ]
+    try:
+        for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+            task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        http_server.close()
+        await database.close()

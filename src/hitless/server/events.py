@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
-import msgspec
 from starlette.responses import StreamingResponse
 
 from hitless.orchestrator.records import Entry, Event, Heartbeat
+from hitless.protocol.escaping import encode_json
 from hitless.rpc.tasks import wait_for_event
 from hitless.server.routing import Call
 
@@ -21,8 +21,11 @@ async def stream_events(call: Call) -> StreamingResponse:
     return StreamingResponse(lines, media_type="application/x-ndjson")
 
 
+def _encode_lines(events: Iterable[Event]) -> bytes:
+    return b"".join(encode_json(event) + b"\n" for event in events)
+
+
 async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
-    encoder = msgspec.json.Encoder()
     orchestrator = call.term.orchestrator
     buffered: list[Event] = list(orchestrator.list_current_notices())
     has_events = asyncio.Event()
@@ -37,7 +40,7 @@ async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
         with contextlib.suppress(ConnectionError):
             while page := await call.leadership.store.read_page(sequence):
                 sequence = page[-1].sequence
-                yield encoder.encode_lines(page)
+                yield _encode_lines(page)
             while (
                 call.leadership.get_term() is call.term
                 and len(buffered) < _MAX_BUFFERED_EVENT_COUNT
@@ -45,7 +48,7 @@ async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
                 events = [e for e in buffered if not isinstance(e, Entry) or e.sequence > sequence]
                 buffered.clear()
                 has_events.clear()
-                yield encoder.encode_lines(events or [Heartbeat()])
+                yield _encode_lines(events or [Heartbeat()])
                 await wait_for_event(has_events, _HEARTBEAT_INTERVAL_S)
     finally:
         unsubscribe()

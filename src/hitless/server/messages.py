@@ -1,6 +1,6 @@
 """The bodies of the operator API. Requests and replies are JSON; errors are `ErrorReply`."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -8,6 +8,8 @@ from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.policy import Duration, HostCount, Policy, ThrottleRatio
 from hitless.protocol.configuration import Name, Strict
 
+MAX_TEXT_LENGTH = 1024  # Of every string in a request.
+Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 ErrorCode = Literal[
     "invalid_request",
     "unauthenticated",
@@ -41,16 +43,16 @@ class ReleaseRequest(Strict, frozen=True):
 class ApplyRequest(Strict, frozen=True):
     release: Name
     policy: Policy = msgspec.field(default_factory=Policy)
-    fingerprint: str = ""  # Of a reviewed plan; the request is refused if that plan is stale.
+    fingerprint: Text = ""  # Of a reviewed plan; the request is refused if that plan is stale.
 
 
 class RollbackRequest(Strict, frozen=True):
     policy: Policy = msgspec.field(default_factory=lambda: Policy(soak_s=0))
-    fingerprint: str = ""
+    fingerprint: Text = ""
 
 
 class PauseRequest(Strict, frozen=True):
-    comment: str = ""
+    comment: Text = ""
 
 
 class PolicyChange(Strict, frozen=True):

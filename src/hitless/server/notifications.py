@@ -16,6 +16,7 @@ from hitless.linux.files import read_secret
 from hitless.orchestrator import records
 from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
+from hitless.protocol.escaping import encode_json
 from hitless.server.config import Webhook
 from hitless.server.leadership import Leadership
 
@@ -86,7 +87,7 @@ class WebhookSender:
         return page[-1].sequence if page else sequence
 
     async def _deliver(self, notification: Notification) -> None:
-        body = msgspec.json.encode(notification)
+        body = encode_json(notification)
         signature = hmac.new(self._secret, body, hashlib.sha256).hexdigest()
         headers = {"Content-Type": "application/json", "X-Hitless-Signature": f"sha256={signature}"}
         delay_s = _POLL_INTERVAL_S

@@ -1,5 +1,6 @@
 """What every route shares: authentication, the leader check, body limits and error replies."""
 
+import collections
 import dataclasses
 import hashlib
 import hmac
@@ -11,18 +12,21 @@ import structlog
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.routing import Route
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
+from hitless.protocol.escaping import encode_json
 from hitless.protocol.node_api import StaleEpochError
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.config import User
 from hitless.server.leadership import Leadership, Term
-from hitless.server.messages import ErrorCode, ErrorReply
+from hitless.server.messages import MAX_TEXT_LENGTH, ErrorCode, ErrorReply
 
 T = TypeVar("T")
 MAX_BODY_BYTES = 1 << 20
 REQUESTS_PER_S = 200.0  # For one user on one server.
+MAX_CONCURRENT_REQUESTS = 200  # Likewise. An event stream counts for as long as it is open.
 PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
 SequenceNumber = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 STATUS_CODES: dict[ErrorCode, int] = {
@@ -73,6 +77,29 @@ class Endpoint:
     follower_handler: Callable[[Leadership, Request], Coroutine[Any, Any, Response]] | None = None
 
 
+class ConcurrencyLimiter:
+    """Keeps one user's requests in progress from occupying every connection of the server."""
+
+    def __init__(self, application: ASGIApp, users: tuple[User, ...]) -> None:
+        self._application = application
+        self._users = users
+        self._request_counts: collections.Counter[str] = collections.Counter()
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            name = authenticate(Request(scope), self._users).name
+        except RequestError:
+            return await self._application(scope, receive, send)
+        if self._request_counts[name] >= MAX_CONCURRENT_REQUESTS:
+            message = f"{name} has {MAX_CONCURRENT_REQUESTS} requests in progress"
+            return await create_error_response("rate_limited", message)(scope, receive, send)
+        self._request_counts[name] += 1
+        try:
+            await self._application(scope, receive, send)
+        finally:
+            self._request_counts[name] -= 1
+
+
 def create_route(endpoint: Endpoint, leadership: Leadership, limiter: RateLimiter) -> Route:
     async def respond(request: Request) -> Response:
         try:
@@ -91,7 +118,7 @@ def create_route(endpoint: Endpoint, leadership: Leadership, limiter: RateLimite
             return create_error_response("unavailable", str(error))
         if isinstance(result, Response):
             return result
-        content = msgspec.json.encode({} if result is None else result)
+        content = encode_json({} if result is None else result)
         return Response(content, media_type="application/json")
 
     return Route(endpoint.path, respond, methods=[endpoint.method])
@@ -105,7 +132,7 @@ def create_error_response(
         429: {"Retry-After": "1"},
         503: {"Retry-After": "1"},
     }
-    content = msgspec.json.encode(ErrorReply(code, message, blockers))
+    content = encode_json(ErrorReply(code, message, blockers))
     status_code = STATUS_CODES[code]
     return Response(content, status_code, headers.get(status_code), "application/json")
 
@@ -128,7 +155,8 @@ async def _call_endpoint(
         raise RequestError("rate_limited", f"{user.name} exceeds {REQUESTS_PER_S:g} requests/s")
     if endpoint.role == "operator":  # The journal has only the commands that were accepted.
         client = request.client and request.client.host
-        _log.info("command", actor=user.name, role=user.role, path=request.url.path, client=client)
+        path = request.url.path[:MAX_TEXT_LENGTH]
+        _log.info("command", actor=user.name, role=user.role, path=path, client=client)
     if endpoint.role == "operator" and user.role != "operator":
         raise RequestError("forbidden", f"{user.name} is a {user.role}; this needs an operator")
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
@@ -149,9 +177,23 @@ async def _read_body(request: Request, body_type: type[T]) -> T:
             raise RequestError("invalid_request", f"the body exceeds {MAX_BODY_BYTES} bytes")
     try:
         document = msgspec.json.Decoder(float_hook=_parse_number).decode(content or b"{}")
+        _check_text_lengths(document, "$")
         return msgspec.convert(document, body_type)
     except (ValueError, RecursionError) as error:
         raise RequestError("invalid_request", f"invalid body: {error}") from None
+
+
+def _check_text_lengths(value: object, path: str) -> None:
+    """A policy's own type cannot have this limit, because stored journals decode into it."""
+    if isinstance(value, str) and len(value) > MAX_TEXT_LENGTH:
+        raise ValueError(f"{path} has {len(value)} characters; the limit is {MAX_TEXT_LENGTH}")
+    if isinstance(value, list):
+        for item in value:
+            _check_text_lengths(item, path)
+    if isinstance(value, dict):
+        for key, item in value.items():
+            _check_text_lengths(key, f"a key of {path}")
+            _check_text_lengths(item, f"{path[:80]}.{key}")
 
 
 def _parse_number(text: str) -> float:

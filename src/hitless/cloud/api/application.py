@@ -1,6 +1,5 @@
 """Turns HTTP requests into calls of operations, and failures into the documented errors."""
 
-import asyncio
 import collections
 import hashlib
 import logging
@@ -23,11 +22,11 @@ from hitless.cloud.api.resources import Error, ErrorDetail, IdempotencyKey
 from hitless.compat.membership import Membership, VersionState
 from hitless.database.client import Database
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from hitless.protocol.escaping import encode_json, escape_json
 from hitless.rpc.rate_limit import RateLimiter
 
-MAX_BODY_BYTES = 64 << 10
+MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the same limit.
 MAX_CONCURRENT_REQUESTS = 1024
-BODY_TIMEOUT_S = 10.0
 _LOGGED_REFUSALS_PER_S = 5  # An outage refuses thousands.
 _JSON = "application/json"
 _log = logging.getLogger(__name__)
@@ -39,7 +38,7 @@ def _build_error_response(code: str, message: str, **headers: str) -> Response:
         headers["Retry-After"] = "1"
     elif status == 401:
         headers["WWW-Authenticate"] = "Bearer"
-    return Response(msgspec.json.encode(Error(ErrorDetail(code, message))), status, headers, _JSON)
+    return Response(encode_json(Error(ErrorDetail(code, message))), status, headers, _JSON)
 
 
 def _check_gate(gate: Gate, state: VersionState) -> None:
@@ -56,17 +55,15 @@ def _convert_input(value: object, result_type: Any, code: str, source: str) -> A
 
 
 async def _read_body(request: Request) -> bytes:
-    content = b""
+    content = bytearray()
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            async for chunk in request.stream():
-                content += chunk
-                if len(content) > MAX_BODY_BYTES:
-                    raise ApiError("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
-    except (TimeoutError, ClientDisconnect):
-        message = f"the body was not complete within {BODY_TIMEOUT_S:g} s"
-        raise ApiError("invalid_request", message) from None
-    return content
+        async for chunk in request.stream():
+            content += chunk
+            if len(content) > MAX_BODY_BYTES:
+                raise ApiError("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
+    except ClientDisconnect:
+        raise ApiError("invalid_request", "the connection closed inside the body") from None
+    return bytes(content)
 
 
 def _parse_write(operation: Operation, request: Request, content: bytes) -> tuple[Any, str, bytes]:
@@ -119,7 +116,7 @@ class Application:
             return _build_error_response("overloaded", message)
         self._drain.request_count += 1
         try:
-            body = await self._run_operation(operation, request)
+            body = escape_json(await self._run_operation(operation, request))
             return Response(body, operation.status, media_type=_JSON if body else None)
         except ApiError as error:
             return _build_error_response(error.code, str(error))

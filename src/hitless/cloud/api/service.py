@@ -8,7 +8,6 @@ from collections.abc import Mapping, Sequence
 from hitless.cloud.api import administration, groups, volumes
 from hitless.cloud.api.application import Application
 from hitless.cloud.api.draining import DrainMonitor
-from hitless.cloud.api.http_server import HttpServer
 from hitless.cloud.api.operation import Operation
 from hitless.cloud.api.rows import RowFormat
 from hitless.cloud.api.servers import Servers
@@ -16,6 +15,7 @@ from hitless.cloud.service import ControlBase, adopt_listener
 from hitless.linux.files import read_secret
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.http_server import HttpServer
 from hitless.rpc.tls import KEY_EXCHANGE_CURVE
 
 
@@ -60,7 +60,7 @@ class Api(ControlBase):
         gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.
         self.tasks.spawn(self._servers.notify_schedulers(self.database))
         self.tasks.spawn(self._drain.follow_cordon())
-        await self._server.start(adopt_listener(self.context, stored, self.control.api_listen))
+        self._server.start(adopt_listener(self.context, stored, self.control.api_listen))
 
     async def stop(self) -> None:
         await self._server.stop()

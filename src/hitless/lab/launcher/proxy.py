@@ -4,6 +4,7 @@ import json
 import signal
 from pathlib import Path
 
+from hitless.cloud.api.application import MAX_BODY_BYTES
 from hitless.control_node import MONOTONIC_TIME_SOURCE
 from hitless.lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
 from hitless.lab.launcher.commands import install_library
@@ -23,6 +24,9 @@ _FULL_LOAD_REQUEST_COUNT = 192
 # A stopping API waits until its idle connections are closed. With a shorter delay, requests wait
 # for TLS handshakes all the time (journal/lab.md).
 _PURGE_DELAY = "1s"
+# A request takes a connection to an API only once it is whole, so the buffer must hold the largest.
+_MAX_HEADER_BYTES = 16 << 10  # Of the headers, and again of the URL.
+_BUFFER_BYTES = MAX_BODY_BYTES + 4 * _MAX_HEADER_BYTES
 # HAProxy's status, and the API's error code that says the same.
 _ERRORS = {
     502: ("outcome_unknown", "the API process failed before it answered"),
@@ -54,6 +58,7 @@ def configure_api_proxy(
     write_file(node.config_directory / "haproxy.pem", pem, sync=False)
     # Clients leave a node whose API is drained, so that its reboot resets no connection.
     is_drained = f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}"
+    too_large = _format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
     lines = [
         "listen api",
         "mode http",
@@ -65,12 +70,17 @@ def configure_api_proxy(
         f"fullconn {_FULL_LOAD_REQUEST_COUNT}",
         "retry-on conn-failure",
         "http-reuse always",
+        "option http-buffer-request",
+        f"http-request return status 413 content-type application/json string '{too_large}'"
+        f" if {{ req.body_size gt {MAX_BODY_BYTES} }}",
+        f"http-request deny status 400 if {{ req.hdrs,length gt {_MAX_HEADER_BYTES} }}"
+        f" || {{ url,length gt {_MAX_HEADER_BYTES} }}",
         "timeout http-request 10s",
         "timeout http-keep-alive 110s",
         "timeout server 4s",
     ]
     for status, (code, message) in _ERRORS.items():
-        body = json.dumps({"error": {"code": code, "message": message}})
+        body = _format_error(code, message)
         (node.config_directory / f"{status}.http").write_bytes(
             "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"
             f"Retry-After: 1\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
@@ -84,9 +94,11 @@ def configure_api_proxy(
         for peer in description.get_nodes("control")
     ]
     # Without TLS, the balancer's check costs almost nothing.
-    lines += ["frontend health", "mode http", f"http-request return status 404 if {is_drained}"]
+    lines += ["frontend health", "mode http", "timeout client 5s", "timeout http-request 5s"]
+    lines.append(f"http-request return status 404 if {is_drained}")
     lines.append("http-request return status 200")
     lines.append(f"bind {node.addresses['public']}:{_HEALTH_PORT}")
+    lines += ["global", f"tune.bufsize {_BUFFER_BYTES}"]
     return _write_configuration(description, node, lines, node_environment)
 
 
@@ -108,6 +120,10 @@ def configure_balancer(
         for peer in description.get_nodes("control")
     ]
     return _write_configuration(description, node, lines, node_environment)
+
+
+def _format_error(code: str, message: str) -> str:
+    return json.dumps({"error": {"code": code, "message": message}})
 
 
 def _write_configuration(

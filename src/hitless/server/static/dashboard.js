@@ -12,6 +12,13 @@ let cellsByName = new Map();
 let fleetLayout = "";
 
 // Strings become text nodes, so nothing that the server sends is parsed as HTML.
+// A format character such as U+202E would reorder the text around it.
+function escapeControls(_key, value) {
+  if (typeof value !== "string") return value;
+  const escape = (character) => `\\u${character.codePointAt(0).toString(16).padStart(4, "0")}`;
+  return value.replace(/\s/g, " ").replace(/\p{C}/gu, escape);
+}
+
 function createElement(name, className, ...children) {
   const element = document.createElement(name);
   element.className = className;
@@ -167,7 +174,7 @@ async function refresh() {
       headers: { Authorization: `Bearer ${token}` },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    const body = await response.json();
+    const body = JSON.parse(await response.text(), escapeControls);
     if (response.status === 401) sessionStorage.removeItem("token");
     if (!response.ok) throw new Error(body.message);
     render(body);

@@ -81,9 +81,13 @@ class Receiver:
             connection, _ = listener.accept()
         except OSError:
             return
-        if list(self._guest_ids.values()).count(None) >= MAX_HANDSHAKE_COUNT:
-            connection.close()
-            return
+        handshakes = [
+            task
+            for task, guest_id in self._guest_ids.items()
+            if guest_id is None and not task.cancelling()
+        ]
+        if len(handshakes) >= MAX_HANDSHAKE_COUNT:
+            handshakes[0].cancel()  # Refusing the newest would let silent clients exclude a source.
         stream = Stream(connection, self._table.context.message_codec)
         task = asyncio.create_task(self._serve(stream))
         self._guest_ids[task] = None

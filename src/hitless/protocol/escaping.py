@@ -1,0 +1,39 @@
+"""Escapes the characters that act on a terminal or reorder text: those that are not printable.
+
+Text from tenants, operators, hooks and nodes reaches every output of the product.
+"""
+
+import json
+import logging
+import re
+
+import msgspec
+
+_NON_ASCII = re.compile(r"[^\x00-\x7e]")
+
+
+def escape_controls(text: str) -> str:
+    """Return `text` as one line of printable characters."""
+    if text.isprintable():
+        return text
+    return "".join(c if c.isprintable() else " " if c.isspace() else ascii(c)[1:-1] for c in text)
+
+
+def escape_json(document: str) -> str:
+    """Return an equivalent document. JSON itself requires escapes only below U+0020."""
+    if document.isascii() and "\x7f" not in document:
+        return document
+    return _NON_ASCII.sub(
+        lambda match: match[0] if match[0].isprintable() else json.dumps(match[0])[1:-1], document
+    )
+
+
+def encode_json(value: object) -> bytes:
+    return escape_json(msgspec.json.encode(value).decode()).encode()
+
+
+class EscapingFormatter(logging.Formatter):
+    """Indents the later lines of a record, so that its text cannot forge another record."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        return "\n  ".join(map(escape_controls, super().format(record).split("\n")))

@@ -1,0 +1,44 @@
+import asyncio
+import socket
+
+from starlette.responses import Response
+
+from hitless.node import certificates
+from hitless.rpc import http_server
+from hitless.rpc.tls import create_context
+
+
+async def test_connection_over_the_limit_evicts_the_oldest_one_that_is_not_served(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(http_server, "MAX_CONNECTION_COUNT", 3)
+    authority = certificates.create_authority()
+    credential = certificates.issue_certificate(authority, "server", "control")
+    config = certificates.write_credential(tmp_path, "server", credential, authority.certificate)
+    may_respond = asyncio.Event()
+
+    async def respond(scope, receive, send):
+        await may_respond.wait()
+        await Response()(scope, receive, send)
+
+    server = http_server.HttpServer(respond, create_context(config, server_side=True))
+    listener = socket.create_server(("127.0.0.1", 0))
+    address, context = listener.getsockname(), create_context(config, server_side=False)
+    server.start(listener)
+    complete = b"GET / HTTP/1.1\r\nHost: server\r\n\r\n"
+    connections = []
+    for content in (complete, complete[:-2], complete[:-2], complete):
+        connections.append(
+            await asyncio.open_connection(*address, ssl=context, server_hostname="server")
+        )
+        connections[-1][1].write(content)
+        await asyncio.sleep(0.05)
+    connections[2][1].write(b"\r\n")
+    may_respond.set()
+    replies = await asyncio.gather(
+        *(reader.read(12) for reader, _ in connections), return_exceptions=True
+    )
+    assert [reply == b"HTTP/1.1 200" for reply in replies] == [True, False, True, True]
+    for _, writer in connections:
+        writer.close()
+    await server.stop()
