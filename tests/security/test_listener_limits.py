@@ -156,8 +156,9 @@ async def test_unbounded_header_is_refused(lab, listener, prefix):
 @pytest.mark.parametrize("listener", ["api", "operator"])
 async def test_pipelined_requests_are_limited(lab, listener):
     request = b"GET /unknown HTTP/1.1\r\nHost: lab\r\n\r\n"
-    with open_connections(lab, listener, request * 100) as [connection]:
-        assert connection.recv(12) == b"HTTP/1.1 400"
+    with open_connections(lab, listener, request * 50_000) as [connection]:
+        responses = b"".join(iter(lambda: connection.recv(1 << 16), b""))
+    assert responses.endswith(b"Invalid HTTP request received.")
 
 
 async def test_event_streams_of_a_viewer_do_not_exclude_operators(lab):

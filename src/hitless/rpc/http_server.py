@@ -24,7 +24,8 @@ from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S
 
 MAX_CONNECTION_COUNT = 2000
 MAX_HEADER_BYTES = 64 << 10
-MAX_PIPELINED_REQUEST_COUNT = 16
+MAX_PIPELINED_REQUEST_COUNT = 2048  # Of all connections together; each takes kilobytes.
+_PIPELINE_CHECK_INTERVAL = 16  # A shorter pipeline is always accepted.
 REQUEST_TIMEOUT_S = 10.0  # From the handshake, or a later request's first byte, to its last byte.
 KEEP_ALIVE_TIMEOUT_S = 120  # Longer than HAProxy's, so that HAProxy closes first.
 IDLE_DRAIN_TIMEOUT_S = 5.0
@@ -74,7 +75,9 @@ class _Protocol(HttpToolsProtocol):
         super().on_message_begin()
 
     def on_headers_complete(self) -> None:
-        if len(self.pipeline) >= MAX_PIPELINED_REQUEST_COUNT:
+        if (len(self.pipeline) + 1) % _PIPELINE_CHECK_INTERVAL == 0 and (
+            sum(len(item.pipeline) for item in self._connections) > MAX_PIPELINED_REQUEST_COUNT
+        ):
             raise ValueError("too many pipelined requests")  # Stops the parser, with status 400.
         self._header_bytes = 0
         if self in self._connections:
