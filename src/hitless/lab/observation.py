@@ -153,13 +153,17 @@ class Observation:
         component: str = "",
         network: str = "",
         disk: str = "intact",
+        peer: str = "",
     ) -> None:
         """Call just before the injection.
 
         `component` is empty for whole nodes, and "successor" for a hypervisor that does not serve
-        yet. `network` is the one that a partition cuts.
+        yet. `network` is the one that a partition cuts, and `peer` the primary of a replication
+        fault.
         """
-        fault = Fault(fault_id, action, list(nodes), component, time.time(), None, network, disk)
+        fault = Fault(
+            fault_id, action, list(nodes), component, time.time(), None, network, disk, peer
+        )
         self._history.faults.append(fault)
         if component in ("", "orchestrator", "database") and any(
             node.name in nodes for node in self._description.get_nodes("control")

@@ -16,7 +16,7 @@ from hitless.lab.faults.actions import FaultInjector
 from hitless.lab.faults.catalog import list_faults
 from hitless.lab.faults.events import EventTranslator
 from hitless.lab.faults.external import ExternalFaults, check_declarable, follow_declared_faults
-from hitless.lab.faults.node_faults import save_old_disks
+from hitless.lab.faults.node_faults import save_disks
 from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.faults.targets import TargetResolver
 from hitless.lab.launcher import readiness
@@ -93,7 +93,7 @@ class _ScenarioRun:
     async def execute(self, show_status: ShowStatus | None) -> Report:
         description, schedule = self._description, self._schedule
         if any(fault.disk == "old" for fault in self._faults):
-            await save_old_disks(description)
+            await save_disks(description, description.get_local_nodes())
         self._report_progress("Starting the load and the probes")
         await self._observation.start()
         self._tasks.spawn(self._follow_feed())

@@ -61,7 +61,15 @@ Action = Literal[
     "request_rollback",
     "start_upgrade",
     "drain_host",
+    "cut_replication",
+    "slow_replication",
+    "slow_link",
+    "slow_disk",
+    "save_disk",
 ]
+DatabaseRole = Literal["primary", "first_standby", "second_standby", "standbys", "clone_source"]
+REPLICATION_ACTIONS = ("cut_replication", "slow_replication")
+_STANDBY_ROLES = ("first_standby", "second_standby", "standbys")
 _REQUIRED_KEYS: dict[str, tuple[str, ...]] = {
     "partition_network": ("network",),
     "skew_clock": ("offset_s",),
@@ -72,6 +80,9 @@ _REQUIRED_KEYS: dict[str, tuple[str, ...]] = {
     "create_guests": ("guests",),
     "set_dirty_rate": ("mib_per_s",),
     "set_api_rate": ("requests_per_s",),
+    "slow_replication": ("mib_per_s",),
+    "slow_link": ("mib_per_s",),
+    "slow_disk": ("syncs_per_s",),
 }
 
 
@@ -99,6 +110,7 @@ class Target(Strict, frozen=True):
     rack: Count | None = None
     network_node: Count | None = None
     control_node: Count | None = None
+    database_role: DatabaseRole | None = None
     storage_node: Count | None = None
     guest: Name | None = None
     release: Literal["old", "new"] | None = None
@@ -131,6 +143,7 @@ class Fault(Strict, frozen=True):
     target_timeout_s: NonNegative = 0  # How long to wait for a target that does not exist yet.
     mib_per_s: NonNegative | None = None
     requests_per_s: NonNegative | None = None
+    syncs_per_s: Annotated[float, Meta(ge=0.001, le=1e9)] | None = None
     direction: Literal["both", "control_to_host", "host_to_control", "inbound", "outbound"] = "both"
     release: Release | Literal["old", "new"] | None = None
     host: AddedHost | None = None
@@ -143,6 +156,17 @@ class Fault(Strict, frozen=True):
         for key in _REQUIRED_KEYS.get(self.action, ()):
             if getattr(self, key) is None:
                 raise ValueError(f"fault {self.id}: action={self.action!r} needs {key}")
+        role = (self.target or Target()).database_role
+        if self.action in REPLICATION_ACTIONS and role not in _STANDBY_ROLES:
+            raise ValueError(
+                f"fault {self.id}: action={self.action!r} needs a target.database_role "
+                f"in {list(_STANDBY_ROLES)}, not {role!r}"
+            )
+        if role == "standbys" and self.action in ("sigkill", "sigstop"):
+            raise ValueError(
+                f"fault {self.id}: action={self.action!r} hits one node, "
+                f"but target.database_role={role!r} selects several"
+            )
 
 
 class RandomFaults(Strict, frozen=True):

@@ -271,6 +271,7 @@ class Fault(msgspec.Struct):
     ended: float | None = None
     network: str = ""  # Of a partition.
     disk: str = "intact"  # That the nodes return with.
+    peer: str = ""  # The primary, whose PostgreSQL port a replication fault cuts or slows.
 
 
 class OperationRequest(msgspec.Struct, frozen=True):

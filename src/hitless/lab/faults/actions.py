@@ -6,25 +6,31 @@ import signal
 import uuid
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
-from hitless.lab.description import LabDescription, LabNode
+from hitless.lab.description import POSTGRES_PORT, LabDescription, LabNode
 from hitless.lab.faults import node_faults
 from hitless.lab.faults.events import LabEvent
 from hitless.lab.faults.schedule import Injection
 from hitless.lab.faults.targets import WHOLE_NODE, ProcessHandles, TargetResolver
 from hitless.lab.launcher import readiness
-from hitless.lab.launcher.control import ControlRequest, send_request
+from hitless.lab.launcher.control import ControlRequest, LinkCut, send_request
 from hitless.lab.launcher.lifecycle import add_host
 from hitless.lab.layout import PlannedGuest
 from hitless.lab.observation import Observation
 from hitless.lab.operator import ScenarioOperator
-from hitless.lab.scenario_faults import Fault, Target
+from hitless.lab.scenario_faults import REPLICATION_ACTIONS, Fault, Target
 from hitless.lab.scenario_values import Network
 
 Heal = Callable[[], Awaitable[None]]
 _RECOVERY_TIMEOUT_S = 120
-_DIRECTIONS = {"control_to_host": "inbound", "host_to_control": "outbound"}
+_DIRECTIONS: dict[str, Literal["both", "inbound", "outbound"]] = {
+    "both": "both",
+    "inbound": "inbound",
+    "outbound": "outbound",
+    "control_to_host": "inbound",
+    "host_to_control": "outbound",
+}
 
 
 class FaultInjector:
@@ -61,13 +67,18 @@ class FaultInjector:
         return injection
 
     def _record_start(
-        self, fault: Fault, nodes: Sequence[LabNode] = (), component: str = "", network: str = ""
+        self,
+        fault: Fault,
+        nodes: Sequence[LabNode] = (),
+        component: str = "",
+        network: str = "",
+        peer: str = "",
     ) -> None:
         names = [node.name for node in nodes]
         self._observation.record_fault_start(
-            fault.id, fault.action, names, component, network, fault.disk
+            fault.id, fault.action, names, component, network, fault.disk, peer
         )
-        words = filter(None, (fault.action, component, network, *names))
+        words = filter(None, (fault.action, component, network, *names, peer and f"from {peer}"))
         self._report_progress(f"Fault {fault.id}: {' '.join(words)}")
 
     def _finish_later(
@@ -147,18 +158,25 @@ class FaultInjector:
     async def _inject_partition_network(self, fault: Fault, event: LabEvent) -> Injection | None:
         return await self._cut_links(fault, event, fault.network or "management")
 
+    _inject_slow_link = _inject_partition_network
+    _inject_cut_replication = _inject_slow_replication = _inject_partition_control_network
+
     async def _cut_links(self, fault: Fault, event: LabEvent, network: Network) -> Injection | None:
         nodes = [n for n in await self._targets.find_nodes(fault, event) if network in n.addresses]
         if not nodes:
             return None
-        direction = _DIRECTIONS.get(fault.direction, fault.direction)
-        if fault.direction in _DIRECTIONS and nodes[0].role == "control":
+        direction = _DIRECTIONS[fault.direction]
+        if "_to_" in fault.direction and nodes[0].role == "control":
             direction = "outbound" if direction == "inbound" else "inbound"
-        fields = {"network": network, "direction": direction, "cut_id": uuid.uuid4().hex}
-        self._record_start(fault, nodes, network=network)
-        await self._send_request("cut_link", nodes, **fields)
+        peer, server = "", None
+        if fault.action in REPLICATION_ACTIONS:
+            primary = self._targets.database_roles.get_primary(fault)
+            peer, server = primary.name, (primary.addresses[network], POSTGRES_PORT)
+        cut = LinkCut(uuid.uuid4().hex, network, direction, server, fault.mib_per_s or 0)
+        self._record_start(fault, nodes, network=network, peer=peer)
+        await self._send_request("cut_link", nodes, cut=cut)
         return self._finish_later(
-            fault, lambda: self._send_request("restore_link", nodes, **fields), nodes
+            fault, lambda: self._send_request("restore_link", nodes, cut=cut), nodes
         )
 
     async def _inject_power_loss(self, fault: Fault, event: LabEvent) -> Injection | None:
@@ -213,6 +231,20 @@ class FaultInjector:
         self._record_start(fault, nodes)
         await self._send_request("fill_disk", nodes)
         return self._finish_later(fault, lambda: self._send_request("free_disk", nodes), nodes)
+
+    async def _inject_slow_disk(self, fault: Fault, event: LabEvent) -> Injection | None:
+        if not (nodes := await self._targets.find_nodes(fault, event)):
+            return None
+        self._record_start(fault, nodes)
+        await self._send_request("set_sync_rate", nodes, value=fault.syncs_per_s)
+        return self._finish_later(fault, lambda: self._send_request("set_sync_rate", nodes), nodes)
+
+    async def _inject_save_disk(self, fault: Fault, event: LabEvent) -> Injection | None:
+        if not (nodes := await self._targets.find_nodes(fault, event)):
+            return None
+        self._record_start(fault, nodes)
+        await node_faults.save_disks(self._description, nodes)
+        return self._finish_now(fault, nodes)
 
     async def _inject_skew_clock(self, fault: Fault, event: LabEvent) -> Injection | None:
         if not (nodes := await self._targets.find_nodes(fault, event)):

@@ -15,7 +15,7 @@ import asyncpg
 from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
-from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabNode
+from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabError, LabNode
 from hitless.lab.faults.targets import ProcessHandles, Victim
 from hitless.lab.launcher.bundles import get_bundle_path
 from hitless.lab.launcher.commands import run_program
@@ -26,7 +26,8 @@ from hitless.node.client import NodeClient
 from hitless.protocol.bundle import load_bundle
 from hitless.rpc.tls import TlsConfig, create_context
 
-_UNITS = frozenset(("node_agent", "server", "patroni", "etcd", "haproxy", "nbdkit"))
+_DATABASE_UNITS = frozenset(("database_agent", "patroni"))
+_UNITS = _DATABASE_UNITS | {"node_agent", "server", "etcd", "haproxy", "nbdkit"}
 _TCP_ESTABLISHED = "01"
 
 
@@ -39,7 +40,7 @@ def prevent_restart(victim: Victim) -> Iterator[None]:
     names = {process.component for process in victim.processes}
     root = victim.node.init_directory / "root"
     hold_paths = [Path(f"{root}{HOLD_FILE_PREFIX}{name}") for name in names & _UNITS]
-    supervisor_names = {"patroni"} if "postgres" in names else set()
+    supervisor_names = set(_DATABASE_UNITS if "postgres" in names else ())
     if any(process.release for process in victim.processes):
         supervisor_names.add("node_agent")
     processes = list_node_processes(victim.node)
@@ -138,15 +139,36 @@ async def hold_table_lock(config: DatabaseConfig) -> AsyncIterator[None]:
         connection.terminate()
 
 
-async def save_old_disks(description: LabDescription) -> None:
-    """Copy every node's disk. A control node is stopped meanwhile, so its copy is consistent."""
+async def save_disks(description: LabDescription, nodes: Sequence[LabNode]) -> None:
+    """Copy each node's disk. A control node's copy is crash-consistent.
+
+    That node is stopped only for a second pass over the files that changed during the first.
+    """
     directory = description.directory
-    for node in description.get_local_nodes("control"):
-        with contextlib.closing(ProcessHandles(node, list_node_processes(node))) as handles:
-            handles.send_signal(signal.SIGSTOP)
-            try:
-                await send_request(directory, ControlRequest("save_disk", (node.name,)))
-            finally:
-                handles.send_signal(signal.SIGCONT)
-    names = tuple(node.name for node in description.get_local_nodes() if node.role != "control")
+    for node in (node for node in nodes if node.role == "control"):
+        request = ControlRequest("save_disk", (node.name,))
+        with contextlib.suppress(LabError):  # A file may vanish during this pass.
+            await send_request(directory, request)
+        with _stop_running_processes(node):
+            await send_request(directory, request)
+    names = tuple(node.name for node in nodes if node.role != "control")
     await send_request(directory, ControlRequest("save_disk", names))
+
+
+@contextlib.contextmanager
+def _stop_running_processes(node: LabNode) -> Iterator[None]:
+    """Those that another fault has stopped stay stopped afterwards."""
+    running = [item for item in list_node_processes(node) if not _is_stopped(node, item)]
+    with contextlib.closing(ProcessHandles(node, running)) as handles:
+        handles.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            handles.send_signal(signal.SIGCONT)
+
+
+def _is_stopped(node: LabNode, process: LabProcess) -> bool:
+    with contextlib.suppress(OSError):
+        stat = (node.proc_directory / f"{process.pid}/stat").read_bytes()
+        return stat.rpartition(b") ")[2].startswith(b"T")
+    return False

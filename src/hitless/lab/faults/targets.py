@@ -8,15 +8,18 @@ import signal
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from hitless.compat.member import retry_until_answered
 from hitless.database.client import Database
+from hitless.lab.database_processes import read_program_name
 from hitless.lab.description import LabDescription, LabNode
+from hitless.lab.faults.database_roles import DatabaseRoles
 from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
 from hitless.lab.processes import LabProcess, list_node_processes
 from hitless.lab.scenario_faults import Fault, Target
 from hitless.server.client import OperatorClient
 
 WHOLE_NODE = "node"  # As a component: every process of the node but its guests.
+_DATABASE_AGENT = "database_agent"
+_ALIASES = {"patroni": _DATABASE_AGENT}
 _COMPONENT_ROLES = {
     **dict.fromkeys(("compute_agent", "storage_agent", "hypervisor"), ("host",)),
     **dict.fromkeys(("storage", "nbdkit"), ("storage",)),
@@ -68,7 +71,7 @@ class TargetResolver:
         self.description = description
         self._translator = translator
         self._operator = operator
-        self._database = database
+        self.database_roles = DatabaseRoles(description, database)
         self._leader_lock = asyncio.Lock()
         self._generator = random.Random(f"targets-{description.scenario.seed}")
 
@@ -82,19 +85,19 @@ class TargetResolver:
         return min(releases) if release == "old" else max(releases)
 
     async def find_nodes(self, fault: Fault, event: LabEvent) -> list[LabNode]:
-        """Return a whole rack if the target names only that, and otherwise at most one node."""
+        """Return at most one node, unless the target is the standbys, or names only a rack."""
         target = fault.target or Target()
         if target.release and (victim := await self.find_victim(fault, event)):
             return [victim.node]
-        nodes = [] if target.release else await self._list_candidates(target, event)
+        nodes = [] if target.release else await self._list_candidates(fault, event)
         is_whole_rack = target.rack is not None and target == Target(rack=target.rack)
-        return nodes if is_whole_rack else nodes[:1]
+        return nodes if is_whole_rack or target.database_role == "standbys" else nodes[:1]
 
     async def find_victim(self, fault: Fault, event: LabEvent) -> Victim | None:
         target = fault.target or Target()
         release = self.get_release(target.release) if target.release else None
         component = _get_component(target, event)
-        for node in await self._list_candidates(target, event):
+        for node in await self._list_candidates(fault, event):
             processes = [item for item in list_node_processes(node) if item.component != "guest"]
             if component == WHOLE_NODE:
                 return Victim(node, "", processes)
@@ -103,7 +106,7 @@ class TargetResolver:
                 process
                 for process in processes
                 if process.component
-                and name in ("", process.component)
+                and name in ("", _ALIASES.get(process.component, process.component))
                 and release in (None, process.release)
             ]
             if matches:
@@ -116,7 +119,8 @@ class TargetResolver:
         name = self._generator.choice(sorted({process.component for process in matches}))
         matches = [process for process in matches if process.component == name]
         if name == "postgres":
-            return Victim(node, DATABASE, [p for p in processes if _is_postgres(node, p)])
+            servers = [item for item in processes if read_program_name(node, item.pid) == name]
+            return Victim(node, DATABASE, servers)
         if name == "nbdkit":
             return Victim(node, "storage", [self._generator.choice(matches)])
         # Of a process and its successor, the older one serves.
@@ -125,10 +129,13 @@ class TargetResolver:
             item.component == name and item.start_ticks < chosen.start_ticks for item in processes
         ):
             name = "successor"
-        return Victim(node, ORCHESTRATOR if name == "server" else name, [chosen])
+        return Victim(
+            node, ORCHESTRATOR if name == "server" else _ALIASES.get(name, name), [chosen]
+        )
 
-    async def _list_candidates(self, target: Target, event: LabEvent) -> list[LabNode]:
+    async def _list_candidates(self, fault: Fault, event: LabEvent) -> list[LabNode]:
         """Return the matching nodes in the order in which to try them."""
+        target = fault.target or Target()
         component = _get_component(target, event)
         nodes = [node for node in self.description.get_local_nodes() if node.role != "client"]
         if component:
@@ -148,9 +155,15 @@ class TargetResolver:
         if target.guest:
             hosts = self._find_guest_hosts(target.guest)
             nodes = [node for node in nodes if node.name in hosts]
-        if component in (ORCHESTRATOR, DATABASE, "patroni") and target.control_node is None:
-            name = await (self._find_leader if component == ORCHESTRATOR else self._find_primary)()
-            nodes = [node for node in nodes if node.name == name]
+        if target.database_role:
+            holders = await self.database_roles.find_nodes(fault, target.database_role)
+            nodes = [node for node in nodes if node in holders]
+        elif component == ORCHESTRATOR and target.control_node is None:
+            leader_name = await self._find_leader()
+            nodes = [node for node in nodes if node.name == leader_name]
+        elif component in (DATABASE, _DATABASE_AGENT) and target.control_node is None:
+            primary = await self.database_roles.find_primary()
+            nodes = [node for node in nodes if node == primary]
         self._generator.shuffle(nodes)
         completed, is_rollback = self._translator.completed_nodes, self._is_rollback()
         expects_completed = (target.release == "new") != is_rollback
@@ -173,12 +186,6 @@ class TargetResolver:
         async with self._leader_lock:
             return (await self._operator.get_leader()).name
 
-    async def _find_primary(self) -> str:
-        sql = "SELECT host(inet_server_addr())"
-        (row,) = await retry_until_answered(lambda: self._database.fetch(sql))
-        nodes = self.description.get_nodes("control")
-        return next(node.name for node in nodes if node.addresses["management"] == row[0])
-
     def _find_guest_hosts(self, name: str) -> set[str]:
         guest_ids = {
             item.guest_id for item in self.description.guests if item.plan.named_guest == name
@@ -191,12 +198,6 @@ class TargetResolver:
         }
 
 
-def _is_postgres(node: LabNode, process: LabProcess) -> bool:
-    try:
-        return (node.proc_directory / f"{process.pid}/comm").read_text() == "postgres\n"
-    except OSError:
-        return False
-
-
 def _get_component(target: Target, event: LabEvent) -> str:
-    return event.component if target == Target() else target.component or ""
+    component = event.component if target == Target() else target.component or ""
+    return _ALIASES.get(component, component)

@@ -11,14 +11,14 @@ CLOCK_SKEW_SOURCE = Path(__file__).with_name("clock_skew.c")
 _OFFSET_FILE = "clock-offset"
 
 
-def configure_clock(description: LabDescription, node: LabNode) -> dict[str, str]:
-    """Return the environment variables that the node's programs need."""
+def install_clock_skew(description: LabDescription, node: LabNode) -> list[str]:
+    """Return the libraries that the node's programs must preload."""
     if not description.scenario.uses_action("skew_clock"):
-        return {}
+        return []
     (node.config_directory / _OFFSET_FILE).touch()
     set_clock_offset(node, 0)
     definition = f'-DOFFSET_FILE="{NODE_MOUNT}/config/{_OFFSET_FILE}"'
-    return {"LD_PRELOAD": install_library(description, node, CLOCK_SKEW_SOURCE, definition)}
+    return [install_library(description, node, CLOCK_SKEW_SOURCE, definition)]
 
 
 def set_clock_offset(node: LabNode, offset_s: float) -> None:

@@ -19,7 +19,7 @@ from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.lab import description as constants
 from hitless.lab.description import LabDescription, LabNode, LabTenant
 from hitless.lab.guest.program import describe_hypervisor, install_guest_files
-from hitless.lab.launcher import bundles, clock, database, network, proxy, storage, topology
+from hitless.lab.launcher import bundles, clock, database, disks, network, proxy, storage, topology
 from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
 from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
@@ -126,7 +126,9 @@ def configure_node(
     if node.host:
         shaper = network.format_shaper("migration", node.host.migration_mib_per_s)
         commands.append(("tc", *shaper.split()))
-    environment = clock.configure_clock(description, node)
+    libraries = clock.install_clock_skew(description, node)
+    libraries += disks.install_sync_queue(description, node)
+    environment = {"LD_PRELOAD": ":".join(libraries)} if libraries else {}
     if node.role == "client":
         units = [proxy.configure_balancer(description, node, environment)]
     elif node.role == "storage":

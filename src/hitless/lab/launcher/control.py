@@ -17,6 +17,16 @@ LOCK_FILE = "supervisor.lock"  # Holds the supervisor's PID, and is locked while
 LOG_FILE = "supervisor.log"
 
 
+class LinkCut(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Which packets of a node's link are dropped."""
+
+    cut_id: str
+    network: Network = "management"
+    direction: Literal["both", "inbound", "outbound"] = "both"
+    server: tuple[str, int] | None = None  # Only those to and from this address and TCP port.
+    mib_per_s: float = 0  # Only those above this rate, in each direction.
+
+
 class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     command: Literal[
         "power_on",
@@ -28,17 +38,15 @@ class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         "replace_disk",
         "fill_disk",
         "free_disk",
+        "set_sync_rate",
         "cut_link",
         "restore_link",
         "set_clock_offset",
     ]
     names: tuple[str, ...] = ()  # Of nodes, or of racks.
-    value: float = 0  # MiB/s for set_rack_uplink, otherwise seconds.
+    value: float = 0  # MiB/s for set_rack_uplink, syncs/s for set_sync_rate, otherwise seconds.
     disk: Literal["intact", "old", "empty"] = "intact"  # For replace_disk.
-    # For cut_link and restore_link.
-    network: Network = "management"
-    direction: Literal["both", "inbound", "outbound"] = "both"
-    cut_id: str = ""
+    cut: LinkCut | None = None  # For cut_link and restore_link.
 
 
 @contextlib.contextmanager

@@ -3,13 +3,17 @@
 import asyncio
 import os
 import shutil
+import struct
 from pathlib import Path
 
-from hitless.lab.description import LabNode
-from hitless.lab.launcher.commands import run_program
+from hitless.lab.description import LabDescription, LabNode
+from hitless.lab.launcher.commands import install_library, run_program
+from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.linux import libc
 
+SLOW_DISK_SOURCE = Path(__file__).with_name("slow_disk.c")
 _FILLER_FILE = "filler"
+_SYNC_QUEUE_FILE = "sync-queue"
 
 
 def _get_old_disk(node: LabNode) -> Path:
@@ -17,7 +21,19 @@ def _get_old_disk(node: LabNode) -> Path:
 
 
 async def save_disk(node: LabNode) -> None:
-    await run_program("cp", "-aT", "--sparse=always", node.disk_directory, _get_old_disk(node))
+    """Bring the copy of the disk up to date. Only files that have changed are copied."""
+    await run_program("cp", "-auT", "--sparse=always", node.disk_directory, _get_old_disk(node))
+    await asyncio.to_thread(_remove_extra_entries, _get_old_disk(node), node.disk_directory)
+
+
+def _remove_extra_entries(copy: Path, original: Path) -> None:
+    original_names = set(os.listdir(original))
+    for entry in list(os.scandir(copy)):
+        is_directory = entry.is_dir(follow_symlinks=False)
+        if entry.name not in original_names:
+            (shutil.rmtree if is_directory else os.unlink)(entry.path)
+        elif is_directory:
+            _remove_extra_entries(copy / entry.name, original / entry.name)
 
 
 async def replace_disk(node: LabNode, disk: str) -> None:
@@ -53,6 +69,24 @@ def fill_disk(node: LabNode) -> None:
 def free_disk(node: LabNode) -> None:
     _resize_disk(node, "50%")
     (node.disk_directory / _FILLER_FILE).unlink(missing_ok=True)
+
+
+def install_sync_queue(description: LabDescription, node: LabNode) -> list[str]:
+    """Return the libraries that the node's programs must preload."""
+    if not description.scenario.uses_action("slow_disk"):
+        return []
+    path = node.config_directory / _SYNC_QUEUE_FILE
+    path.touch()
+    path.chmod(0o666)  # The programs of every user update it.
+    set_sync_rate(node, 0)
+    definition = f'-DQUEUE_FILE="{NODE_MOUNT}/config/{_SYNC_QUEUE_FILE}"'
+    return [install_library(description, node, SLOW_DISK_SOURCE, definition)]
+
+
+def set_sync_rate(node: LabNode, syncs_per_s: float) -> None:
+    """0 removes the limit."""
+    with open(node.config_directory / _SYNC_QUEUE_FILE, "r+b") as file:
+        file.write(struct.pack("2q", round(1e9 / syncs_per_s) if syncs_per_s else 0, 0))
 
 
 def _resize_disk(node: LabNode, size: str) -> None:

@@ -13,6 +13,7 @@ from pathlib import Path
 from hitless.lab.description import FLOATING_NETWORK, LabDescription, LabNode
 from hitless.lab.launcher import topology
 from hitless.lab.launcher.commands import open_descriptor, run_program
+from hitless.lab.launcher.control import LinkCut
 from hitless.lab.scenario_values import Network
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
@@ -201,26 +202,30 @@ class Fabric:
         if node.host:
             await self._run_on_switch(node.host.rack, "ip", [line])
 
-    async def cut_link(self, node: LabNode, network: Network, direction: str, cut_id: str) -> None:
+    async def cut_link(self, node: LabNode, cut: LinkCut) -> None:
         """Drop packets silently. Those of the clients pass, so that they can observe the node."""
-        name = get_link_name(node, network)
+        name = get_link_name(node, cut.network)
         clients = ", ".join(
             n.addresses["management"] for n in self._description.get_nodes("client")
         )
-        rules = {
-            "outbound": f'prerouting priority 0; iifname "{name}" ip daddr != {{ {clients} }}',
-            "inbound": f'postrouting priority 0; oifname "{name}" ip saddr != {{ {clients} }}',
-        }
-        chains = [
-            f"chain {key} {{ type filter hook {rule} drop; }}"
-            for key, rule in rules.items()
-            if direction in ("both", key)
-        ]
-        await self._run_nft(node, network, [f"table ip cut-{cut_id}-{name} {{", *chains, "}"])
+        chains = []
+        for direction, hook, peer_address, peer_port in (
+            ("outbound", "prerouting priority 0; iifname", "ip daddr", "tcp dport"),
+            ("inbound", "postrouting priority 0; oifname", "ip saddr", "tcp sport"),
+        ):
+            rule = f'{hook} "{name}" {peer_address} != {{ {clients} }}'
+            if cut.server:
+                rule += f" {peer_address} {cut.server[0]} {peer_port} {cut.server[1]}"
+            if bytes_per_s := round(cut.mib_per_s * 2**20):
+                rule += f" limit rate over {bytes_per_s} bytes/second burst {_MTU} bytes"
+            if cut.direction in ("both", direction):
+                chains.append(f"chain {direction} {{ type filter hook {rule} drop; }}")
+        lines = [f"table ip cut-{cut.cut_id}-{name} {{", *chains, "}"]
+        await self._run_nft(node, cut.network, lines)
 
-    async def restore_link(self, node: LabNode, network: Network, cut_id: str) -> None:
-        line = f"delete table ip cut-{cut_id}-{get_link_name(node, network)}"
-        await self._run_nft(node, network, [line])
+    async def restore_link(self, node: LabNode, cut: LinkCut) -> None:
+        line = f"delete table ip cut-{cut.cut_id}-{get_link_name(node, cut.network)}"
+        await self._run_nft(node, cut.network, [line])
 
     async def _run_nft(self, node: LabNode, network: Network, lines: list[str]) -> None:
         """Run `lines` in the namespace where the node's link to `network` ends."""

@@ -107,14 +107,14 @@ class Supervisor:
                     disks.fill_disk(node)
                 case "free_disk":
                     disks.free_disk(node)
+                case "set_sync_rate":
+                    disks.set_sync_rate(node, request.value)
                 case "set_clock_offset":
                     clock.set_clock_offset(node, request.value)
-                case "cut_link":
-                    await self._fabric.cut_link(
-                        node, request.network, request.direction, request.cut_id
-                    )
-                case "restore_link":
-                    await self._fabric.restore_link(node, request.network, request.cut_id)
+                case "cut_link" if request.cut:
+                    await self._fabric.cut_link(node, request.cut)
+                case "restore_link" if request.cut:
+                    await self._fabric.restore_link(node, request.cut)
 
         await _run_on_nodes(run_command, map(self._description.get_node, request.names))
 

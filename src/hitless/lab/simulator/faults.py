@@ -19,7 +19,10 @@ from hitless.lab.simulator.world import World
 from hitless.orchestrator.driver import Move
 
 # These change only what the simulator leaves out: packets, API requests and disks.
-_WITHOUT_EFFECT = ("reset_connections", "set_api_rate", "skew_clock")
+_WITHOUT_EFFECT = (
+    *("reset_connections", "set_api_rate", "skew_clock", "save_disk"),
+    *("cut_replication", "slow_replication", "slow_link", "slow_disk"),
+)
 _PROGRESS_STEP_COUNT = 10
 
 
@@ -106,6 +109,8 @@ class Faults:
     def _disable(self, fault: Fault, event: LabEvent) -> Injection | None:
         world, target = self._world, fault.target or Target()
         component = event.component if target == Target() else target.component or ""
+        if target.database_role:
+            component = DATABASE
         is_kill = fault.action == "sigkill"
         duration_s = fault.duration_s
         if is_kill:
