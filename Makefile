@@ -1,6 +1,6 @@
 BIN := .venv/bin
 
-.PHONY: chaos benchmark setup lock demo lint test test-openstack
+.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-openstack
 
 setup:
 	@scripts/setup.sh
@@ -47,6 +47,10 @@ test: lint
 	@scripts/setup.sh chromium fonts-dejavu-core prometheus systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
+
+# From the released commit, which it takes from Git history. `make test` includes these tests.
+test-upgrade: setup
+	$(BIN)/pytest -q tests/upgrade
 
 # In its own namespaces, with no uplink, so that its servers use fixed ports and all end with it.
 test-openstack:

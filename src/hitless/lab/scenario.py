@@ -59,6 +59,8 @@ class Upgrade(Strict, frozen=True):
     max_throttle_ratios: dict[Name, Annotated[float, Meta(ge=0, le=0.4)]] = {}  # By pool.
     # Builds the second release with this defect in its host components.
     defect: Literal["fails_to_start", "drops_packets"] | None = None
+    # The numbered releases that this Git commit has are built by its code.
+    released_commit: Name | None = None
 
     def __post_init__(self) -> None:
         if self.releases != tuple(range(self.releases[0], self.releases[0] + len(self.releases))):

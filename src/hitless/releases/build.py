@@ -1,23 +1,28 @@
 """Packs a release of the built-in cloud into a signed bundle."""
 
+import fnmatch
 import functools
 import importlib.util
 import marshal
 import tomllib
 import zipfile
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from hitless.compat.schema import BATCH_SEPARATOR
 from hitless.protocol.bundle import MANIFEST_PATH, pack_archive, pack_bundle
-from hitless.protocol.manifest import Reboot
+from hitless.protocol.manifest import Reboot, SchemaStep
 
 CODE_ARCHIVE = "python.zip"
 _RELEASES_DIRECTORY = Path(__file__).parent
 _PACKAGE_DIRECTORY = _RELEASES_DIRECTORY.parent
 _SHARED_PACKAGES = ("cloud", "compat", "placement", "protocol", "database", "rpc", "linux")
 _UNCHECKED_HASH_FLAGS = (0b01).to_bytes(4, "little")  # PEP 552.
+_WHOLE_BACKFILL_SQL = f"""PREPARE backfill(bigint, bigint) AS {{}};
+EXECUTE backfill(0, {2**63 - 1}); DEALLOCATE backfill"""
 
 
 def list_release_numbers() -> list[int]:
@@ -34,9 +39,8 @@ def collect_bundle_files(number: int, reboot: Reboot | None = None) -> dict[str,
     """Return the unsigned content of the bundle, which holds nothing of a later release."""
     if number not in list_release_numbers():
         raise ValueError(f"release {number} is not among {list_release_numbers()}")
-    schema_paths = sorted((_RELEASES_DIRECTORY / f"v{number}/schema").glob("*.sql"))
-    files = {f"schema/{path.name}": path.read_bytes() for path in schema_paths}
-    manifest = _build_manifest(number, [path.stem for path in schema_paths])
+    files = _read_schema_files(number)
+    manifest = _build_manifest(number) | {"schema_steps": list_schema_steps(files)}
     if reboot is not None:
         manifest["reboot"] = reboot
     files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
@@ -45,25 +49,39 @@ def collect_bundle_files(number: int, reboot: Reboot | None = None) -> dict[str,
 
 
 def get_initial_schema(number: int) -> str:
-    """Return the SQL that creates a new cloud's database on release `number`."""
-    paths = [
-        _PACKAGE_DIRECTORY / "compat/schema.sql",
-        _RELEASES_DIRECTORY / "v1/schema/initial.sql",
+    """Return the SQL that creates a new cloud's database: release 1's, then every later step."""
+    statements = [
+        (_PACKAGE_DIRECTORY / "compat/schema.sql").read_text(),
+        f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})",
+        (_RELEASES_DIRECTORY / "v1/schema/initial.sql").read_text(),
     ]
     for release in range(2, number + 1):
-        directory = _RELEASES_DIRECTORY / f"v{release}/schema"
-        for phase in ("expand", "contract"):
-            paths += sorted(
-                set(directory.glob(f"{phase}*.sql")) - set(directory.glob("*_undo.sql"))
-            )
-    state = (
-        f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})"
-    )
-    registry, *cloud = (path.read_text() for path in paths)
-    return "\n;\n".join([registry, state, *cloud])
+        files = _read_schema_files(release)
+        for step in list_schema_steps(files):
+            sql = files[step.file].decode()
+            if step.phase == "migrate":
+                sql = _WHOLE_BACKFILL_SQL.format(sql.split(BATCH_SEPARATOR)[1])
+            statements.append(sql)
+    return "\n;\n".join(statements)
 
 
-def _build_manifest(number: int, schema_names: list[str]) -> dict[str, Any]:
+def list_schema_steps(paths: Collection[str]) -> list[SchemaStep]:
+    """Return the steps that the files `schema/PHASE*.sql` among `paths` stand for, in order."""
+    steps = []
+    for phase in ("expand", "migrate", "contract"):
+        for path in sorted(fnmatch.filter(paths, f"schema/{phase}*.sql")):
+            if not (name := Path(path).stem).endswith("_undo"):
+                undo_path = f"schema/{name}_undo.sql"
+                steps.append(SchemaStep(name, phase, path, undo_path if undo_path in paths else ""))
+    return steps
+
+
+def _read_schema_files(number: int) -> dict[str, bytes]:
+    paths = (_RELEASES_DIRECTORY / f"v{number}/schema").glob("*.sql")
+    return {f"schema/{path.name}": path.read_bytes() for path in paths}
+
+
+def _build_manifest(number: int) -> dict[str, Any]:
     manifest = tomllib.loads((_RELEASES_DIRECTORY / "components.toml").read_text())
     manifest |= tomllib.loads((_RELEASES_DIRECTORY / f"v{number}/manifest.toml").read_text())
     shared_modules = [
@@ -83,17 +101,6 @@ def _build_manifest(number: int, schema_names: list[str]) -> dict[str, Any]:
             *shared_modules,
         ]
         component["environment"] = {"PYTHONPATH": f"{{bundle}}/{CODE_ARCHIVE}"}
-    manifest["schema_steps"] = [
-        {
-            "name": name,
-            "phase": phase,
-            "file": f"schema/{name}.sql",
-            "undo_file": f"schema/{name}_undo.sql" if f"{name}_undo" in schema_names else "",
-        }
-        for phase in ("expand", "migrate", "contract")
-        for name in schema_names
-        if name.startswith(phase) and not name.endswith("_undo")
-    ]
     return manifest
 
 

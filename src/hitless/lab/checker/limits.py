@@ -48,4 +48,5 @@ COLUMNS = {
     1: frozenset({"label", "priority"}),
     2: frozenset({"label_key", "label_value", "priority"}),
     3: frozenset({"label_key", "label_value", "priority_number"}),
+    4: frozenset({"label_key", "label_value", "priority_number"}),
 }

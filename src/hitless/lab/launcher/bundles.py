@@ -6,6 +6,7 @@ import msgspec
 
 from hitless.lab.description import LabDescription
 from hitless.lab.launcher.node_init import NODE_MOUNT
+from hitless.lab.launcher.released import build_released_bundles
 from hitless.protocol.bundle import MANIFEST_PATH, pack_bundle
 from hitless.protocol.manifest import Reboot
 from hitless.releases.build import collect_bundle_files, list_release_numbers
@@ -43,12 +44,18 @@ def get_bundle_path(description: LabDescription, release: int) -> Path:
 
 def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
     Path(description.bundle_directory).mkdir()
-    for release in list_release_numbers():
-        files = collect_bundle_files(release, _plan_reboot(description, release))
-        upgrade = description.scenario.upgrade
-        if upgrade.defect and release == upgrade.releases[1]:
-            _add_defect(files, *_DEFECTS[upgrade.defect])
-        get_bundle_path(description, release).write_bytes(pack_bundle(files, private_key_pem))
+    upgrade = description.scenario.upgrade
+    reboots = {number: _plan_reboot(description, number) for number in list_release_numbers()}
+    bundles = {}
+    if upgrade.released_commit:
+        bundles = build_released_bundles(upgrade.released_commit, reboots, private_key_pem)
+    for release, reboot in reboots.items():
+        if release not in bundles:
+            files = collect_bundle_files(release, reboot)
+            if upgrade.defect and release == upgrade.releases[1]:
+                _add_defect(files, *_DEFECTS[upgrade.defect])
+            bundles[release] = pack_bundle(files, private_key_pem)
+        get_bundle_path(description, release).write_bytes(bundles[release])
 
 
 def _add_defect(files: dict[str, bytes], component_name: str, source: str) -> None:

@@ -80,7 +80,7 @@ class DatabaseObserver:
                     await self._compare_rows(*releases[-2:])
 
     async def _sample_schema(self) -> list[int]:
-        """Return the releases whose columns exist."""
+        """Return the releases whose columns exist; of those with equal columns, the first."""
         started = time.time()
         ((cap, contracted, columns, cordons, *counts),) = await self._database.fetch(_SAMPLE_SQL)
         cordoned_guests = msgspec.json.decode(cordons)
@@ -95,7 +95,7 @@ class DatabaseObserver:
             samples[-1].last_seen = started
         else:
             samples.append(sample)
-        return [release for release, required in COLUMNS.items() if required <= set(columns)]
+        return [release for release in _ROW_VALUES if COLUMNS[release] <= set(columns)]
 
     async def _compare_rows(self, old_release: int, new_release: int) -> None:
         """Compare the next range of rows, and the live rows that follow it, which tenants write."""
