@@ -1,25 +1,32 @@
 """The descriptors that a component's next process needs."""
 
 import asyncio
+from collections.abc import Callable
 
-from hitless.node.process import ServiceProcess
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.channel import close_descriptors
 
 
 class DescriptorStore:
     def __init__(self) -> None:
-        self._entries: dict[str, StoredEntry] = {}
+        self.entries: dict[str, StoredEntry] = {}
+        self.on_change: Callable[[str, StoredEntry | None], None] = lambda key, entry: None
+        # Inherited from the descriptor holder, which may have missed their `drop`.
+        self.unconfirmed_keys: set[str] = set()
 
-    def store(self, key: str, entry: StoredEntry) -> None:
-        self.drop(key)
-        self._entries[key] = entry
-
-    def drop(self, key: str) -> None:
-        if entry := self._entries.pop(key, None):
+    def update(self, key: str, entry: StoredEntry | None) -> None:
+        """Replace the entry of `key`, or drop it if `entry` is None."""
+        self.unconfirmed_keys.discard(key)
+        previous = self.entries.pop(key, None)
+        if entry is not None:
+            self.entries[key] = entry
+        self.on_change(key, entry)
+        if previous is not None:
             # Closing the last descriptor of a device can block for tens of milliseconds.
-            asyncio.get_running_loop().run_in_executor(None, close_descriptors, entry.descriptors)
+            loop = asyncio.get_running_loop()
+            loop.run_in_executor(None, close_descriptors, previous.descriptors)
 
-    def send_to(self, process: ServiceProcess) -> None:
-        for key, entry in self._entries.items():
-            process.send_entry(key, entry.metadata, entry.descriptors)
+    def drop_unconfirmed(self) -> None:
+        """Call once the serving process has had time to store all its entries again."""
+        for key in list(self.unconfirmed_keys):
+            self.update(key, None)

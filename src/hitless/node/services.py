@@ -3,12 +3,11 @@
 import asyncio
 import functools
 import logging
-import socket
 from collections.abc import Iterable, Mapping
-from pathlib import Path
 
 import msgspec
 
+from hitless.node.holding import HolderClient
 from hitless.node.launching import launch_together
 from hitless.node.process import (
     ProcessRecord,
@@ -38,6 +37,7 @@ class Services:
         self.supervisors: dict[str, Supervisor] = {}
         self._config = config
         self._releases = releases
+        self._holder = HolderClient(config.runtime_directory)
 
     def get_selection(self) -> dict[str, str]:
         return {name: supervisor.release.name for name, supervisor in self.supervisors.items()}
@@ -52,7 +52,8 @@ class Services:
         A running process outranks `selection`, which may come from an old disk.
         """
         processes = self._adopt_processes()
-        self._listen()
+        await self._holder.open(lambda: any(item.has_unstored_descriptors for item in processes))
+        asyncio.get_running_loop().add_reader(self._holder.listener, self._accept_connection)
         await asyncio.gather(
             *(
                 wait_for_event(p.connected, _ADOPTION_TIMEOUT_S)
@@ -145,9 +146,11 @@ class Services:
         ]
 
     def _add_supervisor(self, name: str, release: StagedRelease) -> Supervisor:
-        uses_systemd = release.components[name].switch == "systemd"
-        supervisor_type = SystemdSupervisor if uses_systemd else ProcessSupervisor
-        self.supervisors[name] = supervisor_type(self._config, name, release)
+        if release.components[name].switch == "systemd":
+            self.supervisors[name] = SystemdSupervisor(self._config, name, release)
+        else:
+            store = self._holder.get_store(name)
+            self.supervisors[name] = ProcessSupervisor(self._config, name, release, store)
         return self.supervisors[name]
 
     def _adopt_processes(self) -> list[ServiceProcess]:
@@ -184,20 +187,9 @@ class Services:
             name = serving.record.release
         supervisor.release = self._releases.staged.get(name or "", supervisor.release)
 
-    def _listen(self) -> None:
-        path = Path(self._config.runtime_directory, supervision.SOCKET_NAME)
-        path.unlink(missing_ok=True)
-        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        listener.bind(str(path))
-        path.chmod(0o600)
-        listener.listen()
-
-        def accept() -> None:
-            channel = Channel(
-                listener.accept()[0], lambda *message: self._handle_hello(channel, *message)
-            )
-
-        asyncio.get_running_loop().add_reader(listener.fileno(), accept)
+    def _accept_connection(self) -> None:
+        connection, _ = self._holder.listener.accept()
+        channel = Channel(connection, lambda *message: self._handle_hello(channel, *message))
 
     def _handle_hello(self, channel: Channel, payload: bytes, descriptors: list[int]) -> None:
         close_descriptors(descriptors)
@@ -226,6 +218,8 @@ class Services:
                 supervisor.release = self._releases.get_release(process.record.release)
         process.channel = channel
         channel.on_message = functools.partial(_receive, supervisor, process)
+        if (component := process.record.component).switch == "handoff":
+            self._holder.attach(component.name, hello.incarnation, channel)
 
 
 def _decode_message(payload: bytes) -> supervision.ServiceMessage | None:
@@ -244,10 +238,10 @@ def _receive(
         case supervision.Reply() as reply:
             process.receive_reply(reply)
         case supervision.Store(key, metadata):
-            supervisor.descriptors.store(key, StoredEntry(metadata, descriptors))
+            supervisor.descriptors.update(key, StoredEntry(metadata, descriptors))
             return
         case supervision.Drop(key):
-            supervisor.descriptors.drop(key)
+            supervisor.descriptors.update(key, None)
         case supervision.Synchronized():
             process.connected.set()
     close_descriptors(descriptors)

@@ -79,10 +79,12 @@ async def run_pre_stop_command(release: StagedRelease, name: str) -> None:
 class ProcessSupervisor:
     """Supervises child processes: the methods restart, socket_pass and handoff."""
 
-    def __init__(self, config: NodeConfig, name: str, release: StagedRelease) -> None:
+    def __init__(
+        self, config: NodeConfig, name: str, release: StagedRelease, descriptors: DescriptorStore
+    ) -> None:
         self.release = release
         self.processes: list[ServiceProcess] = []
-        self.descriptors = DescriptorStore()
+        self.descriptors = descriptors
         self._config = config
         self._name = name
         self._successor: ServiceProcess | None = None
@@ -289,7 +291,9 @@ class ProcessSupervisor:
         component = process.record.component
         try:
             if process.is_supervised:
-                self.descriptors.send_to(process)
+                self.descriptors.unconfirmed_keys.clear()  # The process now owns those entries.
+                for key, entry in self.descriptors.entries.items():
+                    process.send_entry(key, entry.metadata, entry.descriptors)
                 await process.call("start", component.start_timeout_s)
             else:
                 await wait_until_ready(release, component, process.exited)
@@ -343,18 +347,21 @@ class ProcessSupervisor:
                     await (process.stop() if process.phase == "serving" else process.kill())
 
     async def _run_watchdog(self) -> None:
-        missed_count, watched = 0, None
+        missed_count, answered_count, watched = 0, 0, None
         while True:
             interval_s = self.release.components[self._name].watchdog_s / _WATCHDOG_PING_COUNT
             serving = self.get_serving()
             if serving is not watched:
-                missed_count, watched = 0, serving
+                missed_count, answered_count, watched = 0, 0, serving
             if serving is None or not serving.is_supervised or serving.has_unstored_descriptors:
                 await asyncio.sleep(interval_s)
                 continue
             ping = serving.send_command("ping")
             await asyncio.sleep(interval_s)
             missed_count = missed_count + 1 if ping.cancel() or ping.result().error else 0
+            answered_count = 0 if missed_count else answered_count + 1
+            if answered_count >= _WATCHDOG_PING_COUNT and serving.phase == "serving":
+                self.descriptors.drop_unconfirmed()
             if missed_count >= _WATCHDOG_PING_COUNT and serving.phase == "serving":
                 _log.error("%s missed %d pings; killing it", serving.describe(), missed_count)
                 await serving.kill()

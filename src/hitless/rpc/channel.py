@@ -17,10 +17,10 @@ def close_descriptors(descriptors: Iterable[int]) -> None:
         os.close(descriptor)
 
 
-def receive_message(connection: socket.socket) -> tuple[bytes, list[int]]:
+def receive_message(connection: socket.socket, *, peek: bool = False) -> tuple[bytes, list[int]]:
     """Return one message, empty at EOF, and its close-on-exec descriptors."""
     payload, ancillary, flags, _ = connection.recvmsg(
-        MAX_MESSAGE_BYTES, _ANCILLARY_BYTES, socket.MSG_CMSG_CLOEXEC
+        MAX_MESSAGE_BYTES, _ANCILLARY_BYTES, socket.MSG_CMSG_CLOEXEC | socket.MSG_PEEK * peek
     )
     descriptors = [descriptor for _, _, data in ancillary for descriptor in array.array("i", data)]
     if flags & (socket.MSG_TRUNC | socket.MSG_CTRUNC):
@@ -37,11 +37,17 @@ class Channel:
     ) -> None:
         connection.setblocking(False)
         self.on_message = on_message
+        # If this process dies in `on_message`, a copy of the socket still has the message.
+        self.consumes_after_delivery = False
         self.closed = asyncio.get_running_loop().create_future()
         self._connection = connection
         self._backlog: collections.deque[tuple[bytes, list[int]]] = collections.deque()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(connection.fileno(), self.receive_pending)
+
+    def fileno(self) -> int:
+        """Return the socket's descriptor, or -1 once the channel is closed."""
+        return self._connection.fileno()
 
     def send(self, payload: bytes, descriptors: Sequence[int] = ()) -> None:
         """The caller keeps `descriptors`. A message to a closed channel is dropped."""
@@ -54,8 +60,9 @@ class Channel:
 
     def receive_pending(self) -> None:
         while not self.closed.done():
+            peek = self.consumes_after_delivery
             try:
-                payload, descriptors = receive_message(self._connection)
+                payload, descriptors = receive_message(self._connection, peek=peek)
             except BlockingIOError:
                 return
             except ConnectionResetError:
@@ -65,7 +72,11 @@ class Channel:
             if not payload:
                 self.close()
                 return
-            self.on_message(payload, descriptors)
+            try:
+                self.on_message(payload, descriptors)
+            finally:
+                if peek and not self.closed.done():
+                    self._discard_message()
 
     def close(self) -> None:
         if self.closed.done():
@@ -76,6 +87,12 @@ class Channel:
         self._connection.close()
         while self._backlog:
             close_descriptors(self._backlog.popleft()[1])
+
+    def _discard_message(self) -> None:
+        try:
+            self._connection.recv(1)
+        except ConnectionResetError:
+            self._connection.recv(1)
 
     def _try_send(self, payload: bytes, descriptors: Sequence[int]) -> bool:
         try:
