@@ -55,7 +55,7 @@ UNVERSIONED_TYPES = (
 PRODUCT_TYPES = {
     f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
     "command record 1": CommandRecord,
-    "manifest 1": Manifest,
+    "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
         node_messages.NodeRequest, node_api.NodeStatus, node_api.StepOutcome
     ],

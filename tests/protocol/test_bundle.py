@@ -71,7 +71,9 @@ def test_manifest_saved_on_windows_reads_like_a_clean_one():
 @pytest.mark.parametrize(
     ("change", "expected_message"),
     [
-        ({"format_version": 2}, "format_version"),
+        ({"format_version": 3}, "format_version"),
+        ({"cloud_format_version": 2}, "cloud_format_version needs format_version = 2"),
+        ({"format_version": 2, "cloud_format_version": 0}, "cloud_format_version"),
         ({"colour": "red"}, "unknown field `colour`"),
         ({"release": "../7"}, "release"),
         ({"roles": [{"name": "host", "after": ["host"]}]}, "cycle"),

@@ -18,8 +18,9 @@ KEYS = create_release_keys()
 def test_released_bundles_hold_the_code_of_their_commit():
     bundles = build_released_bundles(COMMIT, {3: None, 4: None}, KEYS.private)
     assert list(bundles) == [3]
-    code = open_bundle(bundles[3], KEYS.public).files[CODE_ARCHIVE]
-    assert code != collect_bundle_files(3)[CODE_ARCHIVE]
+    bundle = open_bundle(bundles[3], KEYS.public)
+    assert bundle.manifest.format_version == 1
+    assert bundle.files[CODE_ARCHIVE] != collect_bundle_files(3)[CODE_ARCHIVE]
 
 
 def test_missing_commit_is_named():

@@ -15,6 +15,7 @@ from hitless.protocol.configuration import Name, Strict
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
 SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]
+_VERSION_2_KEYS = ("cloud_format_version", "removed_components")
 
 
 class Role(Strict, frozen=True):
@@ -92,7 +93,7 @@ class Reboot(Strict, frozen=True):
 
 
 class Manifest(Strict, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]  # Of the manifest itself.
     release: Name
     roles: tuple[Role, ...]
     components: tuple[Component, ...]
@@ -103,8 +104,14 @@ class Manifest(Strict, frozen=True):
     reboot: Reboot | None = None
     # "contract", or "role:NAME": the switch of that role's last node cannot be undone.
     rollback_ends_at: str = "contract"
+    # Of its messages, rows and state. A patch or a kernel-only release keeps its predecessor's.
+    cloud_format_version: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
+    removed_components: tuple[Name, ...] = ()  # Of earlier releases; this one stops them.
 
     def __post_init__(self) -> None:
+        for key in _VERSION_2_KEYS:
+            if self.format_version == 1 and getattr(self, key):
+                raise ValueError(f"{key} needs format_version = 2")
         _check_graph("role", [(role.name, role.after) for role in self.roles])
         _check_graph("component", [(item.name, item.after) for item in self.components])
         names = [step.name for step in self.schema_steps] + [item.name for item in self.commands]
@@ -120,6 +127,10 @@ class Manifest(Strict, frozen=True):
         boundaries = ["contract", *(f"role:{name}" for name in sorted(role_names))]
         if self.rollback_ends_at not in boundaries:
             raise ValueError(f"rollback_ends_at={self.rollback_ends_at!r} is not in {boundaries}")
+
+    def get_cloud_format(self) -> str:
+        """Without `cloud_format_version`, the release has formats of its own, under its name."""
+        return str(self.cloud_format_version or self.release)
 
     def get_components(self, role: str) -> list[Component]:
         return [component for component in self.components if role in component.roles]
