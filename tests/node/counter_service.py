@@ -6,6 +6,7 @@ import signal
 import socket
 
 from hitless.protocol.supervised import run_service
+from hitless.rpc.tls import TlsConfig, create_context
 
 DEFECT = os.environ.get("DEFECT", "")
 
@@ -14,6 +15,9 @@ class CounterService:
     def __init__(self, context):
         self.context = context
         self.descriptor = None
+        if authority := os.environ.get("TLS_AUTHORITY"):
+            stem = os.environ["TLS_STEM"]
+            create_context(TlsConfig(authority, f"{stem}.crt", f"{stem}.key"), server_side=False)
 
     def log(self, event):
         with open(os.path.join(self.context.runtime_directory, "events"), "a") as file:

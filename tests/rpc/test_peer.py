@@ -15,7 +15,7 @@ from hitless.rpc.peer import (
     connect_tls,
     serve,
 )
-from hitless.rpc.tls import create_context
+from hitless.rpc.tls import load_context
 
 AUTHORITY = certificates.create_authority()
 
@@ -23,7 +23,7 @@ AUTHORITY = certificates.create_authority()
 def build_context(directory, name, authority=AUTHORITY, server_side=False):
     credential = certificates.issue_certificate(authority, name, "host")
     config = certificates.write_credential(directory, name, credential, AUTHORITY.certificate)
-    return create_context(config, server_side=server_side)
+    return load_context(config, server_side=server_side)
 
 
 async def handle_frame(peer, frame):

@@ -20,19 +20,25 @@ from hitless.compat.membership import (
     VersionState,
 )
 from hitless.rpc.tasks import Signal, TaskSet
+from hitless.rpc.warning_throttle import WarningThrottle
 
 T = TypeVar("T")
+_MAX_RETRY_DELAY_S = 0.5
 _log = logging.getLogger(__name__)
+_warnings = WarningThrottle(_log)
 
 
 async def retry_until_answered(attempt: Callable[[], Awaitable[T]]) -> T:
     """Repeat `attempt` while it raises OSError, with a short and jittered backoff."""
     delay_s = 0.005
     while True:
-        with contextlib.suppress(OSError):
+        try:
             return await attempt()
+        except OSError as error:
+            if delay_s == _MAX_RETRY_DELAY_S:  # Shorter failures accompany every switch.
+                _warnings.log_warning(f"retrying after {type(error).__name__}: {error}")
         await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
-        delay_s = min(delay_s * 3, 0.5)
+        delay_s = min(delay_s * 3, _MAX_RETRY_DELAY_S)
 
 
 class Member:

@@ -1,16 +1,27 @@
 """Atomic, durable file replacement, and files that hold a secret."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
+
+
+@contextlib.contextmanager
+def add_path_to_errors(path: Path) -> Iterator[None]:
+    """An error of write(2) or fsync(2), such as ENOSPC, does not name the file."""
+    try:
+        yield
+    except OSError as error:
+        error.filename = str(path)
+        raise
 
 
 def write_file(path: Path, content: bytes, *, mode: int = 0o600, sync: bool = True) -> None:
     """Replace `path` atomically. With `sync`, the new content survives a power loss."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
     try:
-        with open(
-            os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb"
-        ) as file:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        with add_path_to_errors(path), open(os.open(temporary_path, flags, mode), "wb") as file:
             file.write(content)
             file.flush()
             if sync:

@@ -19,10 +19,12 @@ import msgspec
 from hitless.linux.notify import notify_ready
 from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.process import ServiceError
+from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.services import Services
 from hitless.node.state import NodeState, Selection, StepRecord
 from hitless.node.steps import RUNNING, Steps
+from hitless.node.supervisor import ProcessSupervisor
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
@@ -30,6 +32,7 @@ from hitless.protocol.configuration import ConfigurationError, NodeConfig
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.protocol.supervised import configure_process
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import TaskSet
@@ -131,6 +134,8 @@ class NodeAgent:
             return None
         if method == "get_status":
             return await self._get_status()
+        if method == "check_readiness":
+            return await self._check_readiness(request.content)
         self._check_authority(request)
         intent = StepRecord(request.step_id, RUNNING)
         match method:
@@ -171,6 +176,19 @@ class NodeAgent:
             staged={name: release.digest for name, release in self._releases.staged.items()},
             selected=self._services.get_selection(),
             processes=await self._services.get_statuses(),
+        )
+
+    async def _check_readiness(self, content: bytes) -> ReadinessReport:
+        request = msgspec.msgpack.decode(content, type=ReadinessRequest)
+        serving = [
+            process
+            for supervisor in self._services.supervisors.values()
+            if isinstance(supervisor, ProcessSupervisor) and (process := supervisor.get_serving())
+        ]
+        diagnostics = await asyncio.gather(*(process.get_diagnostics() for process in serving))
+        tls_configs = [config for item in diagnostics for config in item.tls_configs]
+        return await asyncio.to_thread(
+            check_readiness, self._config, self._releases, tls_configs, request
         )
 
     async def _query(self, request: NodeRequest) -> bytes:

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import logging
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -19,12 +20,14 @@ from hitless.protocol.node_api import (
     StepOutcome,
 )
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.rpc.peer import Peer, RemoteError, connect_tls
 
 REPLY_TIMEOUT_S = 4.0
 # A longer call lasts for as long as the node keeps answering pings; the manifest bounds its work.
 _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
+_log = logging.getLogger(__name__)
 
 
 class NodeClient:
@@ -49,6 +52,15 @@ class NodeClient:
     async def get_status(self, node: str) -> NodeStatus:
         reply = await self._call(node, "get_status", NodeRequest())
         return msgspec.msgpack.decode(reply, type=NodeStatus)
+
+    async def check_readiness(self, node: str, request: ReadinessRequest) -> ReadinessReport:
+        content = msgspec.msgpack.encode(request)
+        try:
+            reply = await self._call(node, "check_readiness", NodeRequest(content=content))
+        except _StaleSessionError:  # An agent without this method expects a session first.
+            _log.warning("the node agent of %s is too old to check certificates and disks", node)
+            return ReadinessReport()
+        return msgspec.msgpack.decode(reply, type=ReadinessReport)
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         if (await self.get_status(node)).staged.get(bundle.manifest.release) != bundle.digest:

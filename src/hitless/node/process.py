@@ -18,6 +18,12 @@ from hitless.linux.processes import open_process, read_start_time
 from hitless.linux.scheduling import can_boost, replace_policy
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.diagnostics import (
+    DIAGNOSTICS_QUERY,
+    DIAGNOSTICS_TIMEOUT_S,
+    Diagnostics,
+    decode_diagnostics,
+)
 from hitless.protocol.manifest import Component
 from hitless.protocol.node_api import ProcessStatus
 from hitless.protocol.supervision import LAUNCH_VARIABLE, Action, Command, Launch, Reply, Store
@@ -169,10 +175,20 @@ class ServiceProcess:
         future = self.send_command(action, name, argument)
         await asyncio.wait([future], timeout=timeout_s)
         if future.cancel():
-            raise ServiceError(f"{self.describe()} did not answer {action} in {timeout_s:g} s")
+            # A process that misses a ping would miss this query too.
+            cause = "" if action == "ping" else (await self.get_diagnostics()).describe_cause()
+            raise ServiceError(
+                f"{self.describe()} did not answer {action} in {timeout_s:g} s{cause}"
+            )
         if error := future.result().error:
             raise ServiceError(f"{self.describe()} failed to {action}: {error}")
         return future.result().payload
+
+    async def get_diagnostics(self) -> Diagnostics:
+        """Empty if the process does not answer."""
+        future = self.send_command("query", DIAGNOSTICS_QUERY)
+        await asyncio.wait([future], timeout=DIAGNOSTICS_TIMEOUT_S)
+        return decode_diagnostics(b"" if future.cancel() else future.result().payload)
 
     def receive_reply(self, reply: Reply) -> None:
         future = self._replies.get(reply.command_id)

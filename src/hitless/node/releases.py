@@ -13,7 +13,7 @@ import sys
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from hitless.linux.files import write_file
+from hitless.linux.files import add_path_to_errors, write_file
 from hitless.node.requirements import find_unmet_requirements
 from hitless.protocol.bundle import Bundle, BundleError, load_bundle, open_bundle
 from hitless.protocol.configuration import NodeConfig
@@ -22,6 +22,10 @@ from hitless.protocol.node_api import NodeRefusedError
 
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _log = logging.getLogger(__name__)
+
+
+def _substitute(text: str, variables: dict[str, str]) -> str:
+    return _PLACEHOLDER.sub(lambda match: variables.get(match[1], match[0]), text)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,7 +40,7 @@ class StagedRelease:
         return self.manifest.release
 
     def substitute(self, text: str) -> str:
-        return _PLACEHOLDER.sub(lambda match: self.variables.get(match[1], match[0]), text)
+        return _substitute(text, self.variables)
 
     def build_command(self, template: Iterable[str]) -> list[str]:
         return [self.substitute(argument) for argument in template]
@@ -107,7 +111,12 @@ class ReleaseStore:
             _log.error("cannot restore %s: %s", path, error)
 
     def _install(self, bundle: Bundle) -> StagedRelease:
-        manifest = bundle.manifest
+        self.check_manifest(bundle.manifest)
+        self._save(bundle)
+        return self._extract(bundle)
+
+    def check_manifest(self, manifest: Manifest) -> None:
+        """Raises BundleError if the release cannot run on this node."""
         if self._config.role not in (roles := [role.name for role in manifest.roles]):
             raise BundleError(
                 f"role={self._config.role!r} is not among the roles {roles} of {manifest.release}"
@@ -116,8 +125,24 @@ class ReleaseStore:
         # A reboot's install command may supply them, and its verify command checks that.
         if problems and not (self.staged and manifest.requires_reboot(self._config.name)):
             raise BundleError(f"release {manifest.release} cannot run here: {'; '.join(problems)}")
-        self._save(bundle)
-        return self._extract(bundle)
+
+    def list_reboot_programs(self, manifest: Manifest) -> dict[str, str]:
+        """Return, by key of `[reboot]`, the programs that this node must have before `install`."""
+        if manifest.reboot is None or not manifest.requires_reboot(self._config.name):
+            return {}
+        variables = self._get_node_variables()
+        return {
+            key: _substitute(program, variables)
+            for key in ("install", "reboot", "undo")
+            if "{bundle}" not in (program := getattr(manifest.reboot, key)[0])
+        }
+
+    def _get_node_variables(self) -> dict[str, str]:
+        return self._config.variables | {
+            "python": sys.executable,
+            "node": self._config.name,
+            "state_directory": self._config.state_directory,
+        }
 
     def _save(self, bundle: Bundle) -> None:
         for directory in (self._durable_directory, self._runtime_directory):
@@ -132,14 +157,10 @@ class ReleaseStore:
             shutil.rmtree(partial_directory, ignore_errors=True)
             for name, content in bundle.files.items():
                 (partial_directory / name).parent.mkdir(parents=True, exist_ok=True)
-                (partial_directory / name).write_bytes(content)
+                with add_path_to_errors(partial_directory / name):
+                    (partial_directory / name).write_bytes(content)
             partial_directory.rename(directory)
-        variables = self._config.variables | {
-            "bundle": str(directory),
-            "python": sys.executable,
-            "node": self._config.name,
-            "state_directory": self._config.state_directory,
-        }
+        variables = self._get_node_variables() | {"bundle": str(directory)}
         components = bundle.manifest.get_components(self._config.role)
         release = StagedRelease(
             bundle.manifest, bundle.digest, variables, {item.name: item for item in components}

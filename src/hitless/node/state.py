@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from hitless.linux.files import write_file
+from hitless.linux.files import add_path_to_errors, write_file
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.node_api import StepOutcome
 
@@ -52,7 +52,7 @@ class NodeState:
             write_file(self._path, lines)
         else:
             self._rewrite_needed = True  # A failed append may leave a partial line.
-            with open(self._path, "ab") as file:
+            with add_path_to_errors(self._path), open(self._path, "ab") as file:
                 file.write(_encode(*records))
                 file.flush()
                 os.fdatasync(file.fileno())

@@ -2,13 +2,15 @@
 
 Applied once: a node records each step ID durably before its effect. Repeating a call joins the
 running step or returns the recorded outcome, so a new attempt after a failure needs a new ID. Every
-call but `get_status` and `query` carries the leader's epoch, and the node rejects older epochs.
+call but `get_status`, `check_readiness` and `query` carries the leader's epoch, and the node
+rejects older epochs.
 """
 
 from typing import Literal, Protocol
 
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import Strict
+from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 
 # "unresponsive": a running service did not answer, and nothing was changed.
 # "interrupted": the node agent or the node restarted; `get_status` shows how far the step came.
@@ -60,6 +62,9 @@ class NodeApi(Protocol):
     """Each method raises NodeUnreachableError, NodeRefusedError or StaleEpochError."""
 
     async def get_status(self, node: str) -> NodeStatus: ...
+
+    async def check_readiness(self, node: str, request: ReadinessRequest) -> ReadinessReport:
+        """Verify certificates, disk space and requirements, and change nothing."""
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         """Copy, verify and extract `bundle`. Cheap when it is already there."""

@@ -13,6 +13,7 @@ import msgspec
 import uvloop
 
 from hitless.protocol import supervision
+from hitless.protocol.diagnostics import DIAGNOSTICS_QUERY, DiagnosticsRecorder
 from hitless.protocol.escaping import EscapingFormatter
 from hitless.protocol.service import HandoffService, Service, ServiceContext, StoredEntry
 from hitless.protocol.supervision import Command, Drop, Hello, Launch, Reply, Store, Synchronized
@@ -54,6 +55,8 @@ def _take_token(token: int) -> bool:
 
 
 class _Runner:
+    _service: Service  # From the first command, "prepare".
+
     def __init__(self, launch: Launch, create_service: Callable[[ServiceContext], Service]) -> None:
         self._launch = launch
         self._create_service = create_service
@@ -63,6 +66,7 @@ class _Runner:
         self._serving = False
         self._quiesced = False
         self._transition_lock = asyncio.Lock()
+        self._diagnostics = DiagnosticsRecorder()
         self._tasks = TaskSet()
 
     def store(self, key: str, metadata: bytes, descriptors: Sequence[int]) -> None:
@@ -74,8 +78,7 @@ class _Runner:
         self._send(Drop(key))
 
     async def run(self) -> None:
-        context = ServiceContext(**msgspec.structs.asdict(self._launch), descriptors=self)
-        self._service = self._create_service(context)
+        logging.getLogger().addHandler(self._diagnostics)
         while True:
             self._channel = Channel(await self._connect(), self._receive)
             self._send(Hello(self._launch.incarnation, self._serving))
@@ -128,6 +131,8 @@ class _Runner:
             self._send(Reply(command.command_id, self._serving, payload, error_text))
 
     async def _inspect(self, command: Command) -> bytes:
+        if (command.action, command.name) == ("query", DIAGNOSTICS_QUERY):
+            return self._diagnostics.encode_diagnostics()
         if command.action == "query":
             return await self._service.answer_query(command.name, command.argument)
         if command.action == "retire_peer":
@@ -137,6 +142,9 @@ class _Runner:
     async def _transition(self, command: Command, descriptors: list[int]) -> None:
         match command.action:
             case "prepare":
+                # Created here, so that an invalid configuration or certificate reaches the reply.
+                context = ServiceContext(**msgspec.structs.asdict(self._launch), descriptors=self)
+                self._service = self._create_service(context)
                 await self._service.prepare()
                 gc.freeze()  # Keeps full collections short once the service is in a data path.
             case "register" | "register_sole":

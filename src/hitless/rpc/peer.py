@@ -62,6 +62,7 @@ class Peer(asyncio.Protocol):
         self.closed = asyncio.Event()
         self._handler = handler
         self._peers = set() if peers is None else peers
+        self._close_cause = ""
         self._buffer = bytearray()
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[Frame | None]] = {}
@@ -75,7 +76,9 @@ class Peer(asyncio.Protocol):
         the outcome is unknown.
         """
         if self.closed.is_set():
-            raise ConnectionError(f"connection closed before the call of {method}")
+            raise ConnectionError(
+                f"connection closed before the call of {method}{self._close_cause}"
+            )
         call_id = next(self._call_ids)
         future: asyncio.Future[Frame | None] = asyncio.get_running_loop().create_future()
         self._calls[call_id] = future
@@ -90,7 +93,9 @@ class Peer(asyncio.Protocol):
             if future.cancelled():
                 self._send(Frame(FrameKind.ABANDON, call_id, "", 0, b""))
         if reply is None:
-            raise ConnectionError(f"connection closed during the call of {method}")
+            raise ConnectionError(
+                f"connection closed during the call of {method}{self._close_cause}"
+            )
         if reply.kind is FrameKind.ERROR:
             raise RemoteError(*msgspec.msgpack.decode(reply.body, type=tuple[str, str]))
         return reply.body
@@ -106,6 +111,8 @@ class Peer(asyncio.Protocol):
             self.identity = get_identity(ssl_object)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if isinstance(exc, ssl.SSLError):  # TLS 1.3 refuses a client after its handshake has ended.
+            self._close_cause = f", after a TLS error or the peer's TLS alert: {exc.reason or exc}"
         self.closed.set()
         self._peers.discard(self)
         for future in self._calls.values():
@@ -230,6 +237,9 @@ async def connect_tls(
             )
     except TimeoutError:
         raise TimeoutError(f"no connection to {node} at {address} in {timeout_s:g} s") from None
+    except ssl.SSLCertVerificationError as error:
+        detail = f"the certificate of {node} at {address} is invalid: {error.verify_message}"
+        raise ssl.SSLCertVerificationError(error.errno, detail) from None
     return peer
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import signal
 import socket
-import ssl
 
 from starlette.applications import Starlette
 from starlette.requests import Request
@@ -15,7 +14,7 @@ from hitless.linux.notify import notify_ready
 from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
 from hitless.rpc.rate_limit import RateLimiter
-from hitless.rpc.tls import name_files_in_errors
+from hitless.rpc.tls import create_https_context
 from hitless.server import fleet_routes, monitor_routes, upgrade_routes
 from hitless.server.config import ServerConfig
 from hitless.server.drivers import DriverFactory
@@ -49,11 +48,8 @@ async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:
     leadership = Leadership(config, database, create_driver)
     monitor = Monitor(leadership)
     senders = [WebhookSender(webhook, leadership) for webhook in config.webhooks]
-    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    with name_files_in_errors(config.tls.certificate, config.tls.key):
-        tls_context.load_cert_chain(config.tls.certificate, config.tls.key)
     application = ConcurrencyLimiter(create_app(leadership, monitor), config.users)
-    http_server = HttpServer(application, tls_context)
+    http_server = HttpServer(application, create_https_context(config.tls))
     is_stopping = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)

@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import ssl
 from collections.abc import Mapping, Sequence
 
 from hitless.cloud.api import administration, groups, volumes
@@ -16,7 +15,7 @@ from hitless.linux.files import read_secret
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.http_server import HttpServer
-from hitless.rpc.tls import KEY_EXCHANGE_CURVE
+from hitless.rpc.tls import create_https_context
 
 
 class Api(ControlBase):
@@ -43,10 +42,7 @@ class Api(ControlBase):
             operations, self.database, self.membership, admin_token, self._drain
         )
         self._access = application.access
-        tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls_context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
-        tls_context.load_cert_chain(self.config.tls.certificate, self.config.tls.key)
-        self._server = HttpServer(application.router, tls_context)
+        self._server = HttpServer(application.router, create_https_context(self.config.tls))
 
     async def prepare(self) -> None:
         await super().prepare()

@@ -1,7 +1,7 @@
 """The named checks that follow a node's maintenance."""
 
 import asyncio
-import contextlib
+import ssl
 import time
 from collections.abc import Collection
 
@@ -63,19 +63,25 @@ class Checks:
 
     async def check_api(self) -> list[Blocker]:
         deadline = time.monotonic() + API_TIMEOUT_S
-        while await self.measure_api_latency() is None:
+        while failure := await self._request_health():
             if time.monotonic() > deadline:
-                detail = f"{self._api_health_url} did not succeed within {API_TIMEOUT_S:g} s"
+                url = self._api_health_url
+                detail = f"{url} did not succeed within {API_TIMEOUT_S:g} s: {failure}"
                 return [Blocker("api_unhealthy", "api", detail)]
             await asyncio.sleep(0.1)
         return []
 
     async def measure_api_latency(self) -> float | None:
         started_at = time.monotonic()
-        with contextlib.suppress(httpx.HTTPError):
-            if (await self._http.get(self._api_health_url)).is_success:
-                return time.monotonic() - started_at
-        return None
+        return None if await self._request_health() else time.monotonic() - started_at
+
+    async def _request_health(self) -> str:
+        """Return the cause of a failure, or "" after a success."""
+        try:
+            response = await self._http.get(self._api_health_url)
+        except (httpx.HTTPError, ssl.SSLError) as error:
+            return repr(error)
+        return "" if response.is_success else f"HTTP {response.status_code}"
 
     async def _ask_agent(self, node: str, component: str, name: str) -> list[Blocker]:
         subject = f"{node}/{component}"

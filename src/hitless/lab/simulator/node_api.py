@@ -17,6 +17,7 @@ from hitless.protocol.node_api import (
     StaleEpochError,
     StepOutcome,
 )
+from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 
 T = TypeVar("T")
 
@@ -31,6 +32,11 @@ class SimulatedNodeApi:
         return await self._session.read(
             lambda: self._connect_node(node).get_status(), timings.NODE_CALL_S
         )
+
+    async def check_readiness(self, node: str, request: ReadinessRequest) -> ReadinessReport:
+        """A simulated node has no certificate and no disk."""
+        await self.get_status(node)
+        return ReadinessReport()
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         release = bundle.manifest.release
