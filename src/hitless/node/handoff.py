@@ -21,15 +21,18 @@ def _get_reply(future: asyncio.Future[Reply]) -> Reply:
     return future.result() if future.done() else Reply(0, False, error="it was late")
 
 
-async def hand_off(predecessor: ServiceProcess, successor: ServiceProcess) -> HandoffResult:
+async def hand_off(
+    predecessor: ServiceProcess, successor: ServiceProcess, successor_format: str
+) -> HandoffResult:
     """Transfer the state, and kill whichever process does not keep it."""
     started_at = time.monotonic()
     token = os.eventfd(1, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
     sender, receiver = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     with sender, receiver:
         imported = successor.send_command("import", descriptors=(receiver.fileno(), token))
-        release = successor.record.release
-        exported = predecessor.send_command("export", release, descriptors=(sender.fileno(), token))
+        exported = predecessor.send_command(
+            "export", successor_format, descriptors=(sender.fileno(), token)
+        )
         os.close(token)
 
     pending = {imported, exported}

@@ -210,7 +210,7 @@ class ProcessSupervisor:
             await self._activate(successor, release, sole=False)
             await predecessor.stop()
         else:
-            duration_ms = await self._hand_off(predecessor, successor)
+            duration_ms = await self._hand_off(predecessor, successor, release)
         self.release = release
         if predecessor is not None:
             self._cleanup = self._tasks.spawn(self._clean_up(predecessor, method == "restart"))
@@ -223,7 +223,9 @@ class ProcessSupervisor:
             self._retirements.discard(predecessor.record.incarnation)
         await self._retire_exited()
 
-    async def _hand_off(self, predecessor: ServiceProcess, successor: ServiceProcess) -> float:
+    async def _hand_off(
+        self, predecessor: ServiceProcess, successor: ServiceProcess, release: StagedRelease
+    ) -> float:
         timeout_s = successor.record.component.start_timeout_s
         successor.phase = "activating"
         await successor.call("register", timeout_s)
@@ -233,7 +235,7 @@ class ProcessSupervisor:
             if not predecessor.exited.is_set():
                 predecessor.send_command("resume")
                 raise
-        result = await hand_off(predecessor, successor)
+        result = await hand_off(predecessor, successor, release.manifest.get_cloud_format())
         if not result.serving:
             _log.warning("handoff failed (%s); %s recovers", result.detail, result.owner.describe())
             await self._start(result.owner, self.release)

@@ -42,7 +42,7 @@ class ServiceContext:
     node: str
     component: str
     release: str
-    incarnation: str  # Unique to this process: "NODE:RANDOM".
+    incarnation: str  # Unique to this process: "NODE:RANDOM:RELEASE".
     config_path: str
     state_directory: str  # Of this component; shared by its releases; survives a reboot.
     runtime_directory: str  # Of this node; emptied by a reboot.
@@ -78,10 +78,11 @@ class HandoffService(Service, Protocol):
     async def quiesce(self) -> None:
         """Before the pause: finish or refuse work that cannot be handed off. `resume` undoes it."""
 
-    async def export_state(self, channel: socket.socket, successor_release: str) -> None:
+    async def export_state(self, channel: socket.socket, successor_format: str) -> None:
         """Stop all guest I/O and send the state over `channel` (SOCK_SEQPACKET, non-blocking).
 
-        Cancelled at the deadline.
+        `successor_format` is the successor's `cloud_format_version`, or without one its release's
+        name. Cancelled at the deadline.
         """
 
     async def import_state(self, channel: socket.socket) -> None:

@@ -76,7 +76,7 @@ class Drop(msgspec.Struct, tag=True):
 class Command(msgspec.Struct, tag=True):
     command_id: int
     action: Action
-    name: str = ""  # A query, an incarnation or the successor's release.
+    name: str = ""  # A query, an incarnation or the successor's format.
     argument: bytes = b""
 
 

@@ -91,8 +91,8 @@ class HypervisorService(AgentBase):
             await self._admission_changed.wait(WATCH_TIMEOUT_S)
         await self._runtime.quiesce()
 
-    async def export_state(self, channel: socket.socket, successor_release: str) -> None:
-        version = min(self._state_codec.newest_version, int(successor_release))
+    async def export_state(self, channel: socket.socket, successor_format: str) -> None:
+        version = min(self._state_codec.newest_version, int(successor_format))
         await transfer.send_record(channel, version.to_bytes(4), [self._get_socket().fileno()])
         await self._runtime.export_state(channel, version)
 
