@@ -1,15 +1,16 @@
-"""Files in `stored/` hold version 1 of each stored format. Never edit one; add a new version."""
+"""Files in `stored/` hold each version of each stored format. Never edit one; add a new version."""
 
 import shutil
 from pathlib import Path
 
 from hitless.database.client import Database
 from hitless.node.state import NodeState, Selection
+from hitless.orchestrator import records
 from hitless.orchestrator.state import JournalState, apply_entry
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome
-from hitless.server.store import JournalStore
+from hitless.server.store import JournalStore, decode_entry
 
 STORED_DIRECTORY = Path(__file__).with_name("stored")
 
@@ -36,6 +37,31 @@ async def test_journal_of_version_1_is_replayed(database_config):
     assert (operation.plan.target_release, operation.policy.max_hosts_in_maintenance) == ("2", 3)
     assert (operation.completed_hosts, operation.migrated_mib) == ({"host-0"}, 512)
     assert (state.platforms, state.removed_nodes) == ({"host-0": "new"}, {"host-1"})
+
+
+async def test_journal_of_version_2_is_replayed_and_stored_under_the_oldest_versions(
+    database_config,
+):
+    lines = (STORED_DIRECTORY / "journal-2.jsonl").read_text().splitlines()
+    database = Database(database_config)
+    store = JournalStore(database)
+    await store.create_tables()
+    await store.append(0, [decode_entry(0, line) for line in lines])
+    rows = await database.fetch("SELECT format_version FROM journal ORDER BY sequence")
+    entries = await store.read_page(0)
+    await database.close()
+
+    state = JournalState()
+    for entry in entries:
+        apply_entry(state, entry)
+    assert {type(e.record) for e, row in zip(entries, rows, strict=True) if row[0] == 2} == {
+        records.JobStarted,
+        records.RebootPending,
+        records.StepsReordered,
+    }
+    assert state.operation.is_reordered
+    assert state.pending_reboots == {"host-0": records.RebootPending("host-0", "2", is_undo=True)}
+    assert [blocker.detail for blocker in state.job_failures["host-1"]] == ["no space"]
 
 
 def test_node_state_of_version_1_is_read_and_rewritten(tmp_path):

@@ -1,6 +1,4 @@
 import copy
-import hashlib
-import typing
 
 import msgspec
 import pytest
@@ -43,22 +41,3 @@ async def test_entry_out_of_order_is_rejected_and_changes_nothing():
             with pytest.raises(JournalError):
                 apply_entry(state, records.Entry(state.sequence + offset, 0, 1, record))
         assert state == cloud.orchestrator.state
-
-
-def test_format_changes_only_with_its_version():
-    def describe_type(info):
-        if isinstance(info, msgspec.inspect.StructType):
-            return [
-                info.tag,
-                [(item.encode_name, describe_type(item.type)) for item in info.fields],
-            ]
-        if isinstance(info, msgspec.inspect.LiteralType):
-            return sorted(info.values)
-        children = [getattr(info, name, None) for name in ("item_type", "value_type")]
-        children = [*filter(None, children), *getattr(info, "types", ())]
-        return [type(info).__name__, *map(describe_type, children)]
-
-    types = [records.Entry, *typing.get_args(records.Record)]
-    description = [describe_type(msgspec.inspect.type_info(item)) for item in types]
-    fingerprint = hashlib.sha256(msgspec.json.encode(description)).hexdigest()[:16]
-    assert (records.JOURNAL_FORMAT_VERSION, fingerprint) == (1, "66ac39dfc9269d5f")

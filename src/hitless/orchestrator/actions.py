@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry
-from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import Environment, Transition
 from hitless.protocol.node_api import StepOutcome
 
 T = TypeVar("T")
@@ -17,10 +17,13 @@ _PREPARE_REBOOT_TIMEOUT_S = 25.0  # Covers a database standby that is catching u
 
 
 class NodeActions:
-    def __init__(self, context: PassContext, node: str) -> None:
-        self._context = context
+    def __init__(self, environment: Environment, transition: Transition, node: str) -> None:
+        self._nodes = environment.nodes
+        self._driver = environment.driver
+        self._recorder = environment.recorder
+        self._transition = transition
         self._node = node
-        self._maintenance = context.state.maintenances[node]
+        self._maintenance = environment.recorder.state.maintenances[node]
         # False for an adopted node with an intent, which an earlier pass may have sent.
         self.is_first_action_unsent = not self._maintenance.has_actions
 
@@ -30,10 +33,11 @@ class NodeActions:
     def submit_intent(
         self, action: records.NodeAction, release: str, boot_id: str = ""
     ) -> records.ActionStarted:
-        # The start time keeps IDs unique for a node even if the journal is ever created anew.
-        step_id = f"{int(self._context.operation.started_at)}-{self._context.state.sequence + 1}"
+        # Sequences repeat if the journal is created anew or restored.
+        recorder, started_at = self._recorder, int(self._maintenance.started_at)
+        step_id = f"{started_at}-{recorder.epoch}-{recorder.state.sequence + 1}"
         intent = records.ActionStarted(self._node, action, step_id, release, boot_id)
-        self._context.recorder.submit(intent)
+        self._recorder.submit(intent)
         return intent
 
     async def apply(self, action: records.NodeAction, release: str) -> StepOutcome:
@@ -46,10 +50,10 @@ class NodeActions:
                 await self.cancel_pending()
                 boot_id = ""
                 if action == "reboot":
-                    status = await self.call(lambda: self._context.nodes.get_status(self._node))
+                    status = await self.call(lambda: self._nodes.get_status(self._node))
                     boot_id = status.boot_id
                 intent = self.submit_intent(action, release, boot_id)
-            await self._context.recorder.commit()
+            await self._recorder.commit()
             self.is_first_action_unsent = False
             outcome = self._submit_outcome(intent, await self._send_staged(intent))
             if outcome.state not in ("interrupted", "cancelled"):
@@ -61,28 +65,25 @@ class NodeActions:
         intent = self._maintenance.pending
         if self.is_first_action_unsent or self._maintenance.succeeded or intent is None:
             return bool(self._maintenance.succeeded)
-        outcome = await self.call(lambda: self._context.nodes.observe(self._node, intent.step_id))
+        outcome = await self.call(lambda: self._nodes.observe(self._node, intent.step_id))
         return outcome.state != "unknown"
 
     async def cancel_pending(self) -> None:
         """Make sure that the journaled action has either ended or will never start."""
         if (intent := self._maintenance.pending) is None:
             return
-        await self._context.recorder.commit()
+        await self._recorder.commit()
         if self.is_first_action_unsent:
             outcome = StepOutcome("cancelled", detail="never sent")
         elif intent.action == "reboot":
-            outcome = await self._wait_for_boot(intent, self._context.nodes.cancel)
+            outcome = await self._wait_for_boot(intent, self._nodes.cancel)
         else:
-            outcome = await self.call(
-                lambda: self._context.nodes.cancel(self._node, intent.step_id)
-            )
+            outcome = await self.call(lambda: self._nodes.cancel(self._node, intent.step_id))
         self._submit_outcome(intent, outcome)
 
     def _submit_outcome(self, intent: records.ActionStarted, outcome: StepOutcome) -> StepOutcome:
-        recorder = self._context.recorder
-        recorder.publish(records.ActionObserved(self._node, intent.action))
-        recorder.submit(
+        self._recorder.publish(records.ActionObserved(self._node, intent.action))
+        self._recorder.submit(
             records.ActionFinished(
                 self._node,
                 intent.action,
@@ -101,7 +102,7 @@ class NodeActions:
         except BlockedError as error:
             if any(blocker.reason != "step_failed" for blocker in error.blockers):
                 raise
-            nodes, transition = self._context.nodes, self._context.transition
+            nodes, transition = self._nodes, self._transition
             staged = (await self.call(lambda: nodes.get_status(self._node))).staged
             bundles = [transition.old, transition.new]
             if not (missing := [item for item in bundles if item.manifest.release not in staged]):
@@ -111,8 +112,8 @@ class NodeActions:
         return await self._send(intent)
 
     async def _send(self, intent: records.ActionStarted) -> StepOutcome:
-        nodes, node, action = self._context.nodes, self._node, intent.action
-        new_release = self._context.transition.new.manifest.release
+        nodes, node, action = self._nodes, self._node, intent.action
+        new_release = self._transition.new.manifest.release
         if action == "switch" or action == "restore":
             return await self.call(lambda: nodes.switch(node, intent.step_id, intent.release))
         if action != "reboot":
@@ -134,7 +135,7 @@ class NodeActions:
         deadline = loop.time() + _PREPARE_REBOOT_TIMEOUT_S
         while True:
             try:
-                return await self.call(lambda: self._context.driver.prepare_reboot(self._node))
+                return await self.call(lambda: self._driver.prepare_reboot(self._node))
             except BlockedError:
                 if loop.time() >= deadline:
                     raise
@@ -144,14 +145,14 @@ class NodeActions:
         self, intent: records.ActionStarted, observe: Callable[[str, str], Awaitable[StepOutcome]]
     ) -> StepOutcome:
         """Return once the boot ID has changed, or `observe` shows that no reboot is under way."""
-        context, node = self._context, self._node
-        reboot = context.transition.new.manifest.reboot
+        node = self._node
+        reboot = self._transition.new.manifest.reboot
         timeout_s = reboot.timeout_s if reboot else 0
         loop = asyncio.get_running_loop()
         started_at = loop.time()  # A new pass grants the full timeout again.
         while True:
             try:
-                if (await context.nodes.get_status(node)).boot_id != intent.boot_id:
+                if (await self._nodes.get_status(node)).boot_id != intent.boot_id:
                     return StepOutcome("succeeded")
                 if (outcome := await observe(node, intent.step_id)).state != "running":
                     return outcome

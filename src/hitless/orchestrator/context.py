@@ -47,13 +47,24 @@ def submit_pause(
         recorder.submit(pause, actor)
 
 
-class DrainSupport:
-    """Implements DrainContext. Without an operation it serves `hitless host drain`."""
+def _is_halted(environment: Environment, operation: Operation) -> bool:
+    """A closing window stops admission only: a host in maintenance was admitted because it fits."""
+    if environment.has_active_job or operation.rollback_requested_by is not None:
+        return True
+    blockers = operation.pause.blockers if operation.pause else ()
+    return any(blocker.reason != "window_closing" for blocker in blockers)
 
-    def __init__(self, environment: Environment, operation: Operation | None) -> None:
+
+class DrainSupport:
+    """Implements DrainContext. Without an operation it serves a drain outside the plan."""
+
+    def __init__(
+        self, environment: Environment, operation: Operation | None, owner: str = "operator"
+    ) -> None:
         self.driver = environment.driver
         self.clock = environment.clock
-        self.owner = "upgrade" if operation else "operator"
+        self.owner = owner
+        self._environment = environment
         self._recorder = environment.recorder
         self._operation = operation
         time_us = int(self.clock.get_time() * 1e6)
@@ -89,10 +100,7 @@ class DrainSupport:
         return f"{self._prefix}-{next(self._counter)}"
 
     async def wait_until_running(self) -> None:
-        # A closing window stops admission only: a host in maintenance was admitted because it fits.
-        while (pause := self._operation and self._operation.pause) and any(
-            blocker.reason != "window_closing" for blocker in pause.blockers
-        ):
+        while self._operation and _is_halted(self._environment, self._operation):
             await self._recorder.wait_for_change(self._recorder.revision, 3600)
 
     async def record(self, record: records.MigrationStarted | records.MigrationFinished) -> None:
@@ -110,7 +118,7 @@ class PassContext:
         self.nodes = environment.nodes
         self.recorder = environment.recorder
         self.state = environment.recorder.state
-        self.drain_support = DrainSupport(environment, operation)
+        self.drain_support = DrainSupport(environment, operation, "upgrade")
         self.is_ending = asyncio.Event()
         # Set by the health monitor. Nothing new starts without it, even before a pause is declared.
         self.is_healthy = False
@@ -131,7 +139,8 @@ class PassContext:
 
     @property
     def may_start(self) -> bool:
-        return self.is_healthy and not self.operation.pause and not self.is_ending.is_set()
+        is_stopped = self.operation.pause or _is_halted(self.environment, self.operation)
+        return self.is_healthy and not is_stopped and not self.is_ending.is_set()
 
     def spawn(self, subject: str, function: Callable[[], Awaitable[object]]) -> None:
         """Run `function` until the pass ends. If it fails, the operation pauses."""
@@ -155,7 +164,7 @@ class PassContext:
             self.pause(blockers)
 
     async def wait_until(self, condition: Callable[[], object]) -> None:
-        """`condition` depends only on the journal's state and on `is_healthy`."""
+        """`condition` depends only on the journal's state and on `may_start`."""
         while not condition():
             await self.recorder.wait_for_change(self.recorder.revision, 3600)
 

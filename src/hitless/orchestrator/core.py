@@ -16,6 +16,7 @@ from hitless.orchestrator.environment import Environment, RefusedError, Transiti
 from hitless.orchestrator.executor import Executor
 from hitless.orchestrator.health import describe_unreachable
 from hitless.orchestrator.hooks import Hooks
+from hitless.orchestrator.jobs.scheduler import JobScheduler
 from hitless.orchestrator.journal import Journal
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
@@ -33,6 +34,10 @@ from hitless.orchestrator.survey import (
 )
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi, StaleEpochError
+
+
+class _IrreversibleError(RefusedError):
+    pass
 
 
 class Orchestrator:
@@ -54,6 +59,7 @@ class Orchestrator:
             clock, self._recorder, driver, nodes, bundles, create_drain_planner, hooks
         )
         self.state = self._recorder.state
+        self.jobs = JobScheduler(self.environment, self.restart_pass)
         self._progress = LiveProgress()
         self._recorder.subscribe(self._progress.apply_event)
         self._is_ready = asyncio.Event()
@@ -69,6 +75,7 @@ class Orchestrator:
             await self._fence()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
+                tasks.create_task(self.jobs.run())
                 self._is_ready.set()
                 await self._run_passes()
         except BaseExceptionGroup as group:
@@ -99,6 +106,7 @@ class Orchestrator:
             now=self.environment.clock.get_time(),
             version=version,
             findings=self._executor.health.blockers if self._executor else (),
+            job_blockers=self.jobs.list_blockers(),
         )
 
     async def create_plan(self, release: str, policy: Policy) -> Plan:
@@ -126,7 +134,8 @@ class Orchestrator:
         self, release: str, policy: Policy, *, actor: str, fingerprint: str = ""
     ) -> None:
         async with self._run_command():
-            if operation := self.state.get_unfinished_operation():
+            operation = self.state.get_unfinished_operation()
+            if operation and not operation.is_rollback:
                 await self._get_upgrade(release)
                 if operation.state == "ready_to_finalize":
                     raise RefusedError(
@@ -139,21 +148,31 @@ class Orchestrator:
                         " policy; run `hitless set` or `hitless resume` to change its limits"
                     )
                 return
-            plan = await self.create_plan(release, policy)
-            if plan.blockers:
-                raise BlockedError(*plan.blockers)
-            self._start_operation(plan, fingerprint, actor)
+            if operation:
+                await self._get_upgrade(release)  # A refusal must not interrupt the rollback.
+            async with self._exclude_passes():
+                plan = await self.create_plan(release, policy)
+                if plan.blockers:
+                    raise BlockedError(*plan.blockers)
+                self._start_operation(plan, fingerprint, actor)
 
     async def roll_back(self, policy: Policy, *, actor: str, fingerprint: str = "") -> None:
         async with self._run_command():
             if self.state.operation and self.state.operation.is_rollback:
                 return
-            self._check_boundary(self._get_operation("roll back"))
-            self.restart_pass()
+            operation = self._get_operation("roll back")
+            self._check_boundary(operation)
+            # Journaled first: if this command or this leader fails, the upgrade stays stopped.
+            self._recorder.submit(records.ManualCommand("rollback", actor))
             # No pass runs now, so the contract cannot commit between the check and the record.
-            async with self._pass_lock:
-                await self._fence()
-                self._start_operation(await self.create_rollback_plan(policy), fingerprint, actor)
+            async with self._exclude_passes():
+                await self._recorder.commit()
+                try:
+                    plan = await self.create_rollback_plan(policy)
+                except _IrreversibleError:
+                    self._recorder.submit(records.ManualCommand("rollback refused", actor))
+                    raise
+                self._start_operation(plan, fingerprint, actor)
 
     async def pause(self, *, actor: str, comment: str = "") -> None:
         async with self._run_command():
@@ -222,6 +241,13 @@ class Orchestrator:
             await asyncio.sleep(0.1)
 
     @contextlib.asynccontextmanager
+    async def _exclude_passes(self) -> AsyncIterator[None]:
+        """End the current pass, and start no other until the block ends."""
+        self.restart_pass()
+        async with self._pass_lock:  # A pass waits for its transactions before it releases this.
+            yield
+
+    @contextlib.asynccontextmanager
     async def _run_command(self) -> AsyncIterator[None]:
         """Also a command that changes nothing waits until the state that it saw is durable."""
         async with self._command_lock:
@@ -263,12 +289,14 @@ class Orchestrator:
         new = self.environment.get_bundle(release)
         if operation := self.state.get_unfinished_operation():
             plan = operation.plan
-            if operation.is_rollback or plan.target_release != release:
+            # A rollback that cannot go on gives way to the upgrade that it replaced.
+            if operation.newer_release != release or operation.state == "rolling_back":
                 raise RefusedError(
                     f"the {plan.direction} from release {plan.source_release} to"
                     f" {plan.target_release} is {operation.state}, and must finish first"
                 )
-            return self.environment.get_transition(plan)
+            transition = self.environment.get_transition(plan)
+            return Transition("upgrade", transition.old, transition.new)
         current = (await self.environment.driver.get_version()).contracted
         if current == release:
             raise RefusedError(f"the cloud is already on release {release}")
@@ -281,7 +309,7 @@ class Orchestrator:
 
     def _check_boundary(self, operation: Operation) -> None:
         if step := find_rollback_boundary(operation):
-            raise RefusedError(f"cannot roll back: the step {step} has ended that ability")
+            raise _IrreversibleError(f"cannot roll back: the step {step} has ended that ability")
 
     async def _check_reversible(self, operation: Operation) -> None:
         """The cloud decides: a step can have committed without its record."""
@@ -289,9 +317,11 @@ class Orchestrator:
         driver, release = self.environment.driver, operation.plan.target_release
         version = await driver.get_version()
         if version.contracted == release:
-            raise RefusedError(f"cannot roll back: the contract of release {release} has committed")
+            raise _IrreversibleError(
+                f"cannot roll back: the contract of release {release} has committed"
+            )
         if version.cap == release and not driver.guarantees.rollback_after_activation:
-            raise RefusedError(f"cannot roll back: release {release} is activated")
+            raise _IrreversibleError(f"cannot roll back: release {release} is activated")
 
     async def _build_plan(self, transition: Transition, policy: Policy) -> Plan:
         environment, state = self.environment, self.state
@@ -301,7 +331,7 @@ class Orchestrator:
         else:
             platforms = dict.fromkeys(survey.nodes, "old")
         hosts = await list_hosts(environment)
-        nodes = find_remaining_nodes(transition, survey, platforms, hosts)
+        nodes = find_remaining_nodes(transition, survey, platforms, hosts, state.pending_reboots)
         skipped = state.deferred_hosts | state.maintenances.keys()
         blockers = [
             *find_survey_blockers(transition, survey),

@@ -10,7 +10,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from hitless.placement.model import Host
+from hitless.placement.model import Guest, Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 
@@ -52,6 +52,10 @@ class Node(msgspec.Struct, frozen=True):
     role: str
     agent_address: str
     rack: str = ""
+
+
+class RemovedNode(Node, frozen=True):
+    guests: tuple[Guest, ...] = ()  # Those that are still its own.
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -120,6 +124,12 @@ class Driver(Protocol):
         """Act as the leader of `epoch` from now on, and reject the effects of older leaders."""
 
     async def list_nodes(self) -> list[Node]: ...
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        """Nodes that an operator removed, or whose registration was refused, and that may return.
+
+        `cordon`, `uncordon` and `record_baseline` accept them. A registration makes one a node.
+        """
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         """Every registered member, reachable or not. `unreachable_only` is polled every second."""

@@ -26,6 +26,7 @@ from hitless.orchestrator.waves import Waves
 # Every pass repeats these steps: they compare the fleet with the target, and change what differs.
 _CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
 _SCHEMA_KINDS = ("expand", "migrate", "contract", "undo_schema")
+_ROLLBACK_RETRY_TIMEOUT_S = 20.0  # For the operator's client, which repeats a failed command.
 
 
 class Executor:
@@ -43,12 +44,21 @@ class Executor:
 
     def start(self) -> None:
         context = self._context
+        context.spawn("rollback request", self._report_failed_rollback_command)
         context.spawn("health monitor", self.health.run)
-        for node in list(context.state.maintenances):
-            context.spawn(node, functools.partial(self._adopt_maintenance, node))
+        for node, maintenance in list(context.state.maintenances.items()):
+            if maintenance.job is None:
+                context.spawn(node, functools.partial(self._adopt_maintenance, node))
         for step in self._steps:
             context.spawn(step.name, functools.partial(self._run_step, step))
         context.spawn("operation", self._finish_operation)
+
+    async def _report_failed_rollback_command(self) -> None:
+        """`roll_back` excludes passes while it runs, so the command has failed, or its leader."""
+        if (actor := self._operation.rollback_requested_by) is not None:
+            await asyncio.sleep(_ROLLBACK_RETRY_TIMEOUT_S)  # Nothing starts meanwhile.
+            detail = "requested a rollback, which did not start; repeat `hitless rollback`"
+            raise BlockedError(Blocker("operator_hold", actor, detail))
 
     def _handle_reverted_node(self, node: str) -> None:
         if self._remaining is not None and all(item.name != node for item in self._remaining):
@@ -56,6 +66,9 @@ class Executor:
 
     async def _adopt_maintenance(self, node: str) -> None:
         context = self._context
+        role = context.state.maintenances[node].start.role
+        if any(item.name == role and item.after for item in context.transition.new.manifest.roles):
+            await self.health.wait_for_dependencies()
         while True:
             try:
                 await NodeMaintenance(context, node).run(is_adopted=True)
@@ -129,11 +142,11 @@ class Executor:
             blockers := find_survey_blockers(context.transition, survey)
         ):
             raise BlockedError(*blockers)
-        platforms = context.state.platforms
-        remaining = find_remaining_nodes(context.transition, survey, platforms, {})
+        platforms, reboots = context.state.platforms, context.state.pending_reboots
+        remaining = find_remaining_nodes(context.transition, survey, platforms, {}, reboots)
         if any(node.runs_guests for node in remaining):
             hosts = await list_hosts(context.environment)
-            remaining = find_remaining_nodes(context.transition, survey, platforms, hosts)
+            remaining = find_remaining_nodes(context.transition, survey, platforms, hosts, reboots)
         return survey, remaining
 
     async def _run_preflight(self) -> None:

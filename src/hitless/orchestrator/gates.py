@@ -1,12 +1,12 @@
 """The checks that a node must pass after a change. Missing evidence is a failure."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any
 
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
-from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.health import describe_unreachable
 from hitless.orchestrator.survey import is_on_release
 from hitless.protocol.manifest import Manifest
@@ -17,8 +17,26 @@ _RECONNECT_TIMEOUT_S = 10.0  # After an outage of the cloud's database.
 Check = Callable[[], Coroutine[Any, Any, list[Blocker]]]
 
 
-async def check_versions(context: PassContext, node: str, manifest: Manifest) -> list[Blocker]:
-    status = await context.nodes.get_status(node)
+def is_known_failure(
+    blocker: Blocker, known_blockers: Collection[Blocker], accepted_blockers: Collection[Blocker]
+) -> bool:
+    """Whether `blocker` predates the node's rollback.
+
+    A check that fails with another detail is a new failure. Details can vary by themselves, so they
+    are not compared once the operator has resumed after such a failure of that component.
+    """
+
+    def get_kind(item: Blocker) -> tuple[str, str]:
+        return item.reason, item.subject.partition("/")[2]
+
+    return blocker in known_blockers or (
+        any((k.reason, k.subject) == (blocker.reason, blocker.subject) for k in known_blockers)
+        and get_kind(blocker) in map(get_kind, accepted_blockers)
+    )
+
+
+async def check_versions(environment: Environment, node: str, manifest: Manifest) -> list[Blocker]:
+    status = await environment.nodes.get_status(node)
     serving = {
         process.component
         for process in status.processes
@@ -39,21 +57,22 @@ async def check_versions(context: PassContext, node: str, manifest: Manifest) ->
     return blockers
 
 
-async def check_members(context: PassContext, node: str) -> list[Blocker]:
-    members = await context.driver.list_members(unreachable_only=True)
+async def check_members(environment: Environment, node: str) -> list[Blocker]:
+    members = await environment.driver.list_members(unreachable_only=True)
     return describe_unreachable(member for member in members if member.node == node)
 
 
 async def run_gate(
-    context: PassContext,
+    environment: Environment,
     node: str,
     checks: Sequence[Check],
     timeout_s: float = SWITCH_GATE_TIMEOUT_S,
-    known_blockers: Sequence[Blocker] = (),
+    known_blockers: Collection[Blocker] = (),
 ) -> list[Blocker]:
     """Repeat `checks` until all pass together; return the blockers left after `timeout_s`."""
     loop = asyncio.get_running_loop()
-    known = {(blocker.reason, blocker.subject) for blocker in known_blockers}
+    operation = environment.recorder.state.operation
+    accepted_blockers = operation.accepted_blockers if operation else ()
     deadline = loop.time() + timeout_s
     interval_s = 0.02
 
@@ -71,10 +90,10 @@ async def run_gate(
                 item
                 for result in results
                 for item in result
-                if (item.reason, item.subject) not in known
+                if not is_known_failure(item, known_blockers, accepted_blockers)
             ]
             if blockers:
-                await context.driver.get_version()  # A failure during an outage is not the node's.
+                await environment.driver.get_version()  # A failure in an outage is not the node's.
             return blockers
         except ConnectionError:
             deadline = max(deadline, loop.time() + _RECONNECT_TIMEOUT_S)

@@ -12,7 +12,9 @@ from hitless.orchestrator.calls import (
     map_concurrently,
 )
 from hitless.orchestrator.context import MAX_BLOCKER_COUNT, PassContext
-from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.orchestrator.driver import BlockedError, Blocker, Member, Node
+from hitless.orchestrator.planner import build_rollback_steps
+from hitless.protocol.manifest import Manifest
 
 CHECK_INTERVAL_S = 1.0
 # How long a finding must last to become a pause. Nothing new starts meanwhile. After a database
@@ -40,6 +42,15 @@ def get_subject_node(blocker: Blocker) -> str:
     return blocker.subject.partition("/")[0]
 
 
+def has_failed_dependency(
+    manifest: Manifest, nodes: Iterable[Node], silent_members: Iterable[Member]
+) -> bool:
+    """Whether most nodes that depend on another role are silent, which implicates that role."""
+    roles = {role.name for role in manifest.roles if role.after}
+    dependents = {node.name for node in nodes if node.role in roles}
+    return 2 * len(dependents & {member.node for member in silent_members}) > len(dependents)
+
+
 class HealthMonitor:
     def __init__(self, context: PassContext, on_reverted: Callable[[str], None]) -> None:
         """`on_reverted` receives a node that runs the old release after activation."""
@@ -47,6 +58,7 @@ class HealthMonitor:
         self._context = context
         self._on_reverted = on_reverted
         self._failing_since: float | None = None
+        self._has_failed_dependency = False
 
     async def run(self) -> NoReturn:
         context, loop = self._context, asyncio.get_running_loop()
@@ -60,6 +72,8 @@ class HealthMonitor:
             if not self.blockers:
                 self._failing_since = None
             elif self._is_confirmed(loop.time()) and not context.operation.is_holding:
+                if self._has_failed_dependency:
+                    self._restore_dependencies_first()
                 context.pause(self.blockers)
             if context.operation.pause and not context.operation.pause.needs_resume:
                 await self._end_transient_pause(context.operation.pause)
@@ -68,6 +82,21 @@ class HealthMonitor:
     async def wait_for_fresh_check(self) -> None:
         self._set_healthy(not await call_with_retry(self._find_blockers))
         await self._context.wait_until(lambda: self._context.may_start)
+
+    async def wait_for_dependencies(self) -> None:
+        """In a rollback, return once the roles that others depend on work, or are restored."""
+        while self._context.operation.is_rollback:
+            await call_with_retry(self._find_blockers)
+            if not (self._has_failed_dependency or self._is_restoring_dependencies()):
+                return
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    def _restore_dependencies_first(self) -> None:
+        """A successor cannot register through a failed role, so its dependents cannot switch."""
+        context = self._context
+        steps = build_rollback_steps(context.transition.new.manifest, dependencies_first=True)
+        context.recorder.submit(records.StepsReordered(steps))
+        context.end()
 
     def _set_healthy(self, is_healthy: bool) -> None:
         if self._context.is_healthy != is_healthy:
@@ -93,15 +122,22 @@ class HealthMonitor:
             changing |= self._list_changing_nodes()
             # A rollback repairs the new release's failures, so it cannot wait for them to end.
             cloud_blockers = [] if operation.is_rollback else await context.driver.check_cloud()
+            may_reorder = bool(members) and operation.is_rollback and not operation.is_reordered
+            self._has_failed_dependency = may_reorder and has_failed_dependency(
+                context.transition.new.manifest, await context.driver.list_nodes(), members
+            )
         except ConnectionError:
-            self._failing_since = None
+            self._failing_since, self._has_failed_dependency = None, False
             self._set_healthy(False)
             raise
+        if self._has_failed_dependency:
+            return describe_unreachable(members)
         members = [member for member in members if not self._is_exempt(member, changing)]
         if members and operation.is_activated:
             reverted = await self._find_reverted({member.node for member in members})
             members = [member for member in members if member.node not in reverted]
-        return describe_unreachable(members) + cloud_blockers
+        job_blockers = flatten_blockers(context.environment.get_blocking_jobs())
+        return describe_unreachable(members) + cloud_blockers + job_blockers
 
     def _list_changing_nodes(self) -> set[str]:
         """Their members restart on purpose, and their gates check them."""
@@ -109,7 +145,7 @@ class HealthMonitor:
 
     def _is_exempt(self, member: Member, changing_nodes: set[str]) -> bool:
         plan, pause = self._context.operation.plan, self._context.operation.pause
-        if member.node in self._context.state.deferred_hosts:
+        if member.node in self._context.state.deferred_hosts or self._is_restoring_dependencies():
             return True
         subject = f"{member.node}/{member.component}"
         if pause and any(blocker.subject == subject for blocker in pause.blockers):
@@ -119,6 +155,13 @@ class HealthMonitor:
         return plan.direction == "rollback" and (
             member.release == plan.source_release
             or any(get_subject_node(blocker) == member.node for blocker in plan.blockers)
+        )
+
+    def _is_restoring_dependencies(self) -> bool:
+        operation = self._context.operation
+        return operation.is_reordered and any(
+            step.after == ("deactivate",) and step.name not in operation.finished_steps
+            for step in operation.plan.steps
         )
 
     async def _find_reverted(self, nodes: set[str]) -> set[str]:
@@ -146,7 +189,7 @@ class HealthMonitor:
             *flatten_blockers(context.live_blockers),
             *await self._check_node_agents(pause.blockers),
         ]
-        if operation.pause is not pause:
+        if operation.pause is not pause or (context.environment.has_active_job and not current):
             return
         if current:
             unique = {(item.reason, item.subject): item for item in current[:MAX_BLOCKER_COUNT]}

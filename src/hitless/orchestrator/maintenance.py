@@ -19,6 +19,7 @@ from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.hooks import HookKind
 from hitless.orchestrator.plan import Strategy
+from hitless.orchestrator.survey import is_reboot_postponed
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 
@@ -44,7 +45,7 @@ def _can_hand_off(host: Host | None) -> bool:
 
 class NodeMaintenance:
     def __init__(self, context: PassContext, node: str) -> None:
-        self.actions = NodeActions(context, node)
+        self.actions = NodeActions(context.environment, context.transition, node)
         self.is_reserved = asyncio.Event()
         self._context = context
         self._node = node
@@ -59,8 +60,8 @@ class NodeMaintenance:
         context = self._context
         await context.recorder.commit()
         if is_adopted and not await self._is_registered():
-            return await self._end("abandoned", is_removed=True)
-        if self._node in context.state.deferred_hosts and not self._maintenance.has_actions:
+            return await self._end("abandoned")
+        if self._is_withdrawn() and not self._maintenance.has_actions:
             return await self._end("abandoned")
         is_overtaken = self._maintenance.operation_id != context.operation.operation_id
         if self._maintenance.failure or is_overtaken:
@@ -82,6 +83,15 @@ class NodeMaintenance:
         if blockers := await self._run_hooks("after_host"):
             raise BlockedError(*blockers)
         return await self._end("completed")
+
+    def _is_withdrawn(self) -> bool:
+        """Whether the operator has deferred the node, or postponed its reboot."""
+        state = self._context.state
+        is_postponed = is_reboot_postponed(
+            self._context.transition, state.pending_reboots.get(self._node)
+        )
+        is_reboot = self._start.strategy == "reboot"
+        return self._node in state.deferred_hosts or (is_reboot and is_postponed)
 
     async def _is_registered(self) -> bool:
         nodes = await self.actions.call(self._context.driver.list_nodes)
@@ -185,19 +195,24 @@ class NodeMaintenance:
             raise _NodeFailedError(Blocker("step_failed", subject, detail))
 
     async def _pass_gate(self, bundle: Bundle, *, versions_only: bool = False) -> None:
-        context, node = self._context, self._node
+        context, environment, node = self._context, self._context.environment, self._node
         has_rebooted = self._start.strategy == "reboot"
-        checks: list[gates.Check] = [lambda: gates.check_versions(context, node, bundle.manifest)]
+        checks: list[gates.Check] = [
+            lambda: gates.check_versions(environment, node, bundle.manifest)
+        ]
         if not versions_only:
             checks.append(lambda: context.driver.check_node(node, self._maintenance.baseline))
             checks.append(context.driver.check_cloud)
-            if context.environment.hooks:
+            if environment.hooks:
                 checks.append(lambda: self._run_hooks("check_host", bundle))
             if has_rebooted:
-                checks.append(lambda: gates.check_members(context, node))
+                checks.append(lambda: gates.check_members(environment, node))
         timeout_s = gates.BOOT_GATE_TIMEOUT_S if has_rebooted else gates.SWITCH_GATE_TIMEOUT_S
-        known_blockers = self._start.known_blockers
-        if blockers := await gates.run_gate(context, node, checks, timeout_s, known_blockers):
+        known_blockers = self._start.known_blockers if context.operation.is_rollback else ()
+        blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
+        if known_blockers and not blockers:  # No earlier failure excuses a wrong version.
+            blockers = await gates.run_gate(environment, node, checks[:1], timeout_s)
+        if blockers:
             # A process that runs and is silent proves nothing about the release, and a host cannot
             # break the API. Such a gate is repeated once the cause is gone.
             causes = [
@@ -231,7 +246,9 @@ class NodeMaintenance:
             if self._start.strategy == "reboot":
                 await self._drain_again()
                 booted_new = ("reboot", context.transition.new.manifest.release)
-                await self._install(old, needs_reboot=booted_new in self._maintenance.succeeded)
+                has_booted_new = booted_new in self._maintenance.succeeded
+                needs_reboot = has_booted_new or self._maintenance.is_reversed
+                await self._install(old, needs_reboot=needs_reboot)
             else:
                 await self._apply("restore", old)
             await self._pass_gate(old, versions_only=is_overtaken)
@@ -254,11 +271,9 @@ class NodeMaintenance:
         context.recorder.submit(records.BaselineRecorded(self._node, baseline))
         raise BlockedError(*blockers)
 
-    async def _end(
-        self, result: records.MaintenanceResult, *, is_removed: bool = False
-    ) -> records.MaintenanceResult:
+    async def _end(self, result: records.MaintenanceResult) -> records.MaintenanceResult:
         context, node = self._context, self._node
-        if self._needs_cordon and not is_removed:
+        if self._needs_cordon:  # Also of a removed node, which may rejoin.
             pause = context.operation.pause
             is_preferred = result == "completed" and not (pause and pause.needs_resume)
             preferred = is_preferred if self._start.runs_guests else None

@@ -77,14 +77,18 @@ def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[Pla
     return _insert_hold(_sort_steps(steps), boundary)
 
 
-def build_rollback_steps(manifest: Manifest) -> tuple[PlanStep, ...]:
+def build_rollback_steps(
+    manifest: Manifest, *, dependencies_first: bool = False
+) -> tuple[PlanStep, ...]:
+    """With `dependencies_first`, the roles keep the order of the upgrade."""
     steps = [
         PlanStep("preflight"),
         PlanStep("stage", after=("preflight",)),
         PlanStep("deactivate", after=("stage",)),
     ]
     for role in manifest.roles:
-        after = tuple(f"role:{other.name}" for other in manifest.roles if role.name in other.after)
+        dependents = [other.name for other in manifest.roles if role.name in other.after]
+        after = tuple(f"role:{name}" for name in (role.after if dependencies_first else dependents))
         steps.append(PlanStep("role", role.name, after or ("deactivate",)))
     steps.append(PlanStep("verify", after=_find_leaves(steps)))
     applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")

@@ -2,24 +2,29 @@
 
 In JSON each has a `type`: its class name in snake case. A record that ends in `Started` is an
 intent, and is committed before its effect.
+
+Format version 2 only adds to version 1. Each entry is stored under the oldest version that has it,
+so a standby that reads only version 1 can take over until the first entry that needs version 2.
 """
 
 import re
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
 from hitless.orchestrator.driver import Blocker, Move
-from hitless.orchestrator.plan import Plan, Strategy
+from hitless.orchestrator.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepState
 
-JOURNAL_FORMAT_VERSION = 1
+JOURNAL_FORMAT_VERSION = 2
 
 # "restore" is a switch back, after a failed step or gate.
 NodeAction = Literal["switch", "restore", "install", "undo", "reboot", "verify", "verify_undo"]
 # "restored": the node failed and runs its previous release. "abandoned": it is not done yet.
 MaintenanceResult = Literal["completed", "restored", "abandoned"]
+# "update": switch an outdated node, with a gate. "switch": `hitless node switch`, without one.
+JobKind = Literal["update", "switch", "reboot"]
 
 
 def _get_tag(class_name: str) -> str:
@@ -50,6 +55,12 @@ class StepFinished(_Tagged, frozen=True):
     step: str
 
 
+class StepsReordered(_Tagged, frozen=True):
+    """Replaces the steps of a rollback, to restore first the roles that the others depend on."""
+
+    steps: tuple[PlanStep, ...]
+
+
 class MaintenanceStarted(_Tagged, frozen=True):
     """Committed before the cordon. The node counts against the limit until MaintenanceEnded."""
 
@@ -60,6 +71,23 @@ class MaintenanceStarted(_Tagged, frozen=True):
     runs_guests: bool = False
     rack: str = ""
     known_blockers: tuple[Blocker, ...] = ()  # In a rollback: checks that failed beforehand.
+
+
+class RebootPending(_Tagged, frozen=True):
+    """The node is switched in place. Its reboot is outstanding until the verify command passes."""
+
+    node: str
+    release: str  # Whose manifest has the reboot commands.
+    is_undo: bool = False
+    is_automatic: bool = False  # Otherwise it waits for `hitless host reboot`.
+
+
+class JobStarted(MaintenanceStarted, frozen=True, kw_only=True):
+    """A maintenance outside the plan. It needs no operation, and shares the host limit."""
+
+    kind: JobKind
+    release: str  # That the node runs afterwards.
+    reboot: RebootPending | None = None  # That a reboot performs, or that a switch makes pending.
 
 
 class MaintenanceEnded(_Tagged, frozen=True):
@@ -156,7 +184,7 @@ class ManualCommand(_Tagged, frozen=True):
     detail: str = ""
 
 
-Record = (
+_Version1Record = (
     OperationStarted
     | PolicyChanged
     | StepStarted
@@ -179,6 +207,37 @@ Record = (
     | HostDeferred
     | ManualCommand
 )
+Record = _Version1Record | StepsReordered | RebootPending | JobStarted
+_VERSION_1_REASONS = frozenset(
+    (
+        "member_unreachable",
+        "member_version_mismatch",
+        "insufficient_capacity",
+        "migration_not_converging",
+        "guest_not_migratable",
+        "step_failed",
+        "schema_lock_timeout",
+        "api_unhealthy",
+        "guest_probe_failed",
+        "window_closing",
+        "operator_hold",
+    )
+)
+
+
+def get_format_version(record: Record) -> int:
+    """Return the oldest format version that can express `record`."""
+    match record:
+        case OperationStarted(plan):
+            blockers = plan.blockers
+        case MaintenanceStarted():
+            blockers = record.known_blockers
+        case NodeFailed() | Paused():
+            blockers = record.blockers
+        case _:
+            blockers = ()
+    has_old_reasons = all(blocker.reason in _VERSION_1_REASONS for blocker in blockers)
+    return 1 if type(record) in get_args(_Version1Record) and has_old_reasons else 2
 
 
 class Entry(_Tagged, frozen=True):

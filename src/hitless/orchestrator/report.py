@@ -28,7 +28,7 @@ class Report(msgspec.Struct):
     plan_fingerprint: str
     policy: Policy
     started_at: float
-    state: str = "running"  # A state of the status, or "replaced by a rollback".
+    state: str = "running"  # A state of the status, or "replaced by ...".
     finished_at: float | None = None
     paused_s: float = 0
     soak_s: float = 0
@@ -67,12 +67,12 @@ def _start_report(
     upgrades: list[list[Report]], record: records.OperationStarted, time: float
 ) -> None:
     plan = record.plan
+    if upgrades and (previous := upgrades[-1][-1]).finished_at is None:
+        successor = "an upgrade" if plan.direction == "upgrade" else "a rollback"
+        previous.state, previous.finished_at = f"replaced by {successor}", time
+        _end_pause(previous, time)
     if plan.direction == "upgrade":
         upgrades.append([])
-    else:
-        upgrade = upgrades[-1][-1]
-        upgrade.state, upgrade.finished_at = "replaced by a rollback", time
-        _end_pause(upgrade, time)
     releases = plan.source_release, plan.target_release
     upgrades[-1].append(Report(plan.direction, *releases, plan.fingerprint, plan.policy, time))
 
@@ -93,7 +93,7 @@ def _add_entry(
             span = MaintenanceSpan(record.node, entry.time, strategy=record.strategy)
             report.maintenances.append(span)
             open_maintenances[record.node] = span
-        case records.MaintenanceEnded():
+        case records.MaintenanceEnded() if record.node in open_maintenances:  # Or an earlier job.
             span = open_maintenances.pop(record.node)
             span.finished_at, span.result = entry.time, record.result
         case records.ActionFinished(handoff_pause_ms=float(pause_ms)):

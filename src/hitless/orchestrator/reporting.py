@@ -6,7 +6,13 @@ from collections.abc import Iterable
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.state import JournalState, Maintenance, Operation
-from hitless.orchestrator.status import MaintenanceStatus, Status, StepStatus, describe_blockers
+from hitless.orchestrator.status import (
+    BlockerStatus,
+    MaintenanceStatus,
+    Status,
+    StepStatus,
+    describe_blockers,
+)
 
 
 class LiveProgress:
@@ -46,14 +52,18 @@ def build_status(
     now: float,
     version: CloudVersion | None,
     findings: Iterable[Blocker],
+    job_blockers: Iterable[BlockerStatus],
 ) -> Status:
     """`findings` are those of the health monitor, which are shown while the upgrade holds."""
     deferred_hosts = tuple(sorted(state.deferred_hosts))
+    pending_reboots = tuple(sorted(state.pending_reboots))
+    in_maintenance = tuple(_describe_maintenance(item) for item in state.maintenances.values())
     if (operation := state.operation) is None:
         next_command = "hitless plan --to RELEASE"
         return Status(
-            "idle", sequence, epoch, now, version, (), False, next_command,
-            deferred_hosts=deferred_hosts,
+            "idle", sequence, epoch, now, version, tuple(job_blockers), False, next_command,
+            in_maintenance=in_maintenance, deferred_hosts=deferred_hosts,
+            pending_reboots=pending_reboots,
         )  # fmt: skip
     plan, pause, soak_started_at = operation.plan, operation.pause, operation.soak_started_at
     findings = findings if operation.state == "ready_to_finalize" else ()
@@ -64,7 +74,7 @@ def build_status(
         epoch=epoch,
         time=now,
         version=version,
-        blockers=describe_blockers(pause.blockers if pause else findings),
+        blockers=(*describe_blockers(pause.blockers if pause else findings), *job_blockers),
         needs_resume=bool(pause and pause.needs_resume),
         next_command=_choose_next_command(operation),
         can_roll_back=not (
@@ -78,7 +88,7 @@ def build_status(
         steps=_describe_steps(operation, progress, now),
         host_count=len(planned_hosts | operation.completed_hosts),
         completed_host_count=len(operation.completed_hosts),
-        in_maintenance=tuple(_describe_maintenance(item) for item in state.maintenances.values()),
+        in_maintenance=in_maintenance,
         upcoming_nodes=tuple(node for nodes in progress.upcoming.values() for node in nodes),
         deferred_hosts=deferred_hosts,
         wave_index=operation.wave_index,
@@ -91,6 +101,7 @@ def build_status(
         window_end=operation.window_end,
         paused_s=operation.paused_s + (now - operation.paused_at if pause else 0),
         soak_s=operation.soak_s,
+        pending_reboots=pending_reboots,
     )
 
 

@@ -3,6 +3,8 @@
 import dataclasses
 from typing import Literal
 
+import msgspec
+
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.plan import Plan
@@ -28,6 +30,12 @@ class Maintenance:
     succeeded: set[tuple[records.NodeAction, str]] = dataclasses.field(default_factory=set)
     has_actions: bool = False
     failure: tuple[Blocker, ...] = ()
+    is_removed: bool = False  # By `host remove`, since it started.
+    is_reversed: bool = False  # An upgrade took it over from a rollback.
+
+    @property
+    def job(self) -> records.JobStarted | None:
+        return self.start if isinstance(self.start, records.JobStarted) else None
 
 
 @dataclasses.dataclass
@@ -53,6 +61,16 @@ class Operation:
     is_ready: bool = False
     is_finalize_requested: bool = False
     migrated_mib: float = 0
+    rollback_requested_by: str | None = None  # The command has yet to replace this upgrade.
+    # The following belong to a rollback.
+    is_reordered: bool = False
+    # By completed host: the checks that failed before its turn.
+    known_blockers: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    accepted_blockers: set[Blocker] = dataclasses.field(default_factory=set)  # By a resume.
+
+    @property
+    def newer_release(self) -> str:
+        return self.plan.source_release if self.is_rollback else self.plan.target_release
 
     @property
     def is_rollback(self) -> bool:
@@ -96,6 +114,14 @@ class JournalState:
     platforms: dict[str, Platform] = dataclasses.field(default_factory=dict)
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
     removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
+    # The following outlive every operation.
+    source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
+    pending_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
+    # An upgrade's reboot supersedes these, and its rollback makes them pending again.
+    earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
+    job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    # Removed nodes that the latest rollback could not restore.
+    unrestored_nodes: set[str] = dataclasses.field(default_factory=set)
 
     def get_unfinished_operation(self) -> Operation | None:
         return self.operation if self.operation and not self.operation.result else None
@@ -120,8 +146,29 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
                 operation.migrated_mib += start.memory_mib
         case records.ManualCommand("host remove", node):
             state.removed_nodes.add(node)
+            state.job_failures.pop(node, None)
+            if node in state.maintenances:
+                state.maintenances[node].is_removed = True
+        case records.ManualCommand("rollback", actor) if operation:
+            operation.rollback_requested_by = actor
+        case records.ManualCommand("rollback refused") if operation:
+            operation.rollback_requested_by = None
         case records.ManualCommand():
             pass
+        case records.RebootPending():
+            _add_pending_reboot(state, record)
+        case records.JobStarted():
+            _start_maintenance(state, record, entry, operation_id=0)
+            if record.reboot:
+                _add_pending_reboot(state, record.reboot)
+        case (
+            records.BaselineRecorded(node)
+            | records.ActionStarted(node)
+            | records.ActionFinished(node)
+            | records.NodeFailed(node)
+            | records.MaintenanceEnded(node)
+        ) if node in state.maintenances:
+            _apply_to_maintenance(state, state.maintenances[node], entry)
         case _ if operation is None:
             raise JournalError(f"entry {entry.sequence} needs an unfinished operation: {record}")
         case _:
@@ -135,12 +182,43 @@ def _start_operation(
 ) -> None:
     plan = record.plan
     previous = state.get_unfinished_operation()
-    is_upgrade_unfinished = previous is not None and not previous.is_rollback
-    if (previous is not None) if plan.direction == "upgrade" else not is_upgrade_unfinished:
+    is_upgrade = plan.direction == "upgrade"
+    if not (previous.plan.direction != plan.direction if previous else is_upgrade):
         raise JournalError(f"entry {entry.sequence} starts a {plan.direction} out of order")
-    if plan.direction == "upgrade":
+    if previous is None:
         state.platforms = {node.name: "old" for node in plan.nodes if node.strategy == "reboot"}
+        state.source_releases[plan.target_release] = plan.source_release
+        state.earlier_reboots = dict(state.pending_reboots)
+        state.unrestored_nodes.clear()
+    else:  # A node whose reboot was postponed has the platform of the new target already.
+        state.pending_reboots = state.earlier_reboots | {
+            node: reboot
+            for node, reboot in state.pending_reboots.items()
+            if reboot.release != previous.newer_release
+        }
+    for maintenance in state.maintenances.values():
+        if is_upgrade and not maintenance.job:  # It starts again, in the other direction.
+            maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
+            maintenance.succeeded, maintenance.failure = set(), ()
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
+
+
+def _add_pending_reboot(state: JournalState, reboot: records.RebootPending) -> None:
+    state.pending_reboots[reboot.node] = reboot
+    if _is_of_latest_operation(state, reboot):
+        state.platforms.setdefault(reboot.node, "new" if reboot.is_undo else "old")
+
+
+def _is_of_latest_operation(state: JournalState, reboot: records.RebootPending | None) -> bool:
+    return bool(reboot and state.operation and reboot.release == state.operation.newer_release)
+
+
+def _start_maintenance(
+    state: JournalState, start: records.MaintenanceStarted, entry: records.Entry, operation_id: int
+) -> None:
+    if start.node in state.maintenances:
+        raise JournalError(f"entry {entry.sequence}: {start.node} is in maintenance already")
+    state.maintenances[start.node] = Maintenance(start, operation_id, entry.time, start.baseline)
 
 
 def _apply_to_operation(state: JournalState, operation: Operation, entry: records.Entry) -> None:
@@ -153,6 +231,9 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
         case records.StepFinished(step):
             operation.finished_steps[step] = time
             operation.automatic_resume_count = 0
+        case records.StepsReordered(steps):
+            operation.plan = msgspec.structs.replace(operation.plan, steps=steps)
+            operation.is_reordered = True
         case records.SoakStarted():
             operation.soak_started_at = time
         case records.SoakFinished(wave_index):
@@ -167,6 +248,11 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             if entry.actor:
                 operation.automatic_resume_count = 0
                 operation.baselines.clear()  # The operator accepts the guests as they are.
+                operation.rollback_requested_by = None
+                operation.known_blockers.clear()
+                operation.accepted_blockers.update(
+                    operation.pause.blockers if operation.pause else ()
+                )
             operation.end_pause(time)
             operation.window_end = window_end
         case records.ReadyToFinalize():
@@ -177,23 +263,20 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.end_pause(time)
             operation.result, operation.finished_at = result, time
             state.deferred_hosts.clear()
-        case records.MaintenanceStarted(node):
-            if node in state.maintenances:
-                raise JournalError(f"entry {entry.sequence}: {node} is in maintenance already")
-            state.maintenances[node] = Maintenance(
-                record, operation.operation_id, time, record.baseline
-            )
-        case records.BaselineRecorded(node, baseline) if node not in state.maintenances:
+            if operation.is_rollback:
+                state.unrestored_nodes = set(state.removed_nodes)
+        case records.MaintenanceStarted():
+            _start_maintenance(state, record, entry, operation.operation_id)
+        case records.BaselineRecorded(node, baseline):
             operation.baselines[node] = baseline
         case _:
-            _apply_to_maintenance(state, operation, entry)
+            raise JournalError(f"entry {entry.sequence} needs its node in maintenance: {record}")
 
 
-def _apply_to_maintenance(state: JournalState, operation: Operation, entry: records.Entry) -> None:
-    record = entry.record
-    node = getattr(record, "node", "")
-    if (maintenance := state.maintenances.get(node)) is None:
-        raise JournalError(f"entry {entry.sequence} needs {node} in maintenance: {record}")
+def _apply_to_maintenance(
+    state: JournalState, maintenance: Maintenance, entry: records.Entry
+) -> None:
+    record, node = entry.record, maintenance.start.node
     match record:
         case records.BaselineRecorded(_, baseline):
             maintenance.baseline = baseline
@@ -203,22 +286,48 @@ def _apply_to_maintenance(state: JournalState, operation: Operation, entry: reco
             maintenance.pending, maintenance.pending_since = record, entry.time
             maintenance.has_actions = True
             if action in ("install", "undo"):
-                state.platforms[node] = "changing"
+                _set_platform(state, maintenance, "changing")
         case records.ActionFinished(_, action, step_id, outcome):
             if maintenance.pending is None or maintenance.pending.step_id != step_id:
                 raise JournalError(f"entry {entry.sequence}: step {step_id} was not started")
             if outcome == "succeeded":
                 maintenance.succeeded.add((action, maintenance.pending.release))
                 if action in ("verify", "verify_undo"):
-                    state.platforms[node] = "new" if action == "verify" else "old"
+                    _set_platform(state, maintenance, "new" if action == "verify" else "old")
+                    _clear_pending_reboot(state, maintenance, is_undo=action == "verify_undo")
             maintenance.pending = None
         case records.NodeFailed(_, blockers):
             maintenance.failure = blockers
         case records.MaintenanceEnded(_, result):
             del state.maintenances[node]
             if result == "completed":
-                operation.automatic_resume_count = 0
-            if result == "completed" and maintenance.start.runs_guests:
-                operation.completed_hosts.add(node)
-                if maintenance.start.strategy != "reboot":
-                    operation.baselines[node] = maintenance.baseline
+                _complete_maintenance(state, maintenance)
+            elif maintenance.job and maintenance.failure and not maintenance.is_removed:
+                state.job_failures[node] = maintenance.failure
+
+
+def _set_platform(state: JournalState, maintenance: Maintenance, platform: Platform) -> None:
+    if maintenance.job is None or _is_of_latest_operation(state, maintenance.job.reboot):
+        state.platforms[maintenance.start.node] = platform
+
+
+def _clear_pending_reboot(state: JournalState, maintenance: Maintenance, *, is_undo: bool) -> None:
+    node, job = maintenance.start.node, maintenance.job
+    if job or not is_undo:
+        state.pending_reboots.pop(node, None)
+    if job and not _is_of_latest_operation(state, job.reboot):
+        state.earlier_reboots.pop(node, None)
+
+
+def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None:
+    start, operation = maintenance.start, state.operation
+    state.job_failures.pop(start.node, None)
+    state.unrestored_nodes.discard(start.node)
+    if maintenance.job or operation is None:
+        return
+    operation.automatic_resume_count = 0
+    if start.runs_guests:
+        operation.completed_hosts.add(start.node)
+        operation.known_blockers[start.node] = start.known_blockers
+        if start.strategy != "reboot":
+            operation.baselines[start.node] = maintenance.baseline

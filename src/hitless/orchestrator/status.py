@@ -21,10 +21,12 @@ REMEDIES: dict[PauseReason, str] = {
     "member_version_mismatch": "Run `hitless host defer --undo HOST` for a deferred host;"
     " otherwise `hitless node switch NODE --to RELEASE`, or remove the member.",
     "insufficient_capacity": "Add a host to the pool, free memory in it, or run"
-    " `hitless host uncordon HOST` for a host that `hitless host list` shows as cordoned.",
+    " `hitless host uncordon HOST` for a host that `hitless host list` shows as cordoned. To switch"
+    " a host without its drain, run `hitless host postpone-reboot HOST`.",
     "migration_not_converging": "Wait until the guest writes less, or allow throttling for its"
-    " pool with `hitless resume --throttle POOL=0.4`.",
-    "guest_not_migratable": "Have the tenant delete the guest, or run `hitless host defer HOST`.",
+    " pool with `hitless resume --throttle POOL=0.4`, or run `hitless host postpone-reboot HOST`.",
+    "guest_not_migratable": "Run `hitless host postpone-reboot HOST` to switch its host in place;"
+    " or have the guest unpinned, allowed a handoff, or deleted.",
     "step_failed": "Read the node's log and fix the cause, then run `hitless resume`;"
     " or run `hitless rollback`.",
     "schema_lock_timeout": "End the database transaction that holds the lock.",
@@ -98,6 +100,7 @@ class Status(msgspec.Struct, frozen=True):
     window_end: float | None = None
     paused_s: float = 0
     soak_s: float = 0
+    pending_reboots: tuple[str, ...] = ()  # Nodes that were switched without their reboot.
     format_version: Literal[1] = 1
 
 
@@ -112,6 +115,7 @@ class HostStatus(msgspec.Struct, frozen=True):
     guest_count: int
     memory_mib: int
     claimed_mib: int
+    pending_reboot: str = ""  # The release whose reboot is outstanding.
 
 
 class ReleaseStatus(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from hitless.orchestrator.calls import (
 from hitless.orchestrator.driver import Blocker, Member, Node
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.plan import NodePlan, Strategy
+from hitless.orchestrator.records import RebootPending
 from hitless.orchestrator.state import Platform
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
@@ -73,11 +74,18 @@ def is_on_release(status: NodeStatus, manifest: Manifest) -> bool:
     )
 
 
+def is_reboot_postponed(transition: Transition, reboot: RebootPending | None) -> bool:
+    """Whether the pending `reboot` is the one that `transition` would perform."""
+    expected = (transition.new.manifest.release, transition.direction == "rollback")
+    return reboot is not None and (reboot.release, reboot.is_undo) == expected
+
+
 def find_remaining_nodes(
     transition: Transition,
     survey: Survey,
     platforms: Mapping[str, Platform],
     hosts: Mapping[str, Host],
+    pending_reboots: Mapping[str, RebootPending],
 ) -> list[NodePlan]:
     """Return the nodes that differ from the target, each with its strategy."""
     manifest, target = transition.new.manifest, transition.target.manifest
@@ -93,7 +101,8 @@ def find_remaining_nodes(
         has_platform = platforms[name] == target_platform if name in platforms else is_done
         guests = hosts[name].guests if name in hosts else ()
         strategy: Strategy
-        if not has_platform and manifest.requires_reboot(name):
+        is_postponed = is_reboot_postponed(transition, pending_reboots.get(name))
+        if not (has_platform or is_postponed) and manifest.requires_reboot(name):
             strategy = "reboot"
         elif is_done:
             continue

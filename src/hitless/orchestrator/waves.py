@@ -94,9 +94,7 @@ class Waves:
 
     async def _check_completed_hosts(self) -> None:
         context = self._context
-        baselines = context.operation.baselines
-        if context.operation.is_rollback:
-            return  # Each host passed its own gate, and older failures must not block a rollback.
+        baselines, known_blockers = context.operation.baselines, context.operation.known_blockers
 
         async def check_host(node: str) -> list[Blocker]:
             blockers = await context.driver.check_node(node, baselines[node])
@@ -105,10 +103,15 @@ class Waves:
             return blockers if blockers and await context.driver.get_host(node) else []
 
         async def pass_gate(node: str) -> None:
-            if blockers := await gates.run_gate(context, node, [lambda: check_host(node)]):
+            known = known_blockers[node] if context.operation.is_rollback else ()
+            if blockers := await gates.run_gate(
+                context.environment, node, [lambda: check_host(node)], known_blockers=known
+            ):
                 raise BlockedError(*blockers)
 
         hosts = [node for node in self._list_hosts_to_check() if node in baselines]
+        if context.operation.is_rollback:  # No release is left to restore; a resume accepts them.
+            hosts = [node for node in hosts if node in known_blockers]
         if blockers := flatten_blockers((await map_concurrently(pass_gate, hosts))[1]):
             silent = [blocker for blocker in blockers if blocker.reason == "member_unreachable"]
             context.pause(silent or blockers)

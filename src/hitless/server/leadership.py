@@ -159,7 +159,12 @@ class Term:
             is_known = node in self._known_nodes
             if not is_known or loop.time() - self._nodes_listed_at > _ADDRESS_CACHE_S:
                 with contextlib.suppress(*[ConnectionError] * is_known):
-                    self._known_nodes = {item.name: item for item in await self.driver.list_nodes()}
+                    # In this order, so that a node which registers meanwhile is listed.
+                    nodes = [
+                        *await self.driver.list_removed_nodes(),
+                        *await self.driver.list_nodes(),
+                    ]
+                    self._known_nodes = {item.name: item for item in nodes}
                 self._nodes_listed_at = loop.time()
         if node not in self._known_nodes:
             raise NodeUnreachableError(f"{node} is not a node of the cloud")

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
-from hitless.orchestrator.records import JOURNAL_FORMAT_VERSION, Entry
+from hitless.orchestrator.records import JOURNAL_FORMAT_VERSION, Entry, get_format_version
 from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 
@@ -34,7 +34,7 @@ _APPEND_SQL = f"""
 WITH lease AS (SELECT FROM leader_lease WHERE epoch = $1 FOR KEY SHARE),
 inserted AS (
     INSERT INTO journal (sequence, format_version, entry)
-    SELECT sequence, $2, entry FROM lease, unnest($3::bigint[], $4::text[]) AS new (sequence, entry)
+    SELECT new.* FROM lease, unnest($2::bigint[], $3::integer[], $4::text[]) AS new
     ON CONFLICT (sequence) DO NOTHING
 )
 SELECT {BARRIER_CALL} FROM lease
@@ -94,10 +94,10 @@ class JournalStore:
             PAGE_SIZE,
         )
         for row in rows:
-            if row["format_version"] != JOURNAL_FORMAT_VERSION:
+            if not 1 <= row["format_version"] <= JOURNAL_FORMAT_VERSION:
                 raise JournalError(
                     f"entry {row['sequence']} has format version {row['format_version']},"
-                    f" and this server reads version {JOURNAL_FORMAT_VERSION}"
+                    f" and this server reads versions 1 to {JOURNAL_FORMAT_VERSION}"
                 )
         return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
@@ -105,8 +105,8 @@ class JournalStore:
         if not await self._database.execute_with_barrier(
             _APPEND_SQL,
             epoch,
-            JOURNAL_FORMAT_VERSION,
             [entry.sequence for entry in entries],
+            [get_format_version(entry.record) for entry in entries],
             [msgspec.json.encode(entry).decode() for entry in entries],
         ):
             raise StaleEpochError(f"epoch {epoch} no longer holds the lease")

@@ -8,8 +8,9 @@ from typing import Any
 
 import asyncpg
 import httpx
+import msgspec
 
-from hitless.cloud.store import operations
+from hitless.cloud.store import ledger, operations
 from hitless.compat import cap
 from hitless.compat.registry import STATE_SQL
 from hitless.database.client import BARRIER_CALL, Connection, Database
@@ -27,6 +28,7 @@ from hitless.orchestrator.driver import (
     Move,
     Node,
     PauseReason,
+    RemovedNode,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -42,6 +44,13 @@ _TRANSACTION_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.02
 _EXIT_CHECK_INTERVAL_S = 1.0
 _FENCE_LOCK = 0x6665_6E63
+_REMOVED_NODES_SQL = f"""
+SELECT json_build_object(
+    'name', name, 'role', role, 'agent_address', agent_address, 'rack', rack,
+    'guests', ARRAY(
+        SELECT {ledger.GUEST_JSON} FROM guests g WHERE host = name AND state <> 'exited'))
+FROM nodes WHERE removed ORDER BY name
+"""
 _OTHER_GATEWAYS_SQL = """
 SELECT FROM nodes JOIN node_state USING (name)
 WHERE role = 'network' AND name <> $1 AND NOT removed AND cordons = '{}'
@@ -88,7 +97,13 @@ class BuiltinDriver:
     async def list_nodes(self) -> list[Node]:
         sql = "SELECT name, role, agent_address, rack FROM nodes WHERE NOT removed ORDER BY name"
         nodes = [Node(*row) for row in await self._database.fetch(sql)]
-        self._roles = {node.name: node.role for node in nodes}
+        self._roles |= {node.name: node.role for node in nodes}
+        return nodes
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        rows = await self._database.fetch(_REMOVED_NODES_SQL)
+        nodes = [msgspec.json.decode(row[0], type=RemovedNode) for row in rows]
+        self._roles |= {node.name: node.role for node in nodes}
         return nodes
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:

@@ -33,6 +33,7 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
+    RemovedNode,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -83,6 +84,10 @@ class OpenStackDriver:
             for node in self._config.nodes
             if node.name not in self._store.state.removed
         ]
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        """Removal deletes the compute service, so such a host is deployed again, not updated."""
+        return []
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""

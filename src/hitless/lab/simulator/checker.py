@@ -12,6 +12,7 @@ from hitless.lab.scenario import Scenario
 from hitless.lab.simulator.loop import get_time
 
 MAX_VIOLATION_COUNT = 50
+_MAINTENANCE_OWNERS = frozenset(("upgrade", "job"))  # Of cordons.
 
 
 class Findings:
@@ -103,7 +104,7 @@ class CapacityChecker:
         for name, count in self._claim_counts.items():
             self._require(count <= 1, "O5", f"{name} still holds a reservation")
         for name, owners in self.cordons.items():
-            self._require("upgrade" not in owners, "O1", f"{name} is still in maintenance")
+            self._require(not owners & _MAINTENANCE_OWNERS, "O1", f"{name} is still in maintenance")
 
 
 class OrderChecker:
@@ -118,6 +119,7 @@ class OrderChecker:
         self._roles: dict[str, str] = {}
         self._releases: dict[str, int] = {}
         self._release_counts: collections.Counter[tuple[str, int]] = collections.Counter()
+        self._removed_releases: dict[str, int] = {}
         self._effects: set[tuple[str, str, int]] = set()
         self._pending_schema_steps: dict[tuple[int, str], set[str]] = {}
         self._cap = self._contracted = scenario.upgrade.releases[0]
@@ -126,6 +128,13 @@ class OrderChecker:
     def add_node(self, name: str, role: str, release: int) -> None:
         self._roles[name], self._releases[name] = role, release
         self._release_counts[role, release] += 1
+
+    def remove_node(self, name: str) -> None:
+        """It holds neither the cap nor a slot until it starts a release again."""
+        self._in_maintenance.pop(name, None)
+        if name in self._releases:
+            release = self._removed_releases[name] = self._releases.pop(name)
+            self._release_counts[self._roles[name], release] -= 1
 
     def add_schema_step(self, release: int, phase: str, name: str) -> None:
         self._pending_schema_steps.setdefault((release, phase), set()).add(name)
@@ -136,7 +145,7 @@ class OrderChecker:
 
     def observe_cordon(self, node: str, rack: str, owner: str) -> None:
         self._capacity.cordons[node].add(owner)
-        if owner != "upgrade":
+        if owner not in _MAINTENANCE_OWNERS:
             return
         role = self._roles[node]
         self._in_maintenance[node] = role, rack
@@ -150,7 +159,7 @@ class OrderChecker:
 
     def observe_uncordon(self, node: str, owner: str) -> None:
         self._capacity.cordons[node].discard(owner)
-        if owner == "upgrade":
+        if owner in _MAINTENANCE_OWNERS:
             self._in_maintenance.pop(node, None)
 
     def observe_node_effect(self, node: str, effect: str, release: int) -> None:
@@ -171,6 +180,8 @@ class OrderChecker:
             self._require(False, "G1", f"{guest.name} is on {node} during its {effect}")
 
     def observe_release(self, node: str, release: int) -> None:
+        if node in self._removed_releases:
+            self.add_node(node, self._roles[node], self._removed_releases.pop(node))
         role, previous = self._roles[node], self._releases[node]
         self._changing_nodes.pop(role, None)
         self._require(release >= self._cap, "V1", f"{node} runs {release} at cap {self._cap}")

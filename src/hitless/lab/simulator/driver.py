@@ -18,6 +18,7 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
+    RemovedNode,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -48,8 +49,17 @@ class SimulatedDriver:
         await self._write("fence", raise_epoch)
 
     async def list_nodes(self) -> list[Node]:
-        nodes = self._world.nodes.values()
-        return await self._read(lambda: [Node(n.name, n.role, n.name, n.rack) for n in nodes])
+        nodes, removed = self._world.nodes.values(), self._world.removed_nodes
+        return await self._read(
+            lambda: [Node(n.name, n.role, n.name, n.rack) for n in nodes if n.name not in removed]
+        )
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        def describe_node(name: str) -> RemovedNode:
+            node, host = self._world.nodes[name], self._ledger.hosts.get(name)
+            return RemovedNode(name, node.role, name, node.rack, host.guests if host else ())
+
+        return await self._read(lambda: list(map(describe_node, self._world.removed_nodes)))
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         return await self._read(lambda: self._world.list_members(unreachable_only))
@@ -219,7 +229,9 @@ class SimulatedDriver:
         raise BlockedError(Blocker("step_failed", node, "the simulator removes no member"))
 
     async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
-        raise BlockedError(Blocker("step_failed", host, "the simulator removes no host"))
+        """The host stays in the ledger with its guests, so it must not be drained meanwhile."""
+        await self._write(f"remove {host}", lambda: self._world.remove_node(host))
+        return [guest.guest_id for guest in self._ledger.hosts[host].guests]
 
     def _add_cordon(self, node: str, owner: str) -> None:
         self._world.order_checker.observe_cordon(node, self._world.nodes[node].rack, owner)

@@ -42,6 +42,7 @@ class World:
         self.ledger = Ledger(self.capacity_checker, scenario.migration.rack_uplink_mib_per_s)
         self.migrator = Migrator(self.ledger, self.network, self.capacity_checker)
         self.nodes: dict[str, SimulatedNode] = {}
+        self.removed_nodes: dict[str, int] = {}  # To the start count, which a return raises.
         self.reboot_nodes = {host.name for host in layout.hosts if host.reboot_required}
         first = str(scenario.upgrade.releases[0])
         self.version = CloudVersion(first, first, first)
@@ -79,7 +80,16 @@ class World:
             node.unacknowledged_components = set(node.components)
             self.update_members(node)
 
+    def remove_node(self, name: str) -> None:
+        self.removed_nodes[name] = self.nodes[name].start_count
+        self._members.pop(name, None)
+        self._unreachable_members.pop(name, None)
+        self.order_checker.remove_node(name)
+
     def update_members(self, node: SimulatedNode) -> None:
+        if self.removed_nodes.get(node.name) == node.start_count:
+            return  # Its processes are fenced.
+        self.removed_nodes.pop(node.name, None)
         members = self._members[node.name] = node.update_members()
         self._unreachable_members[node.name] = [item for item in members if not item.reachable]
         if not self._unreachable_members[node.name]:

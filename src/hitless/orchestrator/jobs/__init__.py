@@ -1,0 +1,1 @@
+"""Maintenance outside the plan: returning nodes, pending reboots and manual commands."""

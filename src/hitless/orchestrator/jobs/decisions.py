@@ -1,0 +1,102 @@
+"""Pure functions that decide which job a node needs, and whether it may start."""
+
+from collections.abc import Iterable, Mapping
+
+from hitless.orchestrator.driver import Blocker, Node
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.records import RebootPending
+from hitless.orchestrator.state import JournalState
+from hitless.placement.model import Guest
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.node_api import NodeStatus
+
+
+def list_lineage(state: JournalState, bundles: Mapping[str, Bundle], release: str) -> list[str]:
+    """Return `release` and the releases that the cloud ran before it, newest first."""
+    lineage: list[str] = []
+    while release and release not in lineage:
+        lineage.append(release)
+        sources = bundles[release].manifest.upgrades_from if release in bundles else ()
+        release = state.source_releases.get(release) or next(iter(sources), "")
+    return lineage
+
+
+def find_older_releases(state: JournalState, bundles: Mapping[str, Bundle], floor: str) -> set[str]:
+    """An unknown release is not among them: the journal may be a backup that predates it."""
+    lineage = list_lineage(state, bundles, floor)
+    manifests = [bundles[release].manifest for release in lineage if release in bundles]
+    return set(lineage).union(*(item.upgrades_from for item in manifests)) - {floor}
+
+
+def needs_update(
+    state: JournalState,
+    bundles: Mapping[str, Bundle],
+    floor: str,
+    status: NodeStatus,
+    *,
+    is_registered: bool,
+) -> bool:
+    """Whether a job has to switch the node to `floor`, because no step of a plan will."""
+    releases = set(status.selected.values())
+    if operation := state.get_unfinished_operation():
+        plan = operation.plan
+        if is_registered and releases <= {plan.source_release, plan.target_release}:
+            return False
+        if operation.is_rollback and floor != plan.target_release:
+            return False
+    if status.name in state.unrestored_nodes:
+        return releases != {floor}
+    return bool(releases & find_older_releases(state, bundles, floor))
+
+
+def find_missed_reboot(
+    state: JournalState, bundles: Mapping[str, Bundle], floor: str, status: NodeStatus
+) -> RebootPending | None:
+    """Return the latest reboot between the node's release and `floor`; it supersedes the others."""
+    node, releases = status.name, set(status.selected.values())
+    is_unrestored = node in state.unrestored_nodes and state.platforms.get(node, "old") != "old"
+    if is_unrestored and state.operation:
+        return RebootPending(node, state.operation.newer_release, is_undo=True, is_automatic=True)
+    if not releases & find_older_releases(state, bundles, floor):
+        return None
+    for release in list_lineage(state, bundles, floor):
+        releases.discard(release)
+        if releases and release in bundles and bundles[release].manifest.requires_reboot(node):
+            pending = state.pending_reboots.get(node)
+            if pending and pending.release == release:
+                return pending  # The operator has postponed it.
+            return RebootPending(node, release, is_automatic=True)
+    return None
+
+
+def list_due_reboots(state: JournalState) -> list[RebootPending]:
+    """A drain waits for the operation's own drains, and does not override a pause."""
+    if (operation := state.get_unfinished_operation()) and operation.state != "ready_to_finalize":
+        return []
+    skipped = state.deferred_hosts | state.job_failures.keys() | state.maintenances.keys()
+    reboots = state.pending_reboots.values()
+    return [reboot for reboot in reboots if reboot.is_automatic and reboot.node not in skipped]
+
+
+def list_slot_holders(state: JournalState, node: Node, *, runs_guests: bool) -> list[str]:
+    """Return the other nodes in maintenance if they leave `node` no slot; otherwise nothing."""
+    starts = [item.start for name, item in state.maintenances.items() if name != node.name]
+    if not runs_guests:
+        return [start.node for start in starts if start.role == node.role]
+    operation = state.get_unfinished_operation()
+    policy = operation.policy if operation else Policy()
+    hosts = [start.node for start in starts if start.runs_guests]
+    if len(hosts) >= policy.max_hosts_in_maintenance:
+        return hosts
+    in_rack = [start.node for start in starts if start.runs_guests and start.rack == node.rack]
+    rack_limit = policy.max_hosts_in_maintenance_per_rack
+    return in_rack if rack_limit and len(in_rack) >= rack_limit else []
+
+
+def find_handoff_blockers(node: str, guests: Iterable[Guest]) -> list[Blocker]:
+    detail = f"does not allow a handoff, which a switch of {node} in place needs"
+    return [
+        Blocker("guest_not_migratable", guest.guest_id, detail)
+        for guest in guests
+        if not guest.handoff
+    ]

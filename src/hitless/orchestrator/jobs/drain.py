@@ -1,0 +1,34 @@
+"""Empties one host outside the plan, with a drain planner of its own."""
+
+import asyncio
+
+from hitless.orchestrator.calls import call_with_retry
+from hitless.orchestrator.context import DrainSupport
+from hitless.orchestrator.drain_protocol import DrainPlanner
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import Environment
+
+_MAX_ATTEMPT_COUNT = 10
+
+
+async def empty_host(environment: Environment, host: str, cordon_owner: str) -> None:
+    """Return once the cordoned `host` has no guest, or release its reservations and raise."""
+    planner = environment.create_drain_planner(DrainSupport(environment, None, cordon_owner))
+    following = asyncio.create_task(planner.run())
+    try:
+        await _drain(planner, host)
+    except BlockedError:
+        await call_with_retry(lambda: planner.release(host))
+        raise
+    finally:
+        following.cancel()
+        await asyncio.gather(following, return_exceptions=True)
+
+
+async def _drain(planner: DrainPlanner, host: str) -> None:
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        if await call_with_retry(lambda: planner.drain(host, "all_guests"), host):
+            return
+        await asyncio.sleep(0.2)
+    await call_with_retry(lambda: planner.select_host({host: "all_guests"}, ()))  # Names why.
+    raise BlockedError(Blocker("insufficient_capacity", host, "its guests have no destination"))
