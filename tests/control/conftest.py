@@ -1,6 +1,8 @@
 import pytest
 import uvloop
 
+from hitless.drivers.builtin.config import BuiltinConfig
+from hitless.drivers.builtin.driver import BuiltinDriver
 from tests.support.control_plane import ControlPlane
 
 
@@ -21,6 +23,23 @@ async def create_cloud(database_config, tmp_path):
 @pytest.fixture
 async def cloud(create_cloud):
     return await create_cloud()
+
+
+@pytest.fixture
+async def create_driver(database_config, tmp_path):
+    drivers = []
+    (tmp_path / "driver").mkdir()
+    tls = ControlPlane(database_config, tmp_path / "driver").issue_certificate("a", "orchestrator")
+
+    async def create_fenced_driver(epoch):
+        config = BuiltinConfig("builtin", database_config, "https://127.0.0.1:1/unused")
+        drivers.append(BuiltinDriver(config, None, tls))
+        await drivers[-1].fence(epoch)
+        return drivers[-1]
+
+    yield create_fenced_driver
+    for driver in drivers:
+        await driver.close()
 
 
 def pytest_asyncio_loop_factories(config, item):

@@ -3,26 +3,13 @@ import asyncio
 import pytest
 
 from hitless.cloud.store import operations
-from hitless.drivers.builtin.config import BuiltinConfig
-from hitless.drivers.builtin.driver import BuiltinDriver
 from hitless.protocol.node_api import StaleEpochError
 from tests.support.waiting import wait_until
 
 
-@pytest.fixture
-async def create_driver(cloud, database_config):
-    drivers = []
-
-    async def create_fenced_driver(epoch):
-        config = BuiltinConfig("builtin", database_config, "https://127.0.0.1:1/unused")
-        drivers.append(BuiltinDriver(config, None, cloud.issue_certificate("a", "orchestrator")))
-        await drivers[-1].fence(epoch)
-        return drivers[-1]
-
+@pytest.fixture(autouse=True)
+async def add_host(cloud):
     await cloud.add_node("host-0")
-    yield create_fenced_driver
-    for driver in drivers:
-        await driver.close()
 
 
 async def test_cordon_returns_the_current_host(cloud, create_driver):

@@ -32,7 +32,7 @@ async def test_full_batch_of_unplaceable_guests_starves_no_other(cloud):
 
 
 async def test_create_waits_for_capacity(cloud):
-    await cloud.start_service("scheduler", 1, Scheduler)
+    await cloud.start_service("scheduler", 1, lambda context: Scheduler(context, 1))
     server = await cloud.create_server()
     await cloud.schedule_guests()
     assert (await cloud.get_placement(server["id"]))["status"] == "pending"

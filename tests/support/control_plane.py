@@ -81,11 +81,11 @@ class ControlPlane:
             await self.stop_service(service)
         await self.database.close()
 
-    async def start_api(self, release, predecessor=None):
+    async def start_api(self, release, predecessor=None, name=None):
         row_formats = import_release(release, "rows").ROW_FORMATS
         features = import_release(release, "features").FEATURES if release > 1 else ()
         return await self.start_service(
-            "api", release, lambda context: Api(context, row_formats, features), predecessor
+            "api", name or release, lambda context: Api(context, row_formats, features), predecessor
         )
 
     async def start_conductor(self, release):
@@ -98,7 +98,7 @@ class ControlPlane:
         node = predecessor.context.node if predecessor else f"control-{uuid.uuid4().hex[:8]}"
         config_path = predecessor.context.config_path if predecessor else self.write_config(node)
         store = predecessor.context.descriptors if predecessor else MemoryDescriptorStore()
-        incarnation = f"{node}:{uuid.uuid4().hex}"
+        incarnation = f"{node}:{uuid.uuid4().hex}:{release}"
         service = create_service(
             ServiceContext(
                 node, component, str(release), incarnation, str(config_path), "", "", store

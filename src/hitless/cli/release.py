@@ -1,6 +1,7 @@
 """`hitless release`."""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -19,6 +20,7 @@ _OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 _key_option = click.option(
     "--key", type=_INPUT_FILE, required=True, help="The Ed25519 private key, as PEM."
 )
+_name_option = click.option("--name", help="The release's name, such as 2.0.1. Default: NUMBER.")
 
 
 @click.group()
@@ -29,15 +31,23 @@ def release() -> None:
 @release.command("build")
 @click.argument("number", type=int)
 @_key_option
+@_name_option
+@click.option(
+    "--upgrades-from",
+    multiple=True,
+    metavar="RELEASE",
+    help="A release that it can replace; repeatable. Default: NUMBER and its predecessor.",
+)
 @click.option("--reboot", type=_INPUT_FILE, help="A TOML file with the manifest's reboot keys.")
-@click.option("--output", type=_OUTPUT_FILE, help="Default: NUMBER.bundle.")
-def build_bundle(number: int, key: Path, reboot: Path | None, output: Path | None) -> None:
-    """Pack and sign a release of the built-in cloud."""
-    output = output or Path(f"{number}.bundle")
+@click.option("--output", type=_OUTPUT_FILE, help="Default: NAME.bundle.")
+def build_bundle(
+    number: int, key: Path, reboot: Path | None, output: Path | None, **options: Any
+) -> None:
+    """Pack and sign a release of the built-in cloud, with the format version NUMBER."""
+    output = output or Path(f"{options['name'] or number}.bundle")
     with report_errors(ValueError):
-        content = build_release(
-            number, key.read_bytes(), load_toml(reboot, Reboot) if reboot else None
-        )
+        reboot_keys = load_toml(reboot, Reboot) if reboot else None
+        content = build_release(number, key.read_bytes(), reboot=reboot_keys, **options)
         write_file(output.absolute(), content, mode=0o644)
     click.echo(output)
 
@@ -62,9 +72,11 @@ def pack_directory(directory: Path, key: Path, output: Path) -> None:
 
 @release.command("schema")
 @click.argument("number", type=click.Choice([str(item) for item in list_release_numbers()]))
-def show_schema(number: str) -> None:
+@_name_option
+def show_schema(number: str, name: str | None) -> None:
     """Print the SQL that creates a new cloud's database."""
-    click.echo(get_initial_schema(int(number)))
+    with report_errors(ValueError):
+        click.echo(get_initial_schema(int(number), name))
 
 
 @release.command("list")

@@ -53,12 +53,12 @@ def adopt_listener(
 class _ServiceBase:
     membership: Member
 
-    def __init__(self, context: ServiceContext) -> None:
+    def __init__(self, context: ServiceContext, format_version: int) -> None:
         self.context = context
         self.config = load_toml(context.config_path, CloudConfig)
         self.tasks = TaskSet()
         self._registration = Registration(
-            self.config.node, context.component, context.incarnation, int(context.release), False
+            self.config.node, context.component, context.incarnation, format_version, False
         )
 
     async def retire_peer(self, incarnation: str) -> None:
@@ -75,7 +75,7 @@ class AgentBase(_ServiceBase):
     conductor_wait_s = 2.0
 
     def __init__(self, context: ServiceContext, codec: Codec) -> None:
-        super().__init__(context)
+        super().__init__(context, codec.newest_version)
         self.codec = codec
         addresses = {conductor.node: conductor.address for conductor in self.config.conductors}
         tls_context = create_context(self.config.tls, server_side=False)
@@ -100,12 +100,12 @@ class AgentBase(_ServiceBase):
 class ControlBase(_ServiceBase):
     """A service on a control node. It reaches the registry directly and exits when fenced."""
 
-    def __init__(self, context: ServiceContext) -> None:
+    def __init__(self, context: ServiceContext, format_version: int) -> None:
         # Imported here so that the 2,000 processes on hosts do not load asyncpg.
         from hitless.compat.registry import Registry
         from hitless.database.client import Database
 
-        super().__init__(context)
+        super().__init__(context, format_version)
         if self.config.control is None:
             raise ConfigurationError(f"{context.config_path}: the [control] table is missing")
         self.control = self.config.control

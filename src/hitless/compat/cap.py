@@ -1,4 +1,4 @@
-"""Changes of the version state. Each function runs inside the caller's transaction.
+"""Changes of the format versions in effect. Each function runs inside the caller's transaction.
 
 raise     every member has N+1: floor = cap = N+1
 lower     cap = N; then, after every acknowledgement, convert stored data and floor = N
@@ -24,42 +24,42 @@ WHERE NOT exited AND acknowledged_epoch < (SELECT epoch FROM version_state) ORDE
 """
 
 
-async def move_cap(connection: Connection, release: int) -> None:
-    state = await _lock_state(connection)
-    if not state.contracted <= release <= state.contracted + 1:
+async def move_cap(connection: Connection, version: int) -> None:
+    state = await lock_state(connection)
+    if not state.contracted <= version <= state.contracted + 1:
         raise VersionChangeRefusedError(
-            f"the cloud is contracted to release {state.contracted}, so its cap cannot be {release}"
+            f"the cloud is contracted to format {state.contracted}, so its cap cannot be {version}"
         )
-    if release > state.cap:
+    if version > state.cap:
         sql = "SELECT node, component FROM members WHERE release < $1 ORDER BY 1, 2"
-        await _refuse_members(connection, f"runs a release before {release}", sql, release)
-        await _update_state(connection, "cap = $1, floor = $1", release)
-    elif release < state.cap:
-        await _update_state(connection, "cap = $1", release)
+        await refuse_members(connection, f"has a format before {version}", sql, version)
+        await _update_state(connection, "cap = $1, floor = $1", version)
+    elif version < state.cap:
+        await _update_state(connection, "cap = $1", version)
 
 
 async def lower_floor(connection: Connection) -> None:
-    """Admit the cap's release again. Converting before every acknowledgement would race writers."""
-    state = await _lock_state(connection)
+    """Admit the cap's format again. Converting before every acknowledgement would race writers."""
+    state = await lock_state(connection)
     if state.floor > state.cap:
-        await _refuse_members(connection, "has not acknowledged the cap", UNACKNOWLEDGED_SQL)
+        await refuse_members(connection, "has not acknowledged the cap", UNACKNOWLEDGED_SQL)
         sql = "SELECT statements FROM downgrades WHERE release = $1"
         if statements := await connection.fetchval(sql, state.floor):
             await connection.execute(statements)
         await _update_state(connection, "floor = $1", state.cap)
 
 
-async def commit_contract(connection: Connection, release: int) -> None:
-    state = await _lock_state(connection)
-    if state.contracted >= release:
+async def commit_contract(connection: Connection, version: int) -> None:
+    state = await lock_state(connection)
+    if state.contracted >= version:
         return
-    if state.cap != release:
-        raise VersionChangeRefusedError(f"the cap is {state.cap}, so {release} cannot contract")
-    await _refuse_members(connection, "has not acknowledged the cap", UNACKNOWLEDGED_SQL)
+    if state.cap != version:
+        raise VersionChangeRefusedError(f"the cap is {state.cap}, so {version} cannot contract")
+    await refuse_members(connection, "has not acknowledged the cap", UNACKNOWLEDGED_SQL)
     sql = "SELECT step FROM schema_progress WHERE release = $1 AND NOT done"
-    if step := await connection.fetchval(sql, release):
-        raise VersionChangeRefusedError(f"schema step {step} of release {release} is not done")
-    await _update_state(connection, "contracted = $1", release)
+    if step := await connection.fetchval(sql, version):
+        raise VersionChangeRefusedError(f"schema step {step} of format {version} is not done")
+    await _update_state(connection, "contracted = $1", version)
 
 
 async def mark_exited(connection: Connection, incarnations: list[str]) -> None:
@@ -70,7 +70,7 @@ async def mark_exited(connection: Connection, incarnations: list[str]) -> None:
 
 async def remove_members(connection: Connection, node: str, component: str | None) -> int:
     """Deregister and fence the members of `node`, or of one `component`. Return their count."""
-    await _lock_state(connection)
+    await lock_state(connection)
     rows = await connection.fetch(
         """
         WITH removed AS (
@@ -85,18 +85,18 @@ async def remove_members(connection: Connection, node: str, component: str | Non
     return len(rows)
 
 
-async def _lock_state(connection: Connection) -> VersionState:
+async def lock_state(connection: Connection) -> VersionState:
     await connection.execute(f"SELECT pg_advisory_xact_lock({REGISTRY_LOCK})")
     [row] = await connection.fetch(STATE_SQL)
     return VersionState(*row)
 
 
-async def _update_state(connection: Connection, assignments: str, release: int) -> None:
-    await connection.execute(f"UPDATE version_state SET epoch = epoch + 1, {assignments}", release)
+async def _update_state(connection: Connection, assignments: str, version: int) -> None:
+    await connection.execute(f"UPDATE version_state SET epoch = epoch + 1, {assignments}", version)
     await connection.execute(f"NOTIFY {VERSION_CHANNEL}")
 
 
-async def _refuse_members(
+async def refuse_members(
     connection: Connection, problem: str, sql: str, *arguments: object
 ) -> None:
     if rows := await connection.fetch(sql, *arguments):

@@ -64,7 +64,7 @@ def create_launch(config: NodeConfig, release: StagedRelease, name: str) -> Laun
         config.name,
         name,
         release.name,
-        f"{config.name}:{secrets.token_hex(8)}",
+        f"{config.name}:{secrets.token_hex(8)}:{release.name}",
         config.service_config,
         str(create_state_directory(config, name)),
         config.runtime_directory,

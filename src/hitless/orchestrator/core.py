@@ -305,6 +305,8 @@ class Orchestrator:
                 f"release {release} upgrades from {list(new.manifest.upgrades_from)},"
                 f" but the cloud is on release {current}"
             )
+        if problems := await self.environment.driver.find_release_problems(new):
+            raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
         return Transition("upgrade", self.environment.get_bundle(current), new)
 
     def _check_boundary(self, operation: Operation) -> None:

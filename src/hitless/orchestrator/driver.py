@@ -62,7 +62,7 @@ class Member(msgspec.Struct, frozen=True):
     node: str
     component: str
     incarnation: str
-    release: str
+    release: str  # Its name, as in CloudVersion.
     reachable: bool
     acknowledged: bool  # It applies the current cap, or its exit is confirmed.
 
@@ -143,8 +143,14 @@ class Driver(Protocol):
         stored data and then lowers the floor; it is refused after `commit_contract`.
         """
 
-    async def commit_contract(self, release: str) -> None:
-        """End the ability to roll back. The contract schema steps follow."""
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        """Return each reason, with its remedy, why the cloud cannot be upgraded to `bundle`."""
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        """End the ability to roll back. The contract schema steps follow.
+
+        Where it can, a driver first proves that they will succeed, or raises BlockedError.
+        """
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         """Do a bounded part of `step`, yielding to tenants. Call again until `done`."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers
@@ -23,6 +24,7 @@ from hitless.orchestrator.survey import (
 )
 from hitless.orchestrator.waves import Waves
 
+T = TypeVar("T")
 # Every pass repeats these steps: they compare the fleet with the target, and change what differs.
 _CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
 _SCHEMA_KINDS = ("expand", "migrate", "contract", "undo_schema")
@@ -130,7 +132,9 @@ class Executor:
         elif step.kind in ("activate", "deactivate"):
             await call_with_retry(lambda: driver.set_cap(release))
         elif step.kind == "commit_contract":
-            await call_with_retry(lambda: driver.commit_contract(release))
+            await self._retry_while_locked(
+                step, lambda: driver.commit_contract(self._context.transition.new)
+            )
         elif step.kind == "hold" and not self._operation.may_finalize:
             await self._hold()
 
@@ -150,6 +154,13 @@ class Executor:
         return survey, remaining
 
     async def _run_preflight(self) -> None:
+        driver, bundle = self._context.driver, self._context.transition.new
+        # An upgrade that an older server has started passed no such check.
+        if not self._operation.is_rollback and (
+            problems := await call_with_retry(lambda: driver.find_release_problems(bundle))
+        ):
+            detail = f"release {bundle.manifest.release} cannot be applied: {'; '.join(problems)}"
+            raise BlockedError(Blocker("step_failed", "preflight", detail))
         self._survey, self._remaining = await self._observe()
 
     async def _stage_target(self, survey: Survey, role: str) -> None:
@@ -246,9 +257,7 @@ class Executor:
             await context.wait_until(lambda: context.may_start)
             context.check_window(step.name)
 
-    async def _retry_while_locked(
-        self, step: PlanStep, advance: Callable[[], Awaitable[bool]]
-    ) -> bool:
+    async def _retry_while_locked(self, step: PlanStep, advance: Callable[[], Awaitable[T]]) -> T:
         """Only another attempt can show that a lock is free, so attempts go on during the pause."""
         context = self._context
         with contextlib.ExitStack() as stack:

@@ -23,6 +23,9 @@ def build_plan(
     blockers: Iterable[Blocker] = (),
 ) -> Plan:
     manifest = transition.new.manifest
+    if manifest.get_cloud_format() == transition.old.manifest.get_cloud_format():
+        # The steps lead to that format, and the cloud has it already.
+        manifest = msgspec.structs.replace(manifest, schema_steps=())
     host_names = {node.name for node in nodes if node.runs_guests}
     if unknown := sorted(set(policy.canary_hosts) - host_names):
         raise RefusedError(f"canary_hosts={unknown} are not among the hosts to change")

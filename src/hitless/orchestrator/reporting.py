@@ -67,6 +67,14 @@ def build_status(
         )  # fmt: skip
     plan, pause, soak_started_at = operation.plan, operation.pause, operation.soak_started_at
     findings = findings if operation.state == "ready_to_finalize" else ()
+    blockers = pause.blockers if pause else findings
+    is_committed = version and version.contracted == plan.target_release  # Before its record, too.
+    can_roll_back = not (
+        operation.result
+        or operation.is_rollback
+        or is_committed
+        or find_rollback_boundary(operation)
+    )
     planned_hosts = {node.name for node in plan.nodes if node.runs_guests}
     return Status(
         state=operation.state,
@@ -74,12 +82,10 @@ def build_status(
         epoch=epoch,
         time=now,
         version=version,
-        blockers=(*describe_blockers(pause.blockers if pause else findings), *job_blockers),
+        blockers=(*describe_blockers(blockers, can_roll_back=can_roll_back), *job_blockers),
         needs_resume=bool(pause and pause.needs_resume),
         next_command=_choose_next_command(operation),
-        can_roll_back=not (
-            operation.result or operation.is_rollback or find_rollback_boundary(operation)
-        ),
+        can_roll_back=can_roll_back,
         operation_id=operation.operation_id,
         direction=plan.direction,
         source_release=plan.source_release,

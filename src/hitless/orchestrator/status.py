@@ -27,15 +27,16 @@ REMEDIES: dict[PauseReason, str] = {
     " pool with `hitless resume --throttle POOL=0.4`, or run `hitless host postpone-reboot HOST`.",
     "guest_not_migratable": "Run `hitless host postpone-reboot HOST` to switch its host in place;"
     " or have the guest unpinned, allowed a handoff, or deleted.",
-    "step_failed": "Read the node's log and fix the cause, then run `hitless resume`;"
-    " or run `hitless rollback`.",
-    "schema_lock_timeout": "End the database transaction that holds the lock.",
-    "api_unhealthy": "Restore the API and its database, or run `hitless rollback`.",
-    "guest_probe_failed": "Check the guests. If the release is at fault run `hitless rollback`;"
-    " otherwise `hitless resume`.",
+    "step_failed": "Fix the cause (a node's log has more), then run `hitless resume`.",
+    "schema_lock_timeout": "End the transaction that holds the lock, for example with"
+    " `SELECT pg_terminate_backend(PID)`.",
+    "api_unhealthy": "Restore the API and its database.",
+    "guest_probe_failed": "Check the guests, then run `hitless resume`.",
     "window_closing": "Run `hitless resume --window DURATION` in the next window.",
     "operator_hold": "Run `hitless resume`.",
 }
+_REASONS_FOR_ROLLBACK = ("step_failed", "api_unhealthy", "guest_probe_failed")
+_ROLLBACK_REMEDY = " If the release is at fault, run `hitless rollback`."
 
 
 class BlockerStatus(msgspec.Struct, frozen=True):
@@ -45,9 +46,15 @@ class BlockerStatus(msgspec.Struct, frozen=True):
     remedy: str
 
 
-def describe_blockers(blockers: Iterable[Blocker]) -> tuple[BlockerStatus, ...]:
+def describe_blockers(
+    blockers: Iterable[Blocker], *, can_roll_back: bool = False
+) -> tuple[BlockerStatus, ...]:
+    def get_remedy(reason: PauseReason) -> str:
+        suggests_rollback = can_roll_back and reason in _REASONS_FOR_ROLLBACK
+        return REMEDIES[reason] + (_ROLLBACK_REMEDY if suggests_rollback else "")
+
     return tuple(
-        BlockerStatus(item.reason, item.subject, item.detail, REMEDIES[item.reason])
+        BlockerStatus(item.reason, item.subject, item.detail, get_remedy(item.reason))
         for item in blockers
     )
 

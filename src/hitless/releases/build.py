@@ -6,14 +6,16 @@ import importlib.util
 import marshal
 import tomllib
 import zipfile
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from hitless.compat.schema import BATCH_SEPARATOR
+from hitless.compat.release_names import format_initial_names
+from hitless.compat.schema import BATCH_SEPARATOR, VERIFICATION_PATH
 from hitless.protocol.bundle import MANIFEST_PATH, pack_archive, pack_bundle
+from hitless.protocol.configuration import Name
 from hitless.protocol.manifest import Reboot, SchemaStep
 
 CODE_ARCHIVE = "python.zip"
@@ -31,28 +33,46 @@ def list_release_numbers() -> list[int]:
     )
 
 
-def build_release(number: int, private_key_pem: bytes, reboot: Reboot | None = None) -> bytes:
-    return pack_bundle(collect_bundle_files(number, reboot), private_key_pem)
+def build_release(number: int, private_key_pem: bytes, **options: Any) -> bytes:
+    """`options` are those of `collect_bundle_files`."""
+    return pack_bundle(collect_bundle_files(number, **options), private_key_pem)
 
 
-def collect_bundle_files(number: int, reboot: Reboot | None = None) -> dict[str, bytes]:
-    """Return the unsigned content of the bundle, which holds nothing of a later release."""
+def collect_bundle_files(
+    number: int,
+    reboot: Reboot | None = None,
+    *,
+    name: str | None = None,
+    upgrades_from: Sequence[str] = (),
+) -> dict[str, bytes]:
+    """Return the unsigned content of the bundle, which holds nothing of a later release.
+
+    Under another `name`, it upgrades by default from release `number` and from its predecessor.
+    """
     if number not in list_release_numbers():
         raise ValueError(f"release {number} is not among {list_release_numbers()}")
     files = _read_schema_files(number)
     manifest = _build_manifest(number) | {"schema_steps": list_schema_steps(files)}
+    if name not in (None, manifest["release"]):
+        sources = [*manifest.get("upgrades_from", ()), manifest["release"]]
+        manifest |= {"release": name, "upgrades_from": [item for item in sources if item != name]}
+    if upgrades_from:
+        manifest["upgrades_from"] = upgrades_from
     if reboot is not None:
         manifest["reboot"] = reboot
+    if sql := format_verification(number):
+        files[VERIFICATION_PATH] = sql.encode()
     files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
     files[CODE_ARCHIVE] = pack_archive(_collect_code(number), zipfile.ZIP_STORED)
     return files
 
 
-def get_initial_schema(number: int) -> str:
+def get_initial_schema(number: int, name: str | None = None) -> str:
     """Return the SQL that creates a new cloud's database: release 1's, then every later step."""
     statements = [
         (_PACKAGE_DIRECTORY / "compat/schema.sql").read_text(),
         f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})",
+        *(format_initial_names(msgspec.convert(name, Name)) if name is not None else ()),
         (_RELEASES_DIRECTORY / "v1/schema/initial.sql").read_text(),
     ]
     for release in range(2, number + 1):
@@ -61,8 +81,22 @@ def get_initial_schema(number: int) -> str:
             sql = files[step.file].decode()
             if step.phase == "migrate":
                 sql = _WHOLE_BACKFILL_SQL.format(sql.split(BATCH_SEPARATOR)[1])
-            statements.append(sql)
+            statements.append(sql.replace(" NOT VALID;", ";"))  # A new table needs no long scan.
     return "\n;\n".join(statements)
+
+
+def format_verification(number: int) -> str:
+    """Return the content of `VERIFICATION_PATH`, or "" if release `number` converts no column."""
+    if number not in list_release_numbers():
+        return ""
+    row_formats = importlib.import_module(f"hitless.releases.v{number}.rows").ROW_FORMATS
+    values = {f"({item.label.read_sql}, {item.priority.read_sql})" for item in row_formats.values()}
+    if len(values) == 1:
+        return ""
+    return (
+        f"SELECT max(key) FROM servers{BATCH_SEPARATOR}SELECT key FROM servers"
+        f" WHERE key >= $1 AND key < $2 AND {' IS DISTINCT FROM '.join(sorted(values))}"
+    )
 
 
 def list_schema_steps(paths: Collection[str]) -> list[SchemaStep]:

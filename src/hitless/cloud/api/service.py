@@ -25,7 +25,7 @@ class Api(ControlBase):
         row_formats: Mapping[int, RowFormat],
         features: Sequence[Operation],
     ) -> None:
-        super().__init__(context)
+        super().__init__(context, max(row_formats))
         admin_token = read_secret(self.control.admin_token_file)
         if not admin_token:
             raise ConfigurationError(f"{self.control.admin_token_file}: the token is empty")

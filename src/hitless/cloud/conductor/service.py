@@ -14,7 +14,7 @@ from hitless.rpc.tls import create_context
 
 class Conductor(ControlBase):
     def __init__(self, context: ServiceContext, codec: Codec) -> None:
-        super().__init__(context)
+        super().__init__(context, codec.newest_version)
         self._codec = codec
 
     async def prepare(self) -> None:

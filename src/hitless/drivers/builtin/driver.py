@@ -11,9 +11,9 @@ import httpx
 import msgspec
 
 from hitless.cloud.store import ledger, operations
-from hitless.compat import cap
-from hitless.compat.registry import STATE_SQL
+from hitless.compat import cap, release_names
 from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.drivers.builtin.bundle_checks import find_bundle_problems
 from hitless.drivers.builtin.checks import Checks
 from hitless.drivers.builtin.config import BuiltinConfig
 from hitless.drivers.builtin.patroni import Patroni
@@ -72,7 +72,7 @@ class BuiltinDriver:
         self._database = Database(config.database)
         self._nodes = nodes
         self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
-        self._schema = SchemaRunner(self._change, self._checks.measure_api_latency)
+        self._schema = SchemaRunner(self._database, self._change, self._checks.measure_api_latency)
         self._patroni = Patroni(config.patroni_urls, self._http)
         self._epoch = 0
         self._roles: dict[str, str] = {}
@@ -89,7 +89,9 @@ class BuiltinDriver:
     async def fence(self, epoch: int) -> None:
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
-            await connection.execute(f"SELECT pg_advisory_xact_lock({_FENCE_LOCK})")
+            await connection.execute(
+                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {release_names.CREATE_TABLE_SQL}"
+            )
             await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
             await _hold_fence(connection, epoch)
         self._epoch = epoch
@@ -108,7 +110,7 @@ class BuiltinDriver:
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         rows = await self._database.fetch(
-            "SELECT node, component, incarnation, release::text, reachable,"
+            f"SELECT node, component, incarnation, {release_names.MEMBER_RELEASE_SQL}, reachable,"
             " exited OR acknowledged_epoch >= epoch FROM member_status, version_state"
             " WHERE NOT (reachable AND $1) ORDER BY 1, 2",
             unreachable_only,
@@ -116,19 +118,25 @@ class BuiltinDriver:
         return [Member(*row) for row in rows]
 
     async def get_version(self) -> CloudVersion:
-        [(_, *releases)] = await self._database.fetch(STATE_SQL)
-        return CloudVersion(*map(str, releases))
+        [names] = await self._database.fetch(release_names.NAMES_SQL)
+        return CloudVersion(*names)
 
     async def set_cap(self, release: str) -> None:
-        async with self._change_version("member_version_mismatch") as connection:
-            await cap.move_cap(connection, int(release))
+        with _convert_refusal("member_version_mismatch"):
+            async with self._change() as connection:
+                await release_names.move_cap(connection, release)
         await self._wait_for_acknowledgements()
-        async with self._change_version("member_unreachable") as connection:
-            await cap.lower_floor(connection)
+        with _convert_refusal("member_unreachable"):
+            async with self._change() as connection:
+                await release_names.lower_floor(connection)
 
-    async def commit_contract(self, release: str) -> None:
-        async with self._change_version("member_unreachable") as connection:
-            await cap.commit_contract(connection, int(release))
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        version = await self._database.fetch_value("SELECT contracted FROM version_state")
+        return list(find_bundle_problems(bundle, version))
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        with _convert_refusal("member_unreachable"):
+            await self._schema.commit_contract(bundle)
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         return await self._schema.advance(bundle, step)
@@ -221,9 +229,9 @@ class BuiltinDriver:
             return await operations.remove_host(connection, host, powered_off=powered_off)
 
     @contextlib.asynccontextmanager
-    async def _change(self) -> AsyncIterator[Connection]:
+    async def _change(self, timeout_s: float = _TRANSACTION_TIMEOUT_S) -> AsyncIterator[Connection]:
         """A transaction that cannot commit after a newer leader's `fence` has returned."""
-        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+        async with self._database.transaction(timeout_s) as connection:
             await _hold_fence(connection, self._epoch)
             yield connection
 
@@ -235,17 +243,6 @@ class BuiltinDriver:
                 f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", *arguments, self._epoch
             )
         return value
-
-    @contextlib.asynccontextmanager
-    async def _change_version(self, member_reason: PauseReason) -> AsyncIterator[Connection]:
-        try:
-            async with self._change() as connection:
-                yield connection
-        except cap.VersionChangeRefusedError as error:
-            blockers = [
-                Blocker(member_reason, "/".join(item), str(error)) for item in error.members
-            ]
-            raise BlockedError(*blockers or [Blocker("step_failed", "cap", str(error))]) from None
 
     async def _find_drain_blocker(self, node: str) -> Blocker | None:
         role = await self._get_role(node)
@@ -283,6 +280,15 @@ class BuiltinDriver:
         if node not in self._roles:
             await self.list_nodes()
         return self._roles.get(node, "")
+
+
+@contextlib.contextmanager
+def _convert_refusal(member_reason: PauseReason) -> Iterator[None]:
+    try:
+        yield
+    except cap.VersionChangeRefusedError as error:
+        blockers = [Blocker(member_reason, "/".join(item), str(error)) for item in error.members]
+        raise BlockedError(*blockers or [Blocker("step_failed", "cap", str(error))]) from None
 
 
 @contextlib.contextmanager

@@ -118,7 +118,11 @@ class OpenStackDriver:
         await self._unpin_nodes([name for name in pinned if name not in hosts], release, 1)
         await self._unpin_nodes(hosts, release, self._config.max_unpinning_hosts)
 
-    async def commit_contract(self, release: str) -> None:
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        return []  # Nova's code is installed beside the bundle.
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        release = bundle.manifest.release
         async with self._store.edit() as state:
             if state.version.cap != release:
                 raise BlockedError(Blocker("step_failed", "cap", f"{release} is still pinned"))

@@ -93,7 +93,12 @@ class SimulatedDriver:
             await asyncio.sleep(timings.CAP_PROPAGATION_S)
         await self._write("lower_floor", lower_floor)
 
-    async def commit_contract(self, release: str) -> None:
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        return []  # A simulated bundle has no code.
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        release = bundle.manifest.release
+
         def commit() -> None:
             self._world.order_checker.observe_contract(int(release))
             self._world.version = replace(self._world.version, contracted=release)

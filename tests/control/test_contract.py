@@ -1,0 +1,199 @@
+"""The built-in driver's schema steps, against what else happens in an operator's database."""
+
+import asyncio
+import contextlib
+
+import asyncpg
+import msgspec
+import pytest
+
+from hitless.drivers.builtin import schema_runner
+from hitless.orchestrator.driver import BlockedError, CloudVersion
+from tests.control.test_releases import retire_old_release, start_client
+from tests.support.releases import create_bundle
+from tests.support.waiting import wait_until
+
+BUNDLE = create_bundle(2)
+EXPAND, MIGRATE, CONTRACT = BUNDLE.manifest.schema_steps
+
+
+@pytest.fixture
+async def driver(cloud, create_driver):
+    await cloud.create_server(label="a=b")
+    return await create_driver(1)
+
+
+@pytest.fixture
+async def session(database_config):
+    """An operator's own connection, without the timeouts of the cloud's."""
+    host, _, port = database_config.addresses[0].partition(":")
+    connection = await asyncpg.connect(
+        host=host,
+        port=port,
+        user=database_config.user,
+        database=database_config.name,
+        server_settings={"application_name": "nightly-report"},
+    )
+    yield connection
+    await connection.close()
+
+
+async def activate_release(cloud, driver, bundle=BUNDLE):
+    """Return a client of the new release's API."""
+    for step in bundle.manifest.schema_steps:
+        while (
+            step.phase != "contract" and not (await driver.advance_schema_step(bundle, step)).done
+        ):
+            pass
+    _, client = await start_client(cloud, 2)
+    await retire_old_release(cloud)
+    await driver.set_cap("2")
+    return client
+
+
+async def assert_rollback_works(cloud, driver, bundle=BUNDLE):
+    await driver.set_cap("1")
+    for step in reversed(bundle.manifest.schema_steps):
+        if step.phase != "contract":
+            await driver.undo_schema_step(bundle, step)
+    assert await driver.get_version() == CloudVersion("1", "1", "1")
+    [row] = await cloud.database.fetch("SELECT * FROM servers")
+    assert row["label"] == "a=b" and "label_key" not in dict(row)
+
+
+async def test_view_on_a_dropped_column_stops_the_commit(cloud, driver, session):
+    await activate_release(cloud, driver)
+    await session.execute("CREATE VIEW billing AS SELECT label FROM servers")
+
+    with pytest.raises(BlockedError, match="view billing depends on column label"):
+        await driver.commit_contract(BUNDLE)
+
+    await assert_rollback_works(cloud, driver)
+
+
+async def test_commit_drops_the_column_and_the_step_validates_the_constraint(
+    cloud, driver, session
+):
+    await activate_release(cloud, driver)
+    await session.execute("ALTER TABLE servers ADD CONSTRAINT own CHECK (name = 'x') NOT VALID")
+
+    for _ in range(2):
+        await driver.commit_contract(BUNDLE)
+    with pytest.raises(asyncpg.UndefinedColumnError):  # Nothing can depend on it in between.
+        await session.execute("CREATE VIEW billing AS SELECT label FROM servers")
+    await driver.advance_schema_step(BUNDLE, CONTRACT)
+
+    rows = await session.fetch("SELECT conname FROM pg_constraint WHERE NOT convalidated")
+    assert [row["conname"] for row in rows] == ["own"]
+
+
+@pytest.mark.parametrize("assignment", ["label_value = 'other'", "label_key = NULL"])
+@pytest.mark.parametrize("removed_paths", [(), ("schema/verify.sql",)])
+async def test_unconverted_row_stops_the_commit(cloud, driver, session, assignment, removed_paths):
+    bundle = create_bundle(2, files=dict.fromkeys(removed_paths))
+    await activate_release(cloud, driver)
+    await session.execute(  # As logical replication and `pg_restore --disable-triggers` write.
+        f"SET session_replication_role = replica; UPDATE servers SET {assignment}"
+    )
+
+    with pytest.raises(BlockedError, match=r"differ in the rows with the keys \[1\]"):
+        await driver.commit_contract(bundle)
+
+    assert (await driver.get_version()).contracted == "1"
+    await cloud.database.execute("UPDATE servers SET label = label")
+    await driver.commit_contract(bundle)
+    assert await session.fetchval("SELECT label_key || '=' || label_value FROM servers") == "a=b"
+
+
+async def test_lock_timeout_names_the_holder_and_leaves_rollback_possible(
+    cloud, driver, session, monkeypatch
+):
+    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 1)
+    await activate_release(cloud, driver)
+
+    async with session.transaction():
+        await session.execute("SELECT count(*) FROM servers")
+        with pytest.raises(BlockedError) as error:
+            await driver.commit_contract(BUNDLE)
+
+    [blocker] = error.value.blockers
+    assert blocker.reason == "schema_lock_timeout"
+    holder = f"PID {session.get_server_pid()}, user postgres, application nightly-report"
+    assert f"servers is locked by {holder}" in blocker.detail
+    assert "SELECT count(*) FROM servers" in blocker.detail
+    await assert_rollback_works(cloud, driver)
+
+
+@contextlib.asynccontextmanager
+async def run_slow_autovacuum(postgres_server, session):
+    """The worker sleeps for 100 ms or more after each of over 1,000 pages."""
+    await session.execute(
+        """ALTER TABLE servers SET (autovacuum_vacuum_cost_delay = 100, fillfactor = 10,
+            autovacuum_vacuum_cost_limit = 1);
+        INSERT INTO servers (id, tenant, name, label, priority, deleted_at)
+        SELECT gen_random_uuid(), 'former', '', '', '1', now() FROM generate_series(1, 10000);
+        SELECT pg_stat_force_next_flush()"""
+    )
+    sql = "SELECT pid FROM pg_stat_progress_vacuum WHERE relid = 'servers'::regclass"
+    await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=1)
+    try:
+        await wait_until(lambda: session.fetchval(sql), timeout_s=120)
+        yield
+    finally:
+        await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=60)
+
+
+async def test_autovacuum_yields_to_a_step_without_stalling_writes(
+    cloud, driver, session, postgres_server
+):
+    path = f"/v1/servers/{(await cloud.create_server())['id']}"
+    async with run_slow_autovacuum(postgres_server, session):
+        step = asyncio.create_task(driver.advance_schema_step(BUNDLE, EXPAND))
+        waiting_sql = "SELECT true FROM pg_locks WHERE NOT granted AND mode ^@ 'ShareUpdate'"
+        await wait_until(lambda: step.done() or session.fetchval(waiting_sql))
+        assert (await cloud.client.patch(path, json={"priority": 3})).is_success
+        assert not step.done()
+        assert (await step).done
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER TABLE missing ADD COLUMN a text",
+        "ALTER TABLE servers ADD COLUMN label_key text; COMMIT; SELECT 1 / 0",
+        "ALTER TABLE servers ADD COLUMN label_key text; SELECT pg_sleep(60)",
+    ],
+)
+async def test_failed_expand_rolls_back_and_a_corrected_release_commits(
+    cloud, driver, sql, monkeypatch
+):
+    monkeypatch.setattr(schema_runner.schema, "STATEMENT_TIMEOUT_S", 0.5)
+    step = msgspec.structs.replace(EXPAND, name="expand_broken")
+    broken = create_bundle(2, files={step.file: sql.encode()}, schema_steps=[step, MIGRATE])
+    with pytest.raises(BlockedError) as error:
+        await driver.advance_schema_step(broken, step)
+    assert [item.reason for item in error.value.blockers] == ["step_failed"]
+
+    await assert_rollback_works(cloud, driver, broken)
+
+    await activate_release(cloud, driver)
+    await driver.commit_contract(BUNDLE)
+    assert await driver.get_version() == CloudVersion("2", "2", "2")
+
+
+@pytest.mark.parametrize(("number", "name"), [(1, "2.0.1"), (2, "2.0.1"), (2, "3")])
+async def test_rollback_of_a_renamed_version_1_manifest_finishes(
+    create_cloud, create_driver, number, name
+):
+    """hitless 0.1.0 started such upgrades, and its journal may still hold their rollback."""
+    cloud = await create_cloud(number)
+    driver = await create_driver(1)
+    bundle = create_bundle(2, format_version=1, cloud_format_version=None, release=name)
+    with pytest.raises(BlockedError):
+        await driver.advance_schema_step(bundle, EXPAND)
+
+    await driver.set_cap(str(number))
+    for step in (MIGRATE, EXPAND):
+        await driver.undo_schema_step(bundle, step)
+
+    assert (await cloud.create_server(label="a=b"))["label"] == "a=b"
