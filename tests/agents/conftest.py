@@ -1,14 +1,23 @@
+import contextlib
 import socket
 import subprocess
 
 import pytest
 
 from hitless.cloud import checks
+from tests.agents.overlay import Overlay
 
 
 @pytest.fixture(autouse=True)
 def short_convergence_timeout(monkeypatch):
     monkeypatch.setattr(checks, "CONVERGENCE_TIMEOUT_S", 0.3)
+
+
+@pytest.fixture
+def overlay(request, tmp_path):
+    with contextlib.closing(Overlay(tmp_path, getattr(request, "param", 1))) as created:
+        created.wait_until_applied()
+        yield created
 
 
 @pytest.fixture

@@ -11,6 +11,7 @@ import subprocess
 import threading
 
 import msgspec
+import pytest
 
 from hitless.cloud.checks import FLOWS_QUERY
 from hitless.cloud.hypervisor.messages import get_interface_name
@@ -29,6 +30,7 @@ from tests.agents.support import (
 from tests.support.waiting import block_until
 
 CLIENT_ADDRESS = "192.0.2.1"
+EVERY_RELEASE = pytest.mark.parametrize("overlay", [1, 2, 3, 4], indirect=True)
 ECHO_PORT, DENIED_PORT = 7, 8
 ALLOW_ECHO = tuple(SecurityRule(p, ECHO_PORT, ECHO_PORT, "0.0.0.0/0") for p in ("tcp", "udp"))
 
@@ -229,6 +231,19 @@ class Overlay:
     def close(self):
         for namespace in (*self.nodes, *self.guests, self.client):
             namespace.close()
+
+
+def list_paths(overlay):
+    first, second, third = overlay.guests
+    outside_paths = [(overlay.client, guest.floating_address) for guest in overlay.guests]
+    return [*outside_paths, (first, second.address), (first, third.floating_address)]
+
+
+def is_received(server, timeout_s=0.2):
+    server.settimeout(timeout_s)
+    with contextlib.suppress(TimeoutError):
+        return bool(server.recv(100))
+    return False
 
 
 @contextlib.contextmanager

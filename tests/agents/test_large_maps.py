@@ -3,19 +3,21 @@
 import concurrent.futures
 import ipaddress
 import itertools
+import socket
 import threading
 
 from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
-from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_NAME, Hook, Ruleset
+from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_ID, Ruleset
 from hitless.linux import libc
 from hitless.linux.nftables import Nftables
+from hitless.linux.nftables_netlink import Hook, parse_element
 
 ELEMENT_COUNT = 18_000
 
 
-def build_base(entry_chain):
+def build_base(prefix):
     base = Ruleset()
-    base.add_chain("dispatch", f"goto {entry_chain}", hook=Hook("output", 0, "accept"))
+    base.add_chain("dispatch", f"goto {prefix}{ENTRY_CHAIN}", hook=Hook("output", 0, "accept"))
     return base
 
 
@@ -38,6 +40,11 @@ def load_generation():
     return nftables, name
 
 
+def read_map(nftables, name):
+    elements = map(parse_element, nftables.netlink.dump_elements(TABLE_ID, name))
+    return [(socket.inet_ntoa(item.key), socket.inet_ntoa(item.value)) for item in elements]
+
+
 def run_in_thread(function):
     with concurrent.futures.ThreadPoolExecutor(1) as executor:  # The namespace is this thread's.
         return executor.submit(function).result()
@@ -45,8 +52,8 @@ def run_in_thread(function):
 
 def test_a_large_map_loads_whole_in_small_transactions():
     nftables, name = run_in_thread(load_generation)
-    assert sorted(nftables.read_address_map(TABLE_NAME, name)) == sorted(list_pairs())
-    assert nftables.get_commit_count() > ELEMENT_COUNT / 500
+    assert sorted(read_map(nftables, name)) == sorted(list_pairs())
+    assert nftables.netlink.get_commit_count() > ELEMENT_COUNT / 500
 
 
 def test_a_map_can_be_read_while_another_one_changes():
@@ -61,7 +68,7 @@ def test_a_map_can_be_read_while_another_one_changes():
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         additions = executor.submit(add_elements)
         try:
-            counts = [len(reader.read_address_map(TABLE_NAME, name)) for _ in range(3)]
+            counts = [len(read_map(reader, name)) for _ in range(3)]
         finally:
             finished.set()
         additions.result()

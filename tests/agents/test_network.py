@@ -1,8 +1,6 @@
-import contextlib
 import os
 import random
 import re
-import socket
 import subprocess
 import sys
 import time
@@ -18,35 +16,15 @@ from tests.agents.overlay import (
     ALLOW_ECHO,
     CLIENT_ADDRESS,
     DENIED_PORT,
-    ECHO_PORT,
-    Overlay,
+    EVERY_RELEASE,
     assert_no_loss,
+    is_received,
+    list_paths,
 )
 from tests.agents.support import Conductor
 from tests.support.waiting import block_until
 
-EVERY_RELEASE = pytest.mark.parametrize("overlay", [1, 2, 3], indirect=True)
 ALLOW_DENIED_PORT = (SecurityRule("udp", DENIED_PORT, DENIED_PORT, "0.0.0.0/0"),)
-
-
-@pytest.fixture
-def overlay(request, tmp_path):
-    with contextlib.closing(Overlay(tmp_path, getattr(request, "param", 1))) as created:
-        created.wait_until_applied()
-        yield created
-
-
-def list_paths(overlay):
-    first, second, third = overlay.guests
-    outside_paths = [(overlay.client, guest.floating_address) for guest in overlay.guests]
-    return [*outside_paths, (first, second.address), (first, third.floating_address)]
-
-
-def is_received(server, timeout_s=0.2):
-    server.settimeout(timeout_s)
-    with contextlib.suppress(TimeoutError):
-        return bool(server.recv(100))
-    return False
 
 
 @EVERY_RELEASE
@@ -198,33 +176,6 @@ def test_only_explicit_deletion_removes_a_guest(overlay):
         assert guest.address not in installed
 
 
-@EVERY_RELEASE
-def test_outbound_flows_follow_a_migration(overlay):
-    """The peer sends first afterwards, so the destination has seen nothing of either flow."""
-    guest, (source, destination) = overlay.guests[0], overlay.hosts
-    listener = overlay.client.open_socket(socket.SOCK_STREAM, ("", 9000))
-    listener.listen()
-    stream = guest.open_socket(socket.SOCK_STREAM)
-    stream.connect((CLIENT_ADDRESS, 9000))
-    server, datagram = overlay.client.open_socket(address=("", 9000)), guest.open_socket()
-    datagram.sendto(b"request", (CLIENT_ADDRESS, 9000))
-    reply_address = server.recvfrom(100)[1]
-    overlay.client.open_socket().sendto(b"unsolicited", reply_address)
-    assert not is_received(datagram)
-
-    source.configure(f"link delete {guest.interface}")
-    guest.attach(destination)
-    ports = (*destination.conductor.state.ports, guest.build_port(incoming=True))
-    destination.conductor.update_state(ports=ports)
-    overlay.update_routes(Route(guest.address, guest.floating_address, destination.tunnel_address))
-    overlay.wait_until_applied()
-    with listener.accept()[0] as accepted:
-        accepted.sendall(b"pushed")
-        assert stream.recv(100) == b"pushed"
-    server.sendto(b"reply", reply_address)
-    assert is_received(datagram, 5)
-
-
 def list_uplinks(host):
     words = host.execute("ip", "route", "list", "table", "101").split()
     return [words[index + 1] for index, word in enumerate(words) if word == "dst"]
@@ -252,60 +203,6 @@ def test_traffic_leaves_a_draining_or_dead_network_node(overlay):
     assert all(source.is_answered(address, timeout_s=5) for source, address in list_paths(overlay))
 
 
-@pytest.mark.parametrize(
-    "damage",
-    [
-        ("nft", "flush ruleset"),
-        ("nft", "insert rule inet hitless dispatch accept"),
-        ("nft", "flush set inet hitless {prefix}senders"),
-        ("ip", "route", "flush", "table", "100"),
-        ("ip", "route", "flush", "table", "101"),
-    ],
-)
-def test_query_detects_damage_and_audit_repairs_it(overlay, damage, monkeypatch):
-    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
-    host = overlay.hosts[0]
-    host.switch_agent(host.prepare_agent(1))
-    block_until(lambda: len(host.list_generations()) == 1)
-    host.execute(*(word.format(prefix=host.list_generations()[0]) for word in damage))
-    assert host.query_problems() != ()
-
-    host.conductor.update_state()  # Any change schedules an audit.
-    block_until(lambda: host.query_problems() == ())
-    assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
-    assert not overlay.client.is_answered("100.64.0.2", DENIED_PORT)
-
-
-@pytest.mark.parametrize(
-    "damage",
-    [
-        "delete element {map} {{ 100.64.0.2 }}",
-        "delete element {map} {{ 100.64.0.2 }}; add element {map} {{ 100.64.0.2 : 10.128.0.9 }}",
-        "add element {map} {{ 100.64.9.9 : 10.128.9.9 }}",
-        "add element {map} {{ * : 10.128.0.2 }}",
-        "flush map {map}",
-        "flush ruleset",
-    ],
-)
-def test_network_node_detects_and_repairs_a_damaged_map(overlay, damage, monkeypatch):
-    monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
-    monkeypatch.setattr(gateway_agent.GatewayNetworkAgent, "audit_delay_s", 0.1)
-    gateway = overlay.gateways[0]
-    gateway.switch_agent(gateway.prepare_agent(1))
-    block_until(lambda: len(gateway.list_generations()) == 1)
-    # Another table's object of the same name must not count.
-    name = f"{gateway.list_generations()[0]}inbound"
-    gateway.execute("nft", f"add table inet other; add set inet other {name} {{ type mark; }}")
-    assert gateway.query_problems() == ()
-
-    gateway.execute("nft", damage.format(map=f"inet hitless {name}"))
-    assert gateway.query_problems() != ()
-    overlay.update_routes()
-    block_until(lambda: gateway.query_problems() == ())
-    overlay.route_through(11)
-    assert overlay.client.is_answered("100.64.0.2", ECHO_PORT, timeout_s=5)
-
-
 @EVERY_RELEASE
 def test_network_node_applies_changes_without_reading_its_maps(overlay, monkeypatch):
     monkeypatch.setattr(network_agent, "AUDIT_INTERVAL_S", 600)
@@ -316,7 +213,9 @@ def test_network_node_applies_changes_without_reading_its_maps(overlay, monkeypa
     reads = []
     state, generator, expected = gateway.conductor.state, random.Random(1), {}
     with monkeypatch.context() as patch:
-        patch.setattr(gateway.agent.nftables, "read_address_map", lambda *map: reads.append(map))
+        patch.setattr(
+            gateway.agent.nftables.netlink, "dump_elements", lambda *map: reads.append(map)
+        )
         for revision in range(state.revision + 1, state.revision + 31):
             routes = []
             for index in generator.choices(range(6), k=3):  # Also twice in one revision.

@@ -6,9 +6,10 @@ import subprocess
 import sys
 
 from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
-from hitless.cloud.network.ruleset import TABLE, Hook, Ruleset
+from hitless.cloud.network.ruleset import TABLE, Ruleset
 from hitless.linux import libc
 from hitless.linux.nftables import Nftables
+from hitless.linux.nftables_netlink import Hook
 
 UPDATE_COUNT = 300
 # On the output hook a dropped datagram fails its own send. The loop ends with standard input.
@@ -26,9 +27,9 @@ print(drop_count)
 """
 
 
-def build_base(entry_chain):
+def build_base(prefix):
     base = Ruleset()
-    base.add_chain("dispatch", f"goto {entry_chain}", hook=Hook("output", 0, "drop"))
+    base.add_chain("dispatch", f"goto {prefix}{ENTRY_CHAIN}", hook=Hook("output", 0, "drop"))
     return base
 
 

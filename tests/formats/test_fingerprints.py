@@ -14,7 +14,11 @@ from hitless.cloud.config import NetworkConfig
 from hitless.cloud.hypervisor import state as hypervisor_state
 from hitless.cloud.hypervisor.messages import HYPERVISOR_REQUESTS
 from hitless.cloud.hypervisor.migration import record as migration_record
-from hitless.cloud.hypervisor.migration.messages import STREAM_MESSAGES
+from hitless.cloud.hypervisor.migration.messages import (
+    STREAM_MESSAGES,
+    UDP_FLOWS_PROTOCOL,
+    UdpFlows,
+)
 from hitless.cloud.network import layout
 from hitless.cloud.network.agent import AppliedView
 from hitless.cloud.network.messages import NETWORK_REQUESTS
@@ -54,6 +58,7 @@ UNVERSIONED_TYPES = (
 # Formats with a version of their own.
 PRODUCT_TYPES = {
     f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
+    UDP_FLOWS_PROTOCOL: UdpFlows,
     "command record 1": CommandRecord,
     "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[

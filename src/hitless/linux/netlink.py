@@ -1,9 +1,11 @@
 """A blocking netlink client. A socket stays in the network namespace that it was opened in."""
 
+import contextlib
+import errno
 import os
 import socket
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 NLM_F_REQUEST = 0x1
@@ -22,6 +24,8 @@ RTM_DELADDR = 21
 RTM_NEWROUTE = 24
 RTM_DELROUTE = 25
 RTM_GETROUTE = 26
+RTM_NEWNEIGH = 28
+RTM_DELNEIGH = 29
 RTM_NEWQDISC = 36
 
 IFLA_IFNAME = 3
@@ -53,6 +57,7 @@ class Message(NamedTuple):
     kind: int
     flags: int
     payload: bytes
+    port_id: int = 0  # Of the socket whose request caused a notification.
 
 
 def pack_attribute(kind: int, value: bytes) -> bytes:
@@ -69,6 +74,15 @@ def parse_attributes(content: bytes, offset: int = 0) -> dict[int, bytes]:
     return attributes
 
 
+def split_attributes(content: bytes) -> Iterator[bytes]:
+    """Yield the value of each attribute of a list, in which all have the same type."""
+    offset = 0
+    while offset + 4 <= len(content):
+        length, _ = _ATTRIBUTE_HEADER.unpack_from(content, offset)
+        yield content[offset + 4 : offset + length]
+        offset += max(4, (length + 3) & ~3)
+
+
 class Netlink:
     def __init__(self, protocol: int = socket.NETLINK_ROUTE) -> None:
         self.socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, protocol)
@@ -83,11 +97,35 @@ class Netlink:
     def close(self) -> None:
         self.socket.close()
 
-    def execute(self, *messages: Message) -> None:
+    def execute(self, *messages: Message, tolerated_codes: Collection[int] = ()) -> None:
         """Send every message, then raise OSError for the first one that failed."""
         for message, code in zip(messages, self.execute_batch(messages), strict=True):
-            if code:
-                raise OSError(code, f"netlink message type {message.kind}: {os.strerror(code)}")
+            if code not in tolerated_codes:
+                _check_code(message.kind, code)
+
+    def execute_transaction(self, messages: Sequence[Message]) -> None:
+        """Send `messages` in one datagram. The kernel has queued any error when that returns."""
+        self.socket.send(b"".join(_pack_message(message, 0) for message in messages))
+        for reply in self.receive_pending():
+            _check_code(messages[1].kind, _get_code(reply))
+
+    def get(self, request: Message) -> bytes | None:
+        """Return the payload of the one reply to `request`, or None if the object is missing."""
+        self.socket.send(_pack_message(request, 0))
+        reply = next(self._receive())
+        if reply.kind != _NLMSG_ERROR:
+            return reply.payload
+        if (code := _get_code(reply)) not in (errno.ENOENT, errno.ENODEV):
+            _check_code(request.kind, code)
+        return None
+
+    def receive_pending(self) -> list[Message]:
+        """Return the queued messages without blocking."""
+        messages: list[Message] = []
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                messages += self._receive(socket.MSG_DONTWAIT)
+        return messages
 
     def execute_batch(self, messages: Sequence[Message]) -> list[int]:
         """Send requests that have no reply, and return the errno of each, 0 for success."""
@@ -97,7 +135,7 @@ class Netlink:
             self.socket.send(b"".join(_pack_message(message, NLM_F_ACK) for message in batch))
             while len(codes) < start + len(batch):
                 replies = (reply for reply in self._receive() if reply.kind == _NLMSG_ERROR)
-                codes.extend(-_ERROR_CODE.unpack_from(reply.payload)[0] for reply in replies)
+                codes.extend(map(_get_code, replies))
         return codes
 
     def dump(self, kind: int, payload: bytes) -> list[bytes]:
@@ -107,22 +145,32 @@ class Netlink:
             replies: list[Message] = []
             while not replies or replies[-1].kind not in (_NLMSG_DONE, _NLMSG_ERROR):
                 replies.extend(self._receive())
-            if code := -_ERROR_CODE.unpack_from(replies[-1].payload)[0]:
-                raise OSError(code, f"netlink dump type {kind}: {os.strerror(code)}")
+            _check_code(kind, _get_code(replies[-1]))
             if not any(reply.flags & _NLM_F_DUMP_INTR for reply in replies):
                 return [reply.payload for reply in replies[:-1]]
         raise InterruptedError(f"netlink dump type {kind}: interrupted {_MAX_DUMP_ATTEMPTS} times")
 
-    def _receive(self) -> Iterator[Message]:
-        content = self.socket.recv(_RECEIVE_BYTES)
+    def _receive(self, receive_flags: int = 0) -> Iterator[Message]:
+        content = self.socket.recv(_RECEIVE_BYTES, receive_flags)
         offset = 0
         while offset < len(content):
             (length,) = U32.unpack(content[offset : offset + 4].ljust(4, b"\0"))
             if not _MESSAGE_HEADER.size + _ERROR_CODE.size <= length <= len(content) - offset:
                 raise OSError(f"netlink message of length={length} at {offset} of {len(content)}")
-            _, kind, flags, _, _ = _MESSAGE_HEADER.unpack_from(content, offset)
-            yield Message(kind, flags, content[offset + _MESSAGE_HEADER.size : offset + length])
+            _, kind, flags, _, port_id = _MESSAGE_HEADER.unpack_from(content, offset)
+            payload = content[offset + _MESSAGE_HEADER.size : offset + length]
+            yield Message(kind, flags, payload, port_id)
             offset += (length + 3) & ~3
+
+
+def _get_code(reply: Message) -> int:
+    """Return the errno in an NLMSG_ERROR or NLMSG_DONE message."""
+    return -int(_ERROR_CODE.unpack_from(reply.payload)[0])
+
+
+def _check_code(kind: int, code: int) -> None:
+    if code:
+        raise OSError(code, f"netlink message type {kind}: {os.strerror(code)}")
 
 
 def _pack_message(message: Message, flags: int) -> bytes:

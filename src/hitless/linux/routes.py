@@ -1,7 +1,6 @@
-"""IPv4 routing tables, policy rules and a VXLAN device whose routes name the tunnel endpoints."""
+"""IPv4 policy rules, and routing tables whose routes can name a tunnel endpoint."""
 
 import errno
-import fcntl
 import os
 import socket
 import struct
@@ -9,10 +8,6 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from hitless.linux.netlink import (
-    IFF_UP,
-    IFLA_IFNAME,
-    IFLA_MTU,
-    LINK_HEADER,
     NLA_F_NESTED,
     NLM_F_CREATE,
     NLM_F_EXCL,
@@ -20,7 +15,6 @@ from hitless.linux.netlink import (
     ROUTE_HEADER,
     RTM_DELROUTE,
     RTM_GETROUTE,
-    RTM_NEWLINK,
     RTM_NEWROUTE,
     U32,
     Message,
@@ -31,21 +25,16 @@ from hitless.linux.netlink import (
 
 DEFAULT_DESTINATION = "0.0.0.0/0"
 
-_RTM_NEWNEIGH, _RTM_NEWRULE = 28, 32
+_RTM_NEWRULE, _RTM_DELRULE, _RTM_GETRULE = 32, 33, 34
 _RTA_DST, _RTA_OIF, _RTA_GATEWAY, _RTA_MULTIPATH, _RTA_ENCAP_TYPE, _RTA_ENCAP = 1, 4, 5, 9, 21, 22
 _RTN_UNICAST, _RTN_BLACKHOLE = 1, 6
-_RTPROT_STATIC, _RT_SCOPE_NOWHERE = 4, 255
+_RTPROT_KERNEL, _RTPROT_STATIC, _RT_SCOPE_NOWHERE = 2, 4, 255
 _RTNH_F_ONLINK, _RTM_F_CLONED = 0x4, 0x200
 _LWTUNNEL_ENCAP_IP, _LWTUNNEL_IP_ID, _LWTUNNEL_IP_DST, _LWTUNNEL_IP_SRC = 2, 1, 2, 3
-_FRA_SRC, _FRA_IIFNAME, _FRA_PRIORITY, _FRA_FLOW, _FR_ACT_TO_TBL = 2, 3, 6, 11, 1
-_IFLA_ADDRESS, _IFLA_LINKINFO, _IFLA_INFO_KIND, _IFLA_INFO_DATA = 1, 18, 1, 2
-_IFLA_VXLAN_LEARNING, _IFLA_VXLAN_PORT, _IFLA_VXLAN_COLLECT_METADATA = 7, 15, 25
-_NDA_DST, _NDA_LLADDR, _NUD_PERMANENT = 1, 2, 0x80
+_FRA_DST, _FRA_SRC, _FRA_IIFNAME, _FRA_PRIORITY, _FRA_FLOW, _FRA_PROTOCOL = 1, 2, 3, 6, 11, 21
+_FR_ACT_TO_TBL = 1
 _NEXT_HOP_HEADER = struct.Struct("=HBBi")  # rtnexthop: length, flags, weight - 1, index.
-_NEIGHBOUR_HEADER = struct.Struct("=BxxxiHBB")  # ndmsg: family, index, state, flags, type.
-_INTERFACE_REQUEST = struct.Struct("=16si20x")  # ifreq with an integer.
-_SIOCGIFFLAGS, _SIOCGIFINDEX = 0x8913, 0x8933
-_IFA_CACHEINFO = 6
+_IPV4_REQUEST = ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 0, 0, 0, 0, 0)
 _VNI = 1
 
 
@@ -60,19 +49,16 @@ Routes = Mapping[str, tuple[NextHop, ...]]
 _Route = tuple[str, tuple[NextHop, ...]]
 
 
-def find_active_interface(netlink: Netlink, name: str) -> int | None:
-    """Return the index of `name` if it exists and is up. Unlike RTM_GETLINK, this takes no RTNL."""
-    request = _INTERFACE_REQUEST.pack(name.encode(), 0)
-    try:
-        flags, index = (
-            _INTERFACE_REQUEST.unpack(fcntl.ioctl(netlink.socket, command, request))[1]
-            for command in (_SIOCGIFFLAGS, _SIOCGIFINDEX)
-        )
-    except OSError as error:
-        if error.errno != errno.ENODEV:
-            raise
-        return None
-    return int(index) if flags & IFF_UP else None
+class PolicyRule(NamedTuple):
+    """Looks up the packets that match `interface` and both CIDRs in the table `table_id`."""
+
+    priority: int
+    table_id: int
+    interface: str = ""
+    source: str = DEFAULT_DESTINATION
+    destination: str = DEFAULT_DESTINATION
+    realm: int = 0
+    protocol: int = _RTPROT_KERNEL  # systemd-networkd deletes foreign rules of any other protocol.
 
 
 class RouteTable:
@@ -83,13 +69,13 @@ class RouteTable:
         self._parsed: dict[bytes, _Route | None] = {}
 
     def read(self) -> dict[str, tuple[NextHop, ...]]:
-        request = ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 0, 0, 0, 0, 0)
         # Parsing costs more than the dump, and few routes change between two reads.
         self._parsed = {
             payload: self._parsed.get(payload) or self._parse_route(payload)
-            for payload in self._netlink.dump(RTM_GETROUTE, request)
+            for payload in self._netlink.dump(RTM_GETROUTE, _IPV4_REQUEST)
         }
-        return dict(filter(None, self._parsed.values()))
+        # Of several routes to one destination, the kernel uses the first.
+        return dict(filter(None, reversed(self._parsed.values())))
 
     def replace(self, routes: Routes) -> None:
         """Add or replace `routes`, each atomically.
@@ -97,32 +83,37 @@ class RouteTable:
         A route whose interface is gone or down is skipped, as the kernel would have removed it.
         """
         messages = [self._build_route(*route) for route in routes.items()]
-        execute_tolerating(self._netlink, messages, errno.ENODEV, errno.ENETDOWN)
+        tolerated_codes = (0, errno.ENODEV, errno.ENETDOWN)
+        codes = self._netlink.execute_batch(messages)
+        for destination, message, code in zip(routes, messages, codes, strict=True):
+            if code == errno.EEXIST:  # The route is installed, behind another one.
+                self.delete([destination])
+            if code not in tolerated_codes:
+                self._netlink.execute(message, tolerated_codes=tolerated_codes)
 
     def delete(self, destinations: list[str]) -> None:
-        messages = [
-            Message(RTM_DELROUTE, 0, self._pack_destination(destination, _RT_SCOPE_NOWHERE, 0))
-            for destination in destinations
-        ]
-        execute_tolerating(self._netlink, messages, errno.ESRCH)
+        """Delete a route of any protocol, scope and type to each of `destinations`."""
+        payloads = (self._pack_destination(key, 0, _RT_SCOPE_NOWHERE, 0) for key in destinations)
+        messages = [Message(RTM_DELROUTE, 0, payload) for payload in payloads]
+        self._netlink.execute(*messages, tolerated_codes=[errno.ESRCH])
 
     def _parse_route(self, payload: bytes) -> _Route | None:
         _, prefix_length, _, _, table_id, _, _, _, flags = ROUTE_HEADER.unpack_from(payload)
         if table_id != self._table_id or flags & _RTM_F_CLONED:
             return None
         attributes = parse_attributes(payload, ROUTE_HEADER.size)
-        address = socket.inet_ntoa(attributes.get(_RTA_DST, bytes(4)))
-        return f"{address}/{prefix_length}", tuple(sorted(_parse_next_hops(attributes)))
+        destination = _format_prefix(attributes.get(_RTA_DST), prefix_length)
+        return destination, tuple(sorted(_parse_next_hops(attributes)))
 
-    def _pack_destination(self, destination: str, scope: int, route_type: int) -> bytes:
+    def _pack_destination(self, destination: str, protocol: int, scope: int, kind: int) -> bytes:
         address, prefix_length = destination.split("/")
-        fields = (int(prefix_length), 0, 0, self._table_id, _RTPROT_STATIC, scope, route_type, 0)
+        fields = (int(prefix_length), 0, 0, self._table_id, protocol, scope, kind, 0)
         header = ROUTE_HEADER.pack(socket.AF_INET, *fields)
         return header + pack_attribute(_RTA_DST, socket.inet_aton(address))
 
     def _build_route(self, destination: str, next_hops: tuple[NextHop, ...]) -> Message:
         route_type = _RTN_UNICAST if next_hops else _RTN_BLACKHOLE
-        payload = self._pack_destination(destination, 0, route_type)
+        payload = self._pack_destination(destination, _RTPROT_STATIC, 0, route_type)
         if next_hops:
             payload += pack_attribute(_RTA_MULTIPATH, b"".join(map(self._pack_next_hop, next_hops)))
         return Message(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, payload)
@@ -164,67 +155,44 @@ def _parse_next_hop(interface_index: int, attributes: dict[int, bytes]) -> NextH
     )
 
 
-def ensure_policy_rule(
-    netlink: Netlink,
-    priority: int,
-    table_id: int,
-    *,
-    interface: str = "",
-    source: str = "",
-    realm: int = 0,
-) -> None:
-    """Look up packets that arrive on `interface`, or come from the CIDR `source`, in `table_id`."""
-    attributes, source_length = pack_attribute(_FRA_PRIORITY, U32.pack(priority)), "0"
-    if interface:
-        attributes += pack_attribute(_FRA_IIFNAME, interface.encode() + b"\0")
-    if source:
-        address, source_length = source.split("/")
-        attributes += pack_attribute(_FRA_SRC, socket.inet_aton(address))
-    if realm:
-        attributes += pack_attribute(_FRA_FLOW, U32.pack(realm))
+def _format_prefix(address: bytes | None, prefix_length: int) -> str:
+    return f"{socket.inet_ntoa(address or bytes(4))}/{prefix_length}"
+
+
+def list_policy_rules(netlink: Netlink) -> dict[PolicyRule, Message]:
+    """Return each IPv4 rule with the request that deletes it."""
+    rules = {}
+    for payload in netlink.dump(_RTM_GETRULE, _IPV4_REQUEST):
+        _, destination_length, source_length, _, table_id, *_ = ROUTE_HEADER.unpack_from(payload)
+        attributes = parse_attributes(payload, ROUTE_HEADER.size)
+        rule = PolicyRule(
+            U32.unpack(attributes.get(_FRA_PRIORITY, bytes(4)))[0],
+            table_id,
+            os.fsdecode(attributes.get(_FRA_IIFNAME, b"").rstrip(b"\0")),
+            _format_prefix(attributes.get(_FRA_SRC), source_length),
+            _format_prefix(attributes.get(_FRA_DST), destination_length),
+            U32.unpack(attributes.get(_FRA_FLOW, bytes(4)))[0],
+            attributes.get(_FRA_PROTOCOL, b"\0")[0],
+        )
+        rules[rule] = Message(_RTM_DELRULE, 0, payload)
+    return rules
+
+
+def add_policy_rule(netlink: Netlink, rule: PolicyRule) -> None:
+    """A kernel without CONFIG_IP_ROUTE_CLASSID silently omits the realm."""
+    attributes = pack_attribute(_FRA_PRIORITY, U32.pack(rule.priority))
+    attributes += pack_attribute(_FRA_PROTOCOL, bytes((rule.protocol,)))
+    if rule.interface:
+        attributes += pack_attribute(_FRA_IIFNAME, rule.interface.encode() + b"\0")
+    if rule.realm:
+        attributes += pack_attribute(_FRA_FLOW, U32.pack(rule.realm))
+    prefix_lengths = []
+    for kind, network in (_FRA_DST, rule.destination), (_FRA_SRC, rule.source):
+        address, prefix_length = network.split("/")
+        attributes += pack_attribute(kind, socket.inet_aton(address))
+        prefix_lengths.append(int(prefix_length))
     # fib_rule_hdr has the layout of rtmsg, with the action in the type field.
-    fields = (0, int(source_length), 0, table_id, 0, 0, _FR_ACT_TO_TBL, 0)
+    fields = (*prefix_lengths, 0, rule.table_id, 0, 0, _FR_ACT_TO_TBL, 0)
     payload = ROUTE_HEADER.pack(socket.AF_INET, *fields) + attributes
     message = Message(_RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, payload)
-    execute_tolerating(netlink, [message], errno.EEXIST)
-
-
-def ensure_vxlan_device(netlink: Netlink, name: str, mac: bytes, mtu: int, port: int) -> int:
-    """Create the device `name` in external mode unless it exists, and return its index."""
-    options = (
-        pack_attribute(_IFLA_VXLAN_COLLECT_METADATA, b"\1")
-        + pack_attribute(_IFLA_VXLAN_LEARNING, b"\0")
-        + pack_attribute(_IFLA_VXLAN_PORT, port.to_bytes(2))
-    )
-    kind = pack_attribute(_IFLA_INFO_KIND, b"vxlan") + pack_attribute(_IFLA_INFO_DATA, options)
-    payload = (
-        LINK_HEADER.pack(0, 0, 0, IFF_UP, IFF_UP)
-        + pack_attribute(IFLA_IFNAME, name.encode() + b"\0")
-        + pack_attribute(_IFLA_ADDRESS, mac)
-        + pack_attribute(IFLA_MTU, U32.pack(mtu))
-        + pack_attribute(_IFLA_LINKINFO, kind)
-    )
-    message = Message(RTM_NEWLINK, NLM_F_CREATE | NLM_F_EXCL, payload)
-    execute_tolerating(netlink, [message], errno.EEXIST)
-    return socket.if_nametoindex(name)
-
-
-def set_permanent_neighbour(netlink: Netlink, index: int, address: str, mac: bytes) -> None:
-    payload = (
-        _NEIGHBOUR_HEADER.pack(socket.AF_INET, index, _NUD_PERMANENT, 0, 0)
-        + pack_attribute(_NDA_DST, socket.inet_aton(address))
-        + pack_attribute(_NDA_LLADDR, mac)
-    )
-    netlink.execute(Message(_RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, payload))
-
-
-def limit_address_lifetime(message: Message, lifetime_s: int) -> Message:
-    """Make the kernel remove the address of an RTM_NEWADDR `message` after `lifetime_s`."""
-    lifetimes = pack_attribute(_IFA_CACHEINFO, struct.pack("=II8x", lifetime_s, lifetime_s))
-    return message._replace(payload=message.payload + lifetimes)
-
-
-def execute_tolerating(netlink: Netlink, messages: list[Message], *tolerated_codes: int) -> None:
-    for message, code in zip(messages, netlink.execute_batch(messages), strict=True):
-        if code not in (0, *tolerated_codes):
-            raise OSError(code, f"netlink message type {message.kind}: {os.strerror(code)}")
+    netlink.execute(message, tolerated_codes=[errno.EEXIST])

@@ -5,33 +5,33 @@ import errno
 import logging
 import socket
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from hitless.cloud.messages import ReportRoutes, WatchRoutes
 from hitless.cloud.network.agent import (
     GATEWAY_MAC,
-    GUEST_TABLE_ID,
     HOST_MAC,
     NetworkAgent,
     compare_routes,
-    set_sysctl,
     synchronize_routes,
 )
-from hitless.cloud.network.generation import Generation
+from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
 from hitless.cloud.network.health import MAX_DETECTION_S
+from hitless.cloud.network.icmp import find_translation_drift
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange
 from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.network.settings import (
+    GUEST_TABLE_ID,
+    OVERLAY_RULE,
+    Drift,
+    build_interface_sysctls,
+)
 from hitless.cloud.retry import repeat_forever
 from hitless.compat.codec import Codec
+from hitless.linux.links import limit_address_lifetime
 from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
-from hitless.linux.routes import (
-    DEFAULT_DESTINATION,
-    NextHop,
-    ensure_policy_rule,
-    execute_tolerating,
-    limit_address_lifetime,
-)
+from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 
@@ -56,7 +56,6 @@ class GatewayNetworkAgent(NetworkAgent):
     # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
     # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
     audit_delay_s = 3.0
-    audits_each_change = False
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec, layout)
@@ -65,7 +64,8 @@ class GatewayNetworkAgent(NetworkAgent):
         self._floating_addresses: dict[str, str] = {}  # By private address.
         # What the rules have for each address that changed since their update; None for nothing.
         self._previous_floating_addresses: dict[str, str | None] = {}
-        self._routes: dict[str, tuple[NextHop, ...]] = {}
+        self._routes: dict[str, tuple[NextHop, ...]] = {self.config.network.private_network: ()}
+        self._routed_overlay_index = self.settings.overlay_index  # The one in `_routes`.
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
         self._draining = False
@@ -84,19 +84,28 @@ class GatewayNetworkAgent(NetworkAgent):
         await super().stop()
         self._peers.close()
 
-    def configure_role(self) -> None:
+    def list_policy_rules(self) -> list[PolicyRule]:
         network = self.config.network
-        public_index = socket.if_nametoindex(network.public_interface)
-        self._routes[network.private_network] = ()
-        self._routes[DEFAULT_DESTINATION] = (NextHop(public_index, network.public_gateway),)
-        self.guest_table.replace({DEFAULT_DESTINATION: self._routes[DEFAULT_DESTINATION]})
-        ensure_policy_rule(self.netlink, 101, GUEST_TABLE_ID, interface=network.public_interface)
-        set_sysctl(f"conf/{network.public_interface}/rp_filter", "0")
+        return [
+            OVERLAY_RULE,
+            PolicyRule(101, GUEST_TABLE_ID, network.public_interface),
+            # This node's ICMP errors about a guest's packets return through the upstream router.
+            PolicyRule(102, GUEST_TABLE_ID, "lo", destination=network.floating_network),
+        ]
 
-    def build_base(self, entry_chain: str) -> Ruleset:
-        return build_gateway_base(self.config.network, entry_chain)
+    def list_sysctls(self) -> dict[str, int]:
+        public = self.config.network.public_interface
+        # The upstream router can return this node's ICMP errors to this node.
+        return build_interface_sysctls(public) | {f"conf/{public}/accept_local": 1}
 
-    def update_rules(self, generation: Generation) -> None:
+    def find_table_drift(self) -> Iterator[Drift]:
+        yield from super().find_table_drift()
+        yield from find_translation_drift(self.nftables, self.config.network)
+
+    def build_base(self, prefix: str) -> Ruleset:
+        return build_gateway_base(self.config.network, prefix and prefix + ENTRY_CHAIN)
+
+    def update_rules(self, generation: Generation) -> bool:
         def build_ruleset(addresses: Mapping[str, str | None]) -> Ruleset:
             present = {private: floating for private, floating in addresses.items() if floating}
             return self.layout.build_translation(generation.prefix, self.config.network, present)
@@ -111,6 +120,7 @@ class GatewayNetworkAgent(NetworkAgent):
         else:
             generation.update(build_ruleset(self._floating_addresses))
         self._previous_floating_addresses = {}
+        return True
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchRoutes(self.revision))
@@ -134,6 +144,7 @@ class GatewayNetworkAgent(NetworkAgent):
         self.converge(rules_changed=bool(self._previous_floating_addresses))
 
     def find_omitted_routes(self) -> list[str]:
+        self._resolve_interfaces()
         installed = self.guest_table.read()
         # The view is about to be activated, and only these differences are left to install.
         differences = installed.items() ^ self._routes.items()
@@ -142,17 +153,18 @@ class GatewayNetworkAgent(NetworkAgent):
 
     def apply_routes(self, *, reread: bool) -> None:
         if reread:
+            self._resolve_interfaces()
             synchronize_routes(self.guest_table, self.guest_table.read(), self._routes)
         else:
             changed = self._changed_destinations
             self.guest_table.delete([key for key in changed if key not in self._routes])
             self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
         self._changed_destinations = set()
-        if self._announced_draining != self._draining:
+        if self._announced_draining != self._draining or (reread and self._find_health_problems()):
             self._move_traffic()
 
     def find_route_problems(self) -> list[str]:
-        return compare_routes(self.guest_table.read(), self._routes)
+        return compare_routes(self.guest_table.read(), self._routes) + self._find_health_problems()
 
     async def report_state(self) -> None:
         if (remaining_s := self._traffic_settled_at - time.monotonic()) > 0:
@@ -163,6 +175,32 @@ class GatewayNetworkAgent(NetworkAgent):
             self._reported_revision = revision
         else:
             await self.converged.wait(60)
+
+    def _resolve_interfaces(self) -> None:
+        """An interface has a new index once it is created again."""
+        network = self.config.network
+        public_index = socket.if_nametoindex(network.public_interface)
+        self._routes[DEFAULT_DESTINATION] = (NextHop(public_index, network.public_gateway),)
+        if self._routed_overlay_index != self.settings.overlay_index:
+            self._routed_overlay_index = self.settings.overlay_index
+            for destination, next_hops in self._routes.items():
+                if next_hops and (address := next_hops[0].tunnel_destination):
+                    self._routes[destination] = (self.build_overlay_hop(address),)
+
+    def _list_health_addresses(self) -> list[tuple[str, str]]:
+        network = self.config.network
+        return [
+            (network.tunnel_interface, self.config.node.health_address),
+            (network.public_interface, network.public_health_address),
+        ]
+
+    def _find_health_problems(self) -> list[str]:
+        is_healthy = self._is_healthy()
+        return [
+            f"the health address {address} is {'missing' if is_healthy else 'still'} on {interface}"
+            for interface, address in self._list_health_addresses()
+            if _is_local_address(address) != is_healthy
+        ]
 
     async def _renew_health(self) -> None:
         await asyncio.sleep(HEALTH_LIFETIME_S / 3)
@@ -197,13 +235,9 @@ class GatewayNetworkAgent(NetworkAgent):
         The addresses expire unless they are renewed: without its agent a node learns no routes.
         """
         healthy = self._is_healthy()
-        network = self.config.network
-        for interface, address in (
-            (network.tunnel_interface, self.config.node.health_address),
-            (network.public_interface, network.public_health_address),
-        ):
+        for interface, address in self._list_health_addresses():
             kind = RTM_NEWADDR if healthy else RTM_DELADDR
             message = build_address_change(kind, socket.if_nametoindex(interface), address)
             message = limit_address_lifetime(message, HEALTH_LIFETIME_S)
-            execute_tolerating(self.netlink, [message], errno.EADDRNOTAVAIL)
+            self.netlink.execute(message, tolerated_codes=[errno.EADDRNOTAVAIL])
         self._announced_draining = self._draining

@@ -7,25 +7,25 @@ releases, which need only the prefix to delete it. Packets enter through the bas
 the same in every release and name the active generation's entry chain.
 """
 
+import math
 import os
 import re
 import socket
+import time
 from collections.abc import Callable
 
 from hitless.cloud.network.ruleset import (
-    ADDRESS_MAP_TYPE,
-    TABLE,
-    TABLE_NAME,
+    ElementSet,
     Ruleset,
+    RulesetReader,
     build_commands,
-    build_set_commands,
-    find_differences,
-    parse_ruleset,
+    build_element_commands,
 )
-from hitless.linux.nftables import Nftables, NftablesError
+from hitless.linux.nftables import Nftables
+from hitless.linux.nftables_netlink import NftablesError
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
-_MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
+_MAX_LOADED_ITEM_COUNT = 200  # Elements or rules in one transaction, which then takes about 1 ms.
 _PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
 
 
@@ -52,11 +52,12 @@ class Generation:
     def __init__(
         self, nftables: Nftables, release: str, build_base: Callable[[str], Ruleset]
     ) -> None:
-        """`build_base` returns the base chains for the name of an entry chain."""
+        """`build_base` returns the base chains for a generation's prefix."""
         self.prefix = f"r{release}_{os.urandom(4).hex()}_"
         self.active = False
         self._nftables = nftables
-        self._base = build_base(self.prefix + ENTRY_CHAIN)
+        self._reader = RulesetReader(nftables.netlink)
+        self._base = build_base(self.prefix)
         self._owner = _take_ownership(self.prefix)
         self._loaded = Ruleset()
         self._others: dict[str, Ruleset] = {}
@@ -66,25 +67,32 @@ class Generation:
 
     @property
     def is_loaded(self) -> bool:
-        return bool(self._loaded.chains)
+        return self.prefix + ENTRY_CHAIN in self._loaded.chains
 
     def abandon(self) -> None:
         """Let the next active generation delete this one."""
         self._owner.close()
 
-    def update(self, desired: Ruleset) -> None:
-        """New chains are filled in a transaction of their own, before anything refers to them.
+    def update(self, desired: Ruleset, timeout_s: float = math.inf) -> bool:
+        """Return False if only some new objects were loaded in `timeout_s`; packets see none yet.
 
-        A packet in flight at a commit keeps the old rules but reads the new map elements. It would
-        find a new chain empty, and be dropped (journal/fault-runs.md).
+        A chain of `desired` may refer only to earlier ones. New chains are filled before anything
+        refers to them: a packet in flight at a commit keeps the old rules but reads the new map
+        elements. It would find a new chain empty, and be dropped (journal/fault-runs.md).
         """
-        self._load_new_address_maps(desired)
-        loaded = self._loaded
-        extended = Ruleset(desired.chains | loaded.chains, desired.sets | loaded.sets)
-        for ruleset in (extended, desired):
-            if commands := build_commands(self._loaded, ruleset):
-                self._commit(commands)
-                self._loaded = ruleset
+        deadline = time.monotonic() + timeout_s
+        for addition in _plan_additions(self._loaded, desired):
+            if time.monotonic() > deadline:
+                return False
+            self._commit(build_commands(Ruleset(), addition))
+            self._loaded.chains |= addition.chains
+            self._loaded.sets |= addition.sets
+            for name in addition.sets:
+                self._fill_set(name, desired.sets[name])
+        if commands := build_commands(self._loaded, desired):
+            self._commit(commands)
+            self._loaded = Ruleset(dict(desired.chains), dict(desired.sets))
+        return True
 
     def replace_elements(self, old: Ruleset, new: Ruleset) -> None:
         """`old` and `new` have the loaded chains, and those elements that leave and that enter."""
@@ -98,20 +106,27 @@ class Generation:
             }
             self._loaded = Ruleset(self._loaded.chains, sets)
 
+    def has_foreign_commits(self) -> bool:
+        """Return whether anyone else has changed a rule since the last comparison."""
+        return self._nftables.netlink.get_commit_count() != self._expected_commit_count
+
     def needs_audit(self) -> bool:
-        """Return whether another generation remains, or anyone else has changed a rule."""
-        has_foreign_commits = self._nftables.get_commit_count() != self._expected_commit_count
-        return has_foreign_commits or bool(self._others)
+        return bool(self._others) or self.has_foreign_commits()
+
+    def is_bypassed(self) -> bool:
+        """Return whether the base chains no longer lead here. This reads no large object."""
+        differences = self._reader.find_differences(self._reader.list_objects(), self._base)
+        return self.active and any(differences)
 
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
-        commit_count = self._nftables.get_commit_count()
+        commit_count = self._nftables.netlink.get_commit_count()
         if commit_count == self._verified_commit_count:
             return
-        installed = self._read_table()
-        differences = list(find_differences(installed, self._loaded))
+        installed = self._reader.list_objects()
+        differences = list(self._reader.find_differences(installed, self._loaded))
         if self.active:
-            differences += find_differences(installed, self._base)
+            differences += self._reader.find_differences(installed, self._base)
         if differences:
             raise NftablesError("; ".join(differences[:5]))
         matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
@@ -122,38 +137,48 @@ class Generation:
     def activate(self) -> None:
         """Compare, then direct all packets to this generation in one transaction."""
         self.verify()
-        self._commit_without_rule_change(build_commands(Ruleset(), self._base))
+        self.commit_beside(build_commands(Ruleset(), self._base))
         self.active = True
 
     def delete_abandoned(self) -> None:
         """Delete the generations of exited processes. An idle successor keeps its own."""
         self.verify()
         for prefix in list(filter(_is_abandoned, self._others)):
-            self._commit_without_rule_change(build_commands(self._others.pop(prefix), Ruleset()))
+            self.commit_beside(build_commands(self._others.pop(prefix), Ruleset()))
 
-    def _load_new_address_maps(self, desired: Ruleset) -> None:
+    def commit_beside(self, commands: list[str]) -> None:
+        """Commit `commands`, which change no loaded object and so need no further comparison."""
+        self._commit(commands)
+        if self._verified_commit_count is not None:
+            self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _fill_set(self, name: str, desired: ElementSet) -> None:
         """The kernel does not preempt a transaction, and one of 18,000 elements takes 130 ms."""
-        for name, item in desired.sets.items():
-            if item.data_type == ADDRESS_MAP_TYPE and name not in self._loaded.sets:
-                for command in build_set_commands(name, item, _MAX_LOADED_ELEMENT_COUNT):
-                    self._commit([command])
-                self._loaded = Ruleset(self._loaded.chains, self._loaded.sets | {name: item})
-
-    def _read_table(self) -> Ruleset:
-        """A network node's maps are large, so it reads only its own, and without libnftables."""
-        if {item.data_type for item in self._loaded.sets.values()} != {ADDRESS_MAP_TYPE}:
-            return parse_ruleset(self._nftables.list_objects(f"table {TABLE}"))
-        installed = parse_ruleset(self._nftables.list_without_elements(TABLE_NAME))
-        for name in installed.sets.keys() & self._loaded.sets.keys():
-            elements = map(" : ".join, self._nftables.read_address_map(TABLE_NAME, name))
-            installed.add_set(name, installed.sets[name].data_type, elements)
-        return installed
+        if not desired.data_type.endswith("verdict"):
+            elements = list(desired.elements)
+            for start in range(0, len(elements), _MAX_LOADED_ITEM_COUNT):
+                batch = frozenset(elements[start : start + _MAX_LOADED_ITEM_COUNT])
+                self._commit(list(build_element_commands(name, frozenset(), batch)))
+            self._loaded.sets[name] = desired
 
     def _commit(self, commands: list[str]) -> None:
         self._nftables.commit(commands)
         self._expected_commit_count += 1
 
-    def _commit_without_rule_change(self, commands: list[str]) -> None:
-        self._commit(commands)
-        if self._verified_commit_count is not None:
-            self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+def _plan_additions(loaded: Ruleset, desired: Ruleset) -> list[Ruleset]:
+    """Return the new objects in small groups. Sets are empty, as maps can refer to new chains."""
+    sets = {
+        name: ElementSet(item.data_type, frozenset())
+        for name, item in desired.sets.items()
+        if name not in loaded.sets
+    }
+    additions, rule_count = [Ruleset({}, sets)], 0
+    for name, chain in desired.chains.items():
+        if name not in loaded.chains:
+            if rule_count >= _MAX_LOADED_ITEM_COUNT:
+                additions.append(Ruleset())
+                rule_count = 0
+            additions[-1].chains[name] = chain
+            rule_count += len(chain.rules)
+    return [addition for addition in additions if addition.chains or addition.sets]

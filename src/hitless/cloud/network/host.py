@@ -5,39 +5,39 @@ a migration both hosts have an interface for the guest, and only network nodes k
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Collection, Mapping
 
+import msgspec
+
 from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.local import serve_locally
 from hitless.cloud.messages import Acknowledgement, Port, ReportPorts, WatchPorts
+from hitless.cloud.network import udp_flows
 from hitless.cloud.network.agent import (
     GATEWAY_MAC,
     HOST_MAC,
+    LOAD_TIMEOUT_S,
     NetworkAgent,
     compare_routes,
     synchronize_routes,
 )
 from hitless.cloud.network.generation import Generation
 from hitless.cloud.network.health import GatewayProber
-from hitless.cloud.network.layout import CREATE_UDP_FLOWS, FlowLayout, build_host_base
+from hitless.cloud.network.layout import FlowLayout, build_host_base
 from hitless.cloud.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
-from hitless.cloud.network.ruleset import Ruleset
+from hitless.cloud.network.ruleset import TABLE, TABLE_ID, Ruleset
+from hitless.cloud.network.settings import OVERLAY_RULE, UPLINK_TABLE_ID
 from hitless.cloud.retry import repeat_forever
 from hitless.compat.codec import Codec
-from hitless.linux.routes import (
-    DEFAULT_DESTINATION,
-    NextHop,
-    Routes,
-    RouteTable,
-    ensure_policy_rule,
-    find_active_interface,
-)
+from hitless.linux.links import read_link
+from hitless.linux.nftables_netlink import NftablesError
+from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, Routes, RouteTable
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
 
-UPLINK_TABLE_ID = 101  # The default route of guests.
 _CONNECT_TIMEOUT_S = 2.0
 _log = logging.getLogger(__name__)
 
@@ -45,7 +45,6 @@ _log = logging.getLogger(__name__)
 class HostNetworkAgent(NetworkAgent):
     own_mac, peer_mac = HOST_MAC, GATEWAY_MAC
     audit_delay_s = 1.0
-    audits_each_change = True
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
         super().__init__(context, codec, layout)
@@ -55,6 +54,7 @@ class HostNetworkAgent(NetworkAgent):
         self._prober = GatewayProber()
         self._listed_ports: tuple[Port, ...] = ()
         self._ports: dict[str, Port] = {}  # By address.
+        self._port_rulesets: dict[tuple[str, Port], Ruleset] = {}  # Also by generation's prefix.
         self._connected_guest_ids: set[str] = set()
         self._applied_rules_revisions: dict[str, int] = {}
         self._unreported_rules_revisions: dict[str, int] = {}
@@ -76,16 +76,35 @@ class HostNetworkAgent(NetworkAgent):
         self.listener.close()
         await super().stop()
 
-    def configure_role(self) -> None:
-        self.nftables.commit([CREATE_UDP_FLOWS])
+    def list_policy_rules(self) -> list[PolicyRule]:
         private_network = self.config.network.private_network
-        ensure_policy_rule(self.netlink, 101, UPLINK_TABLE_ID, source=private_network)
+        return [OVERLAY_RULE, PolicyRule(101, UPLINK_TABLE_ID, source=private_network)]
 
-    def build_base(self, entry_chain: str) -> Ruleset:
-        return build_host_base(self.config.network, entry_chain)
+    def list_sysctls(self) -> dict[str, int]:
+        return {f"conf/{get_interface_name(address)}/forwarding": 1 for address in self._ports}
 
-    def update_rules(self, generation: Generation) -> None:
-        generation.update(self.layout.build_filter(generation.prefix, self._ports.values()))
+    def build_base(self, prefix: str) -> Ruleset:
+        return build_host_base(self.config.network, prefix and prefix + udp_flows.HOST_ENTRY_CHAIN)
+
+    def update_rules(self, generation: Generation) -> bool:
+        installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
+        if commands := udp_flows.build_set_commands(installed_sets, self._ports):
+            generation.commit_beside(commands)
+        prefix, built = generation.prefix, self._port_rulesets
+        self._port_rulesets = {
+            (prefix, port): built.get((prefix, port)) or self._build_filter(prefix, port)
+            for port in self._ports.values()
+        }
+        ruleset = self.layout.build_filter(prefix, ()).merge(
+            *self._port_rulesets.values(), udp_flows.build_flow_rules(prefix, self._ports)
+        )
+        return generation.update(ruleset, LOAD_TIMEOUT_S)
+
+    def delete_unused_sets(self, generation: Generation) -> None:
+        installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
+        for name in udp_flows.list_unused_sets(installed_sets, self._ports):
+            with contextlib.suppress(NftablesError):  # Another generation still refers to it.
+                generation.commit_beside([f"delete set {TABLE} {name}"])
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchPorts(self.revision))
@@ -146,8 +165,13 @@ class HostNetworkAgent(NetworkAgent):
             self._unreported_rules_revisions = revisions | self._unreported_rules_revisions
             raise
 
+    def _build_filter(self, prefix: str, port: Port) -> Ruleset:
+        # For an incoming port, a layout would admit datagrams that belong to no flow.
+        return self.layout.build_filter(prefix, [msgspec.structs.replace(port, incoming=False)])
+
     def _find_guest_interface(self, address: str) -> int | None:
-        return find_active_interface(self.netlink, get_interface_name(address))
+        link = read_link(self.netlink, get_interface_name(address))
+        return link.interface_index if link and link.is_up else None
 
     def _build_guest_routes(self) -> Routes:
         routes: dict[str, tuple[NextHop, ...]] = {self.config.network.private_network: ()}

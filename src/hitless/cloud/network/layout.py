@@ -8,7 +8,8 @@ from typing import NamedTuple
 from hitless.cloud.config import NetworkConfig
 from hitless.cloud.hypervisor.messages import get_interface_name
 from hitless.cloud.messages import Port, SecurityRule
-from hitless.cloud.network.ruleset import TABLE, Hook, Ruleset
+from hitless.cloud.network.ruleset import TABLE, Ruleset
+from hitless.linux.nftables_netlink import Hook
 
 OVERLAY = "overlay"  # The VXLAN device.
 VXLAN_PORT = 4789
@@ -25,6 +26,7 @@ _log = logging.getLogger(__name__)
 class FlowLayout(NamedTuple):
     """A release's rules. Each function names its objects with the prefix that it receives."""
 
+    # Each port adds chains and elements, and nothing else. A chain refers only to earlier ones.
     build_filter: Callable[[str, Collection[Port]], Ruleset]
     # The mapping is from private to floating address. Each pair adds elements, and nothing else.
     build_translation: Callable[[str, NetworkConfig, dict[str, str]], Ruleset]

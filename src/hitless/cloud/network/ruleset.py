@@ -2,18 +2,30 @@
 
 import dataclasses
 import hashlib
-from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+import os
+import socket
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
-TABLE_NAME = "hitless"
-TABLE = f"inet {TABLE_NAME}"
+from hitless.linux.nftables_netlink import (
+    INET_FAMILY,
+    Hook,
+    NftablesError,
+    NftablesNetlink,
+    Table,
+    parse_element,
+)
+
+TABLE_ID = Table(INET_FAMILY, "hitless")
+TABLE = f"inet {TABLE_ID.name}"
 ADDRESS_MAP_TYPE = "ipv4_addr : ipv4_addr"
-
-
-class Hook(NamedTuple):
-    name: str
-    priority: int
-    policy: str
+_MAX_READ_ATTEMPTS = 5
+_FIELD_FORMATS: dict[str, tuple[int, Callable[[bytes], str]]] = {  # With the size in bytes.
+    "ipv4_addr": (4, socket.inet_ntoa),
+    "ifname": (16, lambda field: os.fsdecode(field.rstrip(b"\0"))),
+    "inet_proto": (1, lambda field: str(int.from_bytes(field))),
+    "inet_service": (2, lambda field: str(int.from_bytes(field))),
+}
 
 
 class Chain(NamedTuple):
@@ -43,6 +55,19 @@ class Ruleset:
     def add_set(self, name: str, data_type: str, elements: Iterable[str]) -> None:
         self.sets[name] = ElementSet(data_type, frozenset(elements))
 
+    def merge(self, *others: "Ruleset") -> "Ruleset":
+        """Return all chains in order, and the union of the sets that have the same name."""
+        merged = Ruleset()
+        parts: dict[str, list[ElementSet]] = {}
+        for ruleset in (self, *others):
+            merged.chains |= ruleset.chains
+            for name, item in ruleset.sets.items():
+                parts.setdefault(name, []).append(item)
+        for name, items in parts.items():
+            elements = frozenset().union(*(item.elements for item in items))
+            merged.sets[name] = ElementSet(items[0].data_type, elements)
+        return merged
+
     def select(self, prefix: str) -> "Ruleset":
         return Ruleset(
             {name: chain for name, chain in self.chains.items() if name.startswith(prefix)},
@@ -60,12 +85,12 @@ def build_commands(current: Ruleset, desired: Ruleset) -> list[str]:
         name: chain for name, chain in desired.chains.items() if current.chains.get(name) != chain
     }
     removed_chains = current.chains.keys() - desired.chains.keys()
-    commands = [_declare_chain(name, chain.hook) for name, chain in changed_chains.items()]
+    commands = [declare_chain(TABLE, name, chain.hook) for name, chain in changed_chains.items()]
     for name, item in desired.sets.items():
-        if name in current.sets:
-            commands += _change_elements(name, current.sets[name].elements, item.elements)
-        else:
-            commands += build_set_commands(name, item, len(item.elements) or 1)
+        if name not in current.sets:
+            commands.append(f"add {item.kind} {TABLE} {name} {{ type {item.data_type}; }}")
+        elements = current.sets[name].elements if name in current.sets else frozenset()
+        commands += build_element_commands(name, elements, item.elements)
     commands += [f"flush chain {TABLE} {name}" for name in (*changed_chains, *removed_chains)]
     for name, chain in changed_chains.items():
         commands += [
@@ -77,24 +102,16 @@ def build_commands(current: Ruleset, desired: Ruleset) -> list[str]:
     return commands + [f"delete chain {TABLE} {name}" for name in removed_chains]
 
 
-def build_set_commands(name: str, item: ElementSet, batch_size: int) -> Iterator[str]:
-    """Create a set, and add at most `batch_size` of its elements with each further command."""
-    yield f"add {item.kind} {TABLE} {name} {{ type {item.data_type}; }}"
-    elements = list(item.elements)
-    for start in range(0, len(elements), batch_size):
-        yield from _change_elements(
-            name, frozenset(), frozenset(elements[start : start + batch_size])
-        )
-
-
-def _declare_chain(name: str, hook: Hook | None) -> str:
+def declare_chain(table: str, name: str, hook: Hook | None) -> str:
     if hook is None:
-        return f"add chain {TABLE} {name}"
+        return f"add chain {table} {name}"
     options = f"type filter hook {hook.name} priority {hook.priority}; policy {hook.policy};"
-    return f"add chain {TABLE} {name} {{ {options} }}"
+    return f"add chain {table} {name} {{ {options} }}"
 
 
-def _change_elements(name: str, current: frozenset[str], desired: frozenset[str]) -> Iterator[str]:
+def build_element_commands(
+    name: str, current: frozenset[str], desired: frozenset[str]
+) -> Iterator[str]:
     if removed := current - desired:
         keys = ", ".join(element.partition(" : ")[0] for element in removed)
         yield f"delete element {TABLE} {name} {{ {keys} }}"
@@ -102,54 +119,75 @@ def _change_elements(name: str, current: frozenset[str], desired: frozenset[str]
         yield f"add element {TABLE} {name} {{ {', '.join(added)} }}"
 
 
-def parse_ruleset(objects: list[dict[str, Any]]) -> Ruleset:
-    """Convert a listing. Each rule is represented by its comment, the digest of its source text.
+class RulesetReader:
+    """Compares the kernel's objects with expected ones.
 
-    The way that nft prints a rule varies with its version, and the kernel never edits a rule.
+    A rule is represented by its comment, the digest of its source text. The way that nft prints a
+    rule varies with its version, and the kernel never edits a rule.
     """
-    ruleset = Ruleset()
-    digests: dict[str, list[str]] = {}
-    for entry in objects:
-        ((kind, body),) = entry.items()
-        if kind == "rule":
-            digests.setdefault(body["chain"], []).append(body.get("comment", ""))
-        elif kind == "chain":
-            hook = Hook(body["hook"], body["prio"], body["policy"]) if "hook" in body else None
-            ruleset.add_chain(body["name"], hook=hook)
-        elif kind in ("set", "map"):
-            data_type = body["type"] if isinstance(body["type"], str) else " . ".join(body["type"])
-            data_type += f" : {body['map']}" if kind == "map" else ""
-            ruleset.add_set(body["name"], data_type, map(_format_value, body.get("elem", ())))
-    for name, chain_digests in digests.items():
-        ruleset.add_chain(name, *chain_digests, hook=ruleset.chains[name].hook)
-    return ruleset
+
+    def __init__(self, netlink: NftablesNetlink) -> None:
+        self._netlink = netlink
+        # By object name. Decoding and hashing cost more than a dump, and few items change.
+        self._element_texts: dict[str, dict[bytes, str]] = {}
+        self._digests: dict[str, tuple[Chain, tuple[str, ...]]] = {}
+
+    def list_objects(self) -> Ruleset:
+        """Return the table's objects without their content, which suffices to delete them."""
+        chains, sets = self._netlink.list_chains(TABLE_ID), self._netlink.list_sets(TABLE_ID)
+        self._digests = {name: item for name, item in self._digests.items() if name in chains}
+        return Ruleset(
+            {name: Chain((), hook) for name, hook in chains.items()},
+            {name: ElementSet(":" * is_map, frozenset()) for name, is_map in sets.items()},
+        )
+
+    def find_differences(self, installed: Ruleset, expected: Ruleset) -> Iterator[str]:
+        """Describe each object of `expected` that differs. `installed` is from `list_objects`."""
+        for name, chain in expected.chains.items():
+            if name not in installed.chains:
+                yield f"chain {name} is missing"
+            elif installed.chains[name].hook != chain.hook or not self._has_rules(name, chain):
+                yield f"chain {name} differs from the desired rules"
+        for name, item in expected.sets.items():
+            if name not in installed.sets:
+                yield f"{item.kind} {name} is missing"
+            elif differences := self._read_elements(name, item.data_type) ^ item.elements:
+                examples = sorted(differences)[:3]
+                yield f"{item.kind} {name} differs from the desired elements in {examples}"
+
+    def _has_rules(self, name: str, chain: Chain) -> bool:
+        if name not in self._digests or self._digests[name][0] != chain:
+            self._digests[name] = chain, tuple(map(compute_digest, chain.rules))
+        return self._netlink.list_comments(TABLE_ID, name) == self._digests[name][1]
+
+    def _read_elements(self, name: str, data_type: str) -> set[str]:
+        known = self._element_texts.get(name, {})
+        # After a large commit the kernel resizes the hash table, and does not flag a dump meanwhile
+        # as interrupted.
+        for _ in range(_MAX_READ_ATTEMPTS):
+            items = self._netlink.dump_elements(TABLE_ID, name)
+            if len(set(items)) == len(items):
+                texts = {
+                    item: known.get(item) or _format_element(item, data_type) for item in items
+                }
+                self._element_texts[name] = texts
+                return set(texts.values())
+        raise NftablesError(f"{name} changed during each of {_MAX_READ_ATTEMPTS} dumps")
 
 
-def _format_value(value: object) -> str:
-    match value:
-        case str():
-            return value
-        case [key, mapped]:
-            return f"{_format_value(key)} : {_format_value(mapped)}"
-        case {"concat": parts}:
-            return " . ".join(map(_format_value, parts))
-        case {"goto": {"target": target}}:
-            return f"goto {target}"
-        case {"jump": {"target": target}}:
-            return f"jump {target}"
-    return str(value)
+def _format_element(content: bytes, data_type: str) -> str:
+    element = parse_element(content)
+    key_type, _, value_type = data_type.partition(" : ")
+    key = _format_fields(element.key, key_type) if element.key else "*"
+    if not value_type:
+        return key
+    return f"{key} : {element.verdict or _format_fields(element.value, value_type)}"
 
 
-def find_differences(installed: Ruleset, expected: Ruleset) -> Iterator[str]:
-    """Describe each object of `expected` that is not in the parsed ruleset `installed`."""
-    for name, chain in expected.chains.items():
-        if name not in installed.chains:
-            yield f"chain {name} is missing"
-        elif installed.chains[name] != (tuple(map(compute_digest, chain.rules)), chain.hook):
-            yield f"chain {name} differs from the desired rules"
-    for name, item in expected.sets.items():
-        if name not in installed.sets:
-            yield f"{item.kind} {name} is missing"
-        elif installed.sets[name] != item:
-            examples = sorted(installed.sets[name].elements ^ item.elements)[:3]
-            yield f"{item.kind} {name} differs from the desired elements in {examples}"
+def _format_fields(content: bytes, data_type: str) -> str:
+    texts, offset = [], 0
+    for field_type in data_type.split(" . "):
+        size, format_field = _FIELD_FORMATS[field_type]
+        texts.append(format_field(content[offset : offset + size]))
+        offset += max(size, 4)  # Each field of a concatenation fills whole registers.
+    return " . ".join(texts)

@@ -10,15 +10,18 @@ import ssl
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration.messages import (
+    UDP_FLOWS_PROTOCOL,
     Forward,
     Hello,
     Refused,
+    UdpFlows,
 )
 from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.pages import receive_rounds
 from hitless.cloud.hypervisor.migration.record import get_record, save_stage
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.messages import MigrationReport
+from hitless.cloud.network import udp_flows
 from hitless.rpc.peer import split_address
 from hitless.rpc.tls import Identity, create_context
 
@@ -43,6 +46,15 @@ def start_incoming_guest(table: GuestTable, method: MigrationMethod, guest: Gues
     method.resume_guest(guest)
     guest.outbound.release()
     guest.inbound.release()
+
+
+def _receive_packets(stream: Stream, guest: Guest) -> list[bytes]:
+    """Accept the last request, and return the permitted packets of the next `Forward`."""
+    while isinstance(request := stream.accept_and_receive(), UdpFlows):
+        udp_flows.import_flows(guest.spec.address, request.flows)
+    if not isinstance(request, Forward):
+        raise ValueError(f"expected Forward, received {type(request).__name__}")
+    return udp_flows.filter_forwarded_packets(request.packets)
 
 
 class Receiver:
@@ -111,11 +123,9 @@ class Receiver:
                 await self._method.receive_guest(stream, guest)
                 save_stage(self._table, guest, "ready")
             while True:
-                request = await stream.run(stream.accept_and_receive)
-                if not isinstance(request, Forward):
-                    raise ValueError(f"expected Forward, received {type(request).__name__}")
+                packets = await stream.run(functools.partial(_receive_packets, stream, guest))
                 start_incoming_guest(self._table, self._method, guest)
-                for packet in request.packets:
+                for packet in packets:
                     guest.inbound.inject(packet)
         except ConnectionError as error:
             _log.debug("a migration stream ended: %s", error)
@@ -127,7 +137,9 @@ class Receiver:
 
     def _receive_hello(self, stream: Stream) -> tuple[Identity, Hello]:
         if self._tls_context is None:
-            self._tls_context = create_context(self._table.context.config.tls, server_side=True)
+            context = create_context(self._table.context.config.tls, server_side=True)
+            context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
+            self._tls_context = context
         identity = stream.accept(self._tls_context)
         hello = stream.receive(_MAX_HELLO_BYTES)
         if not isinstance(hello, Hello):

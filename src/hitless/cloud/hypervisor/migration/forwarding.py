@@ -10,6 +10,7 @@ from hitless.cloud.hypervisor.migration.messages import Forward, Hello
 from hitless.cloud.hypervisor.migration.record import Record
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.hypervisor.relay import QUEUE_LENGTH
+from hitless.cloud.network import udp_flows
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
 _MAX_BACKLOG = 2 * QUEUE_LENGTH
@@ -76,6 +77,8 @@ class Forwarder:
 
     async def _forward_packets(self, stream: Stream) -> None:
         try:
+            if stream.carries_udp_flows():
+                await stream.run(lambda: udp_flows.mark_departed(self._guest.spec.address))
             while True:
                 self._pending.clear()
                 packets = self._backlog.copy()

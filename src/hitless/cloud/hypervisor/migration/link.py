@@ -7,7 +7,7 @@ import ssl
 import threading
 from collections.abc import Iterator
 
-from hitless.cloud.hypervisor.migration.messages import Hello
+from hitless.cloud.hypervisor.migration.messages import UDP_FLOWS_PROTOCOL, Hello
 from hitless.cloud.hypervisor.migration.record import Record
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.hypervisor.runtime import RuntimeContext
@@ -28,7 +28,9 @@ class Link:
 
         def connect() -> None:
             if self._tls_context is None:
-                self._tls_context = create_context(self._context.config.tls, server_side=False)
+                context = create_context(self._context.config.tls, server_side=False)
+                context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
+                self._tls_context = context
             stream.connect(record.destination_address, record.peer, self._tls_context)
             stream.call(hello)
 

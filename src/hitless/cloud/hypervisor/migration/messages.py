@@ -8,12 +8,17 @@
     parks the guest and holds its packets
     Pages, ... Checkpoint      ->   restores the sockets; the guest stays parked, its packets held
                                <-   Accepted
+    UdpFlows, if it has any    ->   adds them to the host's filter
+                               <-   Accepted
     syncs its decision
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
 On a fast link, a second stream begins with `Hello(pages)` and carries half of each round but the
 last. A round ends once both streams have had their `EndRound` accepted.
+
+The source sends `UdpFlows` only if the TLS handshake has selected the protocol UDP_FLOWS_PROTOCOL.
+That does not depend on the cap, and a build that does not know the message never receives it.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
@@ -25,6 +30,7 @@ from hitless.linux.packets import Address
 from hitless.linux.tcp_repair import Connection
 from hitless.protocol.configuration import Strict
 
+UDP_FLOWS_PROTOCOL = "hitless-migration-udp-flows/1"
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
 
@@ -91,5 +97,10 @@ class MachineState(Strict, frozen=True):
     content: bytes
 
 
-# A message's index here is its kind in the frame header: append only.
+class UdpFlows(Strict, frozen=True):
+    flows: list[tuple[bytes, int]]  # From `udp_flows.export_flows`.
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
+# A message's index here is its kind in the frame header: append only.
+MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows)

@@ -8,15 +8,17 @@ from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.guests import GuestTable
 from hitless.cloud.hypervisor.migration.forwarding import Forwarder
 from hitless.cloud.hypervisor.migration.link import Link
-from hitless.cloud.hypervisor.migration.messages import AbortReason, Hello, MigrationError
+from hitless.cloud.hypervisor.migration.messages import AbortReason, Hello, MigrationError, UdpFlows
 from hitless.cloud.hypervisor.migration.method import MigrationMethod
 from hitless.cloud.hypervisor.migration.record import Decision, Record, save_stage
 from hitless.cloud.hypervisor.migration.stream import Stream
 from hitless.cloud.messages import MigrationReport, MigrationSpec
+from hitless.cloud.network import udp_flows
 from hitless.rpc.channel import close_descriptors
 
 CONNECT_TIMEOUT_S = 3.0  # Covers a handoff or a restart of the destination's hypervisor.
 _CONNECT_INTERVAL_S = 0.05
+_FLOWS_TIMEOUT_S = 0.45  # From the start of the pause, which may last 500 ms.
 _log = logging.getLogger(__name__)
 
 
@@ -99,6 +101,8 @@ class Source:
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
+        if stream.carries_udp_flows():
+            await self._send_udp_flows(stream, pause_start_time + _FLOWS_TIMEOUT_S)
         ready_time = time.monotonic()
         try:
             await stream.run(self.decision.record_switch)
@@ -118,6 +122,17 @@ class Source:
             (ready_time - pause_start_time) * 1000,
             (time.monotonic() - ready_time) * 1000,
         )
+
+    async def _send_udp_flows(self, stream: Stream, deadline: float) -> None:
+        def send_flows() -> None:
+            if flows := udp_flows.export_flows(self.guest.spec.address):
+                stream.call(UdpFlows(flows))
+
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await stream.run(send_flows)
+        except TimeoutError:
+            raise TimeoutError(f"the switchover took over {_FLOWS_TIMEOUT_S} s") from None
 
     def _mark_departed(self) -> None:
         guest = self.guest

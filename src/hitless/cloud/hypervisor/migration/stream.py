@@ -13,7 +13,12 @@ from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from hitless.cloud.hypervisor.migration.messages import STREAM_MESSAGES, Accepted, Refused
+from hitless.cloud.hypervisor.migration.messages import (
+    MESSAGE_KINDS,
+    UDP_FLOWS_PROTOCOL,
+    Accepted,
+    Refused,
+)
 from hitless.compat.codec import Codec
 from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
@@ -81,6 +86,9 @@ class Stream:
         self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
         return get_identity(self._tls)
 
+    def carries_udp_flows(self) -> bool:
+        return self._get_tls().selected_alpn_protocol() == UDP_FLOWS_PROTOCOL
+
     def disable_timeout(self) -> None:
         self._get_tls().settimeout(None)
 
@@ -110,7 +118,7 @@ class Stream:
 
     def send(self, message: object) -> None:
         body = self._codec.encode(message, self.version)
-        kind = STREAM_MESSAGES.index(type(message))
+        kind = MESSAGE_KINDS.index(type(message))
         self.send_bytes(_HEADER.pack(kind, self.version, len(body)) + body)
 
     def send_bytes(self, content: bytes | memoryview) -> None:
@@ -118,9 +126,9 @@ class Stream:
 
     def receive(self, max_size: int = MAX_MESSAGE_BYTES) -> object:
         kind, version, size = _HEADER.unpack(self._receive_bytes(_HEADER.size))
-        if kind >= len(STREAM_MESSAGES) or size > max_size:
+        if kind >= len(MESSAGE_KINDS) or size > max_size:
             raise ValueError(f"invalid frame: kind={kind}, size={size}, max_size={max_size}")
-        message = self._codec.decode(self._receive_bytes(size), STREAM_MESSAGES[kind], version)
+        message = self._codec.decode(self._receive_bytes(size), MESSAGE_KINDS[kind], version)
         self.version = version
         return message
 
