@@ -1,12 +1,16 @@
-"""Clients of a lab's two APIs. They work in the client's network namespace."""
+"""Clients of a lab's two APIs and of its database. They work in the client's network namespace."""
 
 import os
 import sys
 from pathlib import Path
 
+import asyncpg
 import httpx
 
-from hitless.lab.description import LabDescription, LabError
+from hitless.database.config import DatabaseConfig
+from hitless.database.primary import Connection
+from hitless.lab.description import POSTGRES_PORT, LabDescription, LabError
+from hitless.linux.files import read_secret
 from hitless.protocol.configuration import load_toml
 from hitless.rpc.tls import create_anonymous_context
 from hitless.server.client import OperatorClient
@@ -22,6 +26,19 @@ def create_api_client(description: LabDescription) -> httpx.AsyncClient:
         timeout=10,
         trust_env=False,
     )
+
+
+async def connect_to_database_server(config: DatabaseConfig, address: str) -> Connection:
+    """Connect to the server at `address`, whether or not it is the primary."""
+    connection: Connection = await asyncpg.connect(
+        host=address,
+        port=POSTGRES_PORT,
+        user=config.user,
+        password=read_secret(config.password_file),
+        database=config.name,
+        ssl=create_anonymous_context(config.authority),
+    )
+    return connection
 
 
 def create_operator_client(

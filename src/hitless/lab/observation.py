@@ -28,6 +28,7 @@ from hitless.lab.launcher.units import count_cpus, select_cpus
 from hitless.lab.load.population import Population
 from hitless.lab.load.traffic import ApiTraffic
 from hitless.lab.probes.database import DatabaseObserver
+from hitless.lab.probes.database_servers import DatabaseServerObserver
 from hitless.lab.probes.journal import JournalFollower
 from hitless.lab.probes.remote import RemoteMachine, issue_observer_certificate
 from hitless.lab.probes.selection import FINE_SAMPLE_SIZE, LINGER_S, ProbeSelector
@@ -220,7 +221,7 @@ class Observation:
         self._selector.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
         await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
-        await self._wait_until_settled()
+        are_placements_listed = await self._wait_until_settled()
         await self._tasks.cancel()
         await asyncio.gather(
             self._traffic.call(ApiTraffic.finish),
@@ -231,6 +232,7 @@ class Observation:
         await asyncio.gather(
             self._watcher.call(ProcessWatcher.finish),
             self._database.call(DatabaseObserver.finish),
+            self._database_servers.call(DatabaseServerObserver.finish),
             *map(self._save_remote_history, self._machines),
         )
         nodes = load_description(self._directory).nodes  # With the hosts that were added.
@@ -243,6 +245,7 @@ class Observation:
             final_state,
             list(faults),
             load_stopped,
+            are_placements_listed,
         )
         save_history(history, self._directory, "run")
         await self.close()
@@ -283,12 +286,14 @@ class Observation:
             self._traffic,
             self._watcher,
             self._database,
+            self._database_servers,
             self._journal,
         ) = await asyncio.gather(
             shards,
             self._start_worker(ApiTraffic, description),
             self._start_worker(ProcessWatcher, directory),
             self._start_worker(DatabaseObserver, directory, description.database),
+            self._start_worker(DatabaseServerObserver, description),
             self._start_worker(JournalFollower, description),
         )
 
@@ -296,8 +301,11 @@ class Observation:
         calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)
         return [guest_id for guest_ids in await asyncio.gather(*calls) for guest_id in guest_ids]
 
-    async def _wait_until_settled(self) -> None:
-        """Give the last creates and deletes the time that A2 allows."""
+    async def _wait_until_settled(self) -> bool:
+        """Give the last creates and deletes the time that A2 allows.
+
+        Return whether the guests could be listed.
+        """
         deadline = time.monotonic() + MAX_CREATE_DURATION_S
         await self._wait_until_connected(MAX_CREATE_DURATION_S)
         live_ids = self._population.guests.keys()
@@ -306,13 +314,13 @@ class Observation:
                 placements = await self._traffic.call(ApiTraffic.fetch_placements)
             except Exception as error:
                 self._history.observer_errors.append(f"no final guest list: {error}")
-                return
+                return False
             self._history.placements = placements
             settled = self._selector.hosts_by_guest.keys() <= live_ids and not any(
                 item.status in ("pending", "starting", "deleting") for item in placements
             )
             if settled or time.monotonic() > deadline:
-                return
+                return True
             await asyncio.sleep(0.2)
 
     async def _follow_journal(self) -> None:

@@ -4,16 +4,24 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.database import is_isolating
+from hitless.lab.checker.faults import API_RECOVERY_S, FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import ApiCall, Attempt
 from hitless.lab.checker.limits import (
     MAX_CREATE_DURATION_S,
     MAX_FAILOVER_OUTAGE_S,
+    MAX_REFUSAL_DURATION_S,
     MAX_RETRY_DURATION_S,
-    MAX_WRITE_OUTAGE_S,
+    MIN_SUCCESS_RATIO,
 )
-from hitless.lab.checker.timeline import Interval, Timeline
+from hitless.lab.checker.timeline import (
+    Interval,
+    Timeline,
+    get_fault_window,
+    merge_intervals,
+    overlaps_any,
+)
 from hitless.lab.report import ApiFigures, get_percentile
 
 _WRITE_KINDS = ("update", "replay", "delete", "put_rules", "create")
@@ -32,42 +40,92 @@ def _is_valid(call: ApiCall, attempt: Attempt, faults: FaultModel) -> bool:
         return call.kind not in ("list", "create")
     if attempt.answered or attempt.refused:
         return True
+    # While the serving process runs, it must answer, if only that the outcome is unknown.
+    windows = faults.serving_windows + (faults.database_windows if attempt.status else [])
     return attempt.status in _UNKNOWN_OUTCOME_STATUSES and overlaps_any(
-        faults.api_windows, attempt.sent, attempt.finished
+        windows, attempt.sent, attempt.finished
     )
 
 
 def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """A1."""
-    totals, successes = Counter[str](), Counter[str]()
+    database = faults.database
     for call in timeline.history.calls:
         for attempt in call.attempts:
             if not _is_valid(call, attempt, faults):
                 outcome = f"{attempt.status or 'no response'} {attempt.code}".strip()
                 yield Finding("A1", attempt.finished, f"a {call.kind} request ended with {outcome}")
                 break
-        if call.kind == "feature":
-            continue
-        totals[_get_class(call)] += 1
-        successes[_get_class(call)] += call.attempts[0].answered
-        late = call.finished - call.scheduled > MAX_RETRY_DURATION_S
-        if late and not overlaps_any(faults.quorum_loss_windows, call.scheduled, call.finished):
+        deadline = database.postpone_deadline(call.scheduled, MAX_RETRY_DURATION_S)
+        if call.finished > deadline and call.kind != "feature":
             detail = f"a {call.kind} request did not succeed within {MAX_RETRY_DURATION_S:g} s"
             yield Finding("A1", call.finished, detail)
-    required = timeline.run.scenario.expected.min_first_attempt_success_ratio
-    for name, total in totals.items():
-        if successes[name] < required * total:
-            detail = f"{successes[name]} of {total} {name} succeeded at the first attempt"
-            yield Finding("A1", timeline.run.finished, f"{detail}, below {required:.1%}")
+    yield from _check_first_attempts(timeline, faults)
     for outage in _find_write_outages(timeline):
-        lost_node = overlaps_any(faults.failover_windows, *outage)
-        limit_s = MAX_FAILOVER_OUTAGE_S if lost_node else MAX_WRITE_OUTAGE_S
-        duration_s = outage.end - outage.start
-        if duration_s > limit_s and not overlaps_any(faults.quorum_loss_windows, *outage):
-            yield Finding(
-                "A1", outage.start + limit_s, f"no write succeeded for {duration_s:.1f} s"
-            )
+        if outage.end > (deadline := database.get_outage_deadline(outage)):
+            detail = f"no write succeeded for {outage.end - outage.start:.1f} s"
+            yield Finding("A1", deadline, f"{detail} (limit {deadline - outage.start:.1f} s)")
     yield from _check_offered_load(timeline)
+
+
+def _check_first_attempts(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """The scenario's ratio applies to the whole run, but only faults may lower it."""
+
+    def exclude_windows(calls: list[ApiCall], windows: list[Interval]) -> list[ApiCall]:
+        windows = merge_intervals(windows)
+        return [c for c in calls if not overlaps_any(windows, c.scheduled, c.attempts[0].finished)]
+
+    calls = [call for call in timeline.history.calls if call.kind != "feature"]
+    calls = exclude_windows(calls, faults.database.suspensions)
+    scenario_ratio = timeline.run.scenario.expected.min_first_attempt_success_ratio
+    for scope, selected, required in (
+        ("", calls, scenario_ratio),
+        (" outside faults", exclude_windows(calls, faults.refusal_windows), MIN_SUCCESS_RATIO),
+    ):
+        successes = Counter(_get_class(call) for call in selected if call.attempts[0].answered)
+        for name, total in Counter(map(_get_class, selected)).items():
+            if successes[name] < required * total:
+                detail = (
+                    f"{successes[name]} of {total} {name}{scope} succeeded at the first attempt"
+                )
+                yield Finding("A1", timeline.run.finished, f"{detail}, below {required:.1%}")
+
+
+def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """A2: without a quorum, the API refuses promptly and names a node that it waits for."""
+    database = faults.database
+    control_faults = [f for f in timeline.history.faults if set(f.nodes) & set(database.nodes)]
+    detection_windows = [
+        Interval(fault.started, fault.started + MAX_FAILOVER_OUTAGE_S) for fault in control_faults
+    ]
+    # An API that is cut off cannot tell which side of the cut is at fault.
+    cuts = [
+        get_fault_window(f, API_RECOVERY_S) for f in control_faults if f.peer or is_isolating(f)
+    ]
+    for call in timeline.history.calls if database.quorum_losses else ():
+        for attempt in call.attempts:
+            sent, finished = attempt.sent, attempt.finished
+            if (
+                attempt.answered
+                or call.kind == "feature"
+                or not any(i.start <= sent and finished <= i.end for i in database.quorum_losses)
+                or overlaps_any(detection_windows, sent, finished)
+            ):
+                continue
+            missing_nodes = database.list_missing_nodes(sent)
+            if missing_nodes == database.nodes:  # No API process may be left.
+                continue
+            names = database.nodes if overlaps_any(cuts, sent, finished) else missing_nodes
+            if not attempt.refused:
+                problem = f"ended with {attempt.status or 'no response'} {attempt.code}"
+            elif finished - sent > MAX_REFUSAL_DURATION_S:
+                problem = f"was refused after {finished - sent:.1f} s"
+            elif not any(name in attempt.message for name in names):
+                problem = f"was refused with {attempt.message!r}, which names none of {names}"
+            else:
+                continue
+            yield Finding("A2", finished, f"without a quorum, a {call.kind} request {problem}")
+            break
 
 
 def _find_write_outages(timeline: Timeline) -> Iterator[Interval]:
@@ -105,9 +163,8 @@ def _check_offered_load(timeline: Timeline) -> Iterator[Finding]:
 
 
 def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
-    """A2: creates start in time, and records, processes and reserved memory agree at the end."""
-    history, end = timeline.history, timeline.run.finished
-    for call in history.calls:
+    """A2: creates start in time."""
+    for call in timeline.history.calls:
         if call.kind == "create" and (evidence := timeline.evidence.get(call.server_id)):
             hosts = {item.node for item in timeline.guest_processes.get(call.server_id, [])}
             answered = evidence.first_reply_at or evidence.stopped_at
@@ -118,6 +175,18 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
                     f"created guest {call.server_id} did not answer in {MAX_CREATE_DURATION_S:g} s"
                 )
                 yield Finding("A2", call.finished + MAX_CREATE_DURATION_S, detail, call.server_id)
+
+
+def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
+    """A2: records, processes and reserved memory agree at the end."""
+    history, end = timeline.history, timeline.run.finished
+    sample = timeline.get_final_schema_sample()
+    if sample and sample.reservation_count and timeline.run.final_state != "paused":
+        detail = f"{sample.reservation_count} guests still reserve memory on a second host"
+        yield Finding("A2", end, detail)
+    if not timeline.run.are_placements_listed:
+        yield Finding(MISSING_EVIDENCE, end, "the guests' records could not be listed")
+        return
     deletes = {call.server_id: call for call in history.calls if call.kind == "delete"}
     placements = {item.id: item for item in history.placements}
     for guest_id in placements.keys() | timeline.guests.keys() | timeline.guest_processes.keys():
@@ -145,12 +214,6 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
         record = f"the record {placement.status} on {placement.host}" if placement else "no record"
         detail = f"{state} guest {guest_id} has {record}, and processes on {hosts_running}"
         yield Finding("A2", end, detail, guest_id)
-    if (
-        history.schema_samples
-        and timeline.run.final_state != "paused"
-        and (count := history.schema_samples[-1].reservation_count)
-    ):
-        yield Finding("A2", end, f"{count} guests still reserve memory on a second host")
 
 
 def summarize_requests(timeline: Timeline) -> ApiFigures:

@@ -7,7 +7,7 @@ import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import GuestEvidence
 from hitless.lab.checker.limits import (
@@ -17,7 +17,13 @@ from hitless.lab.checker.limits import (
     PING_TIMEOUT_S,
     SAMPLING_INTERVAL_S,
 )
-from hitless.lab.checker.timeline import Interval, Timeline, get_lifetime, list_status_periods
+from hitless.lab.checker.timeline import (
+    Interval,
+    Timeline,
+    get_lifetime,
+    list_status_periods,
+    overlaps_any,
+)
 from hitless.lab.report import Coverage
 
 NEW_GUEST_GRACE_S = 0.5  # Fast probes of a new guest start within this time of its first reply.

@@ -5,14 +5,14 @@ import itertools
 import os
 from collections.abc import Iterator
 
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import UNANSWERED, Exchange, ExchangeKind, GuestEvidence
 from hitless.lab.checker.limits import (
     MAX_CONNECTION_STALL_S,
     PING_TIMEOUT_S,
 )
-from hitless.lab.checker.timeline import Timeline, get_lifetime
+from hitless.lab.checker.timeline import Timeline, get_lifetime, overlaps_any
 from hitless.lab.report import Pings
 
 MIN_RESIDENT_RATIO = 0.9

@@ -123,6 +123,7 @@ class Attempt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     status: int  # 0 without a response.
     code: str = ""  # The API's error code, or "timeout", "reset" or "not_connected".
     retry_after: bool = False
+    message: str = ""  # Of the API's error.
 
     @property
     def refused(self) -> bool:
@@ -230,6 +231,19 @@ class SchemaSample(msgspec.Struct):
     oldest_member_release: int = 0
 
 
+# A standby is "current" while it keeps up with the primary, and otherwise "behind".
+DatabaseState = Literal["primary", "current", "behind", "replaying", "cloning"]
+
+
+class DatabasePeriod(msgspec.Struct):
+    """A state of one PostgreSQL server, seen in consecutive polls."""
+
+    node: str
+    state: DatabaseState
+    start: float
+    end: float
+
+
 class RowComparison(msgspec.Struct, frozen=True):
     """The old and the new columns of a range of rows."""
 
@@ -289,6 +303,7 @@ class Run(msgspec.Struct):
     final_state: str
     fault_outcomes: list[FaultOutcome] = []
     load_stopped: float = math.inf  # The final evidence is collected from then until `finished`.
+    are_placements_listed: bool = True  # False if the API gave no final list of guests.
 
 
 class History(msgspec.Struct):
@@ -311,6 +326,7 @@ class History(msgspec.Struct):
     watcher_delays_s: list[float] = []  # How late the process watcher ran, at the most.
     power_events: list[PowerEvent] = []
     schema_samples: list[SchemaSample] = []
+    database_periods: list[DatabasePeriod] = []
     row_comparisons: list[RowComparison] = []
     archive_checksums: list[ArchiveChecksum] = []
     messages: list[CapturedMessage] = []

@@ -54,16 +54,23 @@ def check_linearizability(timeline: Timeline, faults: FaultModel) -> Iterator[Fi
     history = timeline.history
     records = _collect_records(history)
     known_ids = {state.id for state in history.initial_states} | timeline.guests.keys()
-    creates_unresolved = any(
-        call.kind == "create" and not call.succeeded and _get_effect_start(call) < math.inf
+    # The load never updates a server that it does not know, so its unique label names its create.
+    unresolved_labels = {
+        call.label
         for call in history.calls
-    )
+        if call.kind == "create" and not call.succeeded and _get_effect_start(call) < math.inf
+    }
     for server_id, record in records.items():
         if server_id in known_ids:
             findings = (*_check_order(record), *_check_values(record))
             for promise, time, detail in findings[:3]:
                 yield Finding(promise, time, f"server {server_id}: {detail}")
-        elif not creates_unresolved and record.first_seen:
+        elif (
+            record.first_seen
+            and (label := next(iter(record.first_seen)).label) in unresolved_labels
+        ):
+            unresolved_labels.remove(label)
+        elif record.first_seen:
             detail = f"server {server_id} exists, but no acknowledged create made it"
             yield Finding("A2", min(record.first_seen.values()), detail)
     yield from _check_replays(history)

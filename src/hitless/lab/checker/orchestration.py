@@ -4,10 +4,18 @@ import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import Finding
-from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S
-from hitless.lab.checker.timeline import Interval, Succession, Timeline, get_fault_end
+from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S, MAX_WRITE_OUTAGE_S
+from hitless.lab.checker.timeline import (
+    RESTART_TIMEOUT_S,
+    Interval,
+    PausePeriod,
+    Succession,
+    Timeline,
+    get_fault_end,
+    overlaps_any,
+)
 
 _COMPONENTS = {
     "control": ("api", "scheduler", "conductor"),
@@ -20,23 +28,55 @@ def _get_operation_index(timeline: Timeline, time: float) -> int:
     return bisect.bisect([item.start for item in timeline.operations], time) - 1
 
 
-def _has_failed(timeline: Timeline, node: str, time: float) -> bool:
-    """Whether a step of `node` had failed by `time`, so that it is restored or tried again."""
-    return any(item.failed and item.start <= time for item in timeline.maintenances.get(node, []))
+def _count_failures(timeline: Timeline, node: str, time: float) -> int:
+    """Return the failed attempts on `node` in the operation at `time`. Each permits one more."""
+    index = _get_operation_index(timeline, time)
+    return sum(
+        item.start <= time and _get_operation_index(timeline, failed) == index
+        for item in timeline.maintenances.get(node, [])
+        for failed in item.failure_times
+    )
 
 
-def _list_disk_reverts(timeline: Timeline) -> list[Succession]:
-    """Return the changes of release that an old or empty disk caused, at the node's next start."""
+def _is_being_restored(timeline: Timeline, node: str, time: float) -> bool:
+    """Whether `time` is in a maintenance of `node` that failed, or in the one that follows it."""
+    maintenances = timeline.maintenances.get(node, [])
+    return any(
+        overlaps_any(
+            (item.interval.widen(timeline.tolerance_s) for item in maintenances[index : index + 2]),
+            time,
+            time,
+        )
+        for index, failed in enumerate(maintenances)
+        if failed.failure_times
+    )
+
+
+def _is_injected(timeline: Timeline, switch: Succession) -> bool:
+    return any(
+        fault.action == "restart_with_release"
+        and switch.successor.node in fault.nodes
+        and fault.started <= switch.time <= get_fault_end(fault) + RESTART_TIMEOUT_S
+        for fault in timeline.history.faults
+    )
+
+
+def _list_reverts(timeline: Timeline) -> list[Succession]:
+    """Return the changes of release that the lab caused, by a switch or by an old or empty disk."""
     faults = [fault for fault in timeline.history.faults if fault.disk != "intact"]
-    return [
-        item
-        for item in timeline.list_service_successions()
-        if item.successor.release < item.predecessor.release
-        and any(
+
+    def is_from_disk(item: Succession) -> bool:
+        return item.successor.release < item.predecessor.release and any(
             item.successor.node in fault.nodes
             and item.predecessor.started < fault.started < item.successor.started
             for fault in faults
         )
+
+    return [
+        item
+        for item in timeline.list_service_successions()
+        if item.successor.release != item.predecessor.release
+        and (is_from_disk(item) or _is_injected(timeline, item))
     ]
 
 
@@ -55,24 +95,17 @@ def _count_earlier_reverts(
 
 def _list_switches(timeline: Timeline) -> list[Succession]:
     """Return the changes of release that the lab did not inject itself."""
-    reverts = _list_disk_reverts(timeline)
+    reverts = _list_reverts(timeline)
     return [
         item
         for item in timeline.list_service_successions()
-        if item.predecessor.release != item.successor.release
-        and item not in reverts
-        and not any(
-            fault.action == "restart_with_release"
-            and item.successor.node in fault.nodes
-            and fault.started <= item.time
-            for fault in timeline.history.faults
-        )
+        if item.predecessor.release != item.successor.release and item not in reverts
     ]
 
 
 def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """O1: no effect occurs twice."""
-    counts, reverts = Counter[tuple[int, str, str]](), _list_disk_reverts(timeline)
+    counts, reverts = Counter[tuple[int, str, str]](), _list_reverts(timeline)
     for item in _list_switches(timeline):
         node, component, release = (
             item.successor.node,
@@ -81,15 +114,15 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         )
         key = (_get_operation_index(timeline, item.time), node, f"{component} to release {release}")
         counts[key] += 1
-        is_excess = counts[key] == 2 + _count_earlier_reverts(timeline, reverts, item)
-        if is_excess and not _has_failed(timeline, node, item.time):
+        permitted_count = 1 + _count_earlier_reverts(timeline, reverts, item)
+        if counts[key] > permitted_count + _count_failures(timeline, node, item.time):
             yield Finding("O1", item.time, f"{node} switched {key[2]} twice")
     for item in timeline.list_service_successions():
         old, exited = item.predecessor, item.overlap.end
         offs = timeline.power_offs.get(old.node, [])
         if old.release == item.successor.release and not (
-            timeline.find_process_fault(old, exited)
-            or _has_failed(timeline, old.node, exited)
+            timeline.find_process_fault(old.node, old.component, exited)
+            or _is_being_restored(timeline, old.node, exited)
             or any(old.started < time < item.successor.started for time in offs)
         ):
             detail = (
@@ -112,21 +145,33 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         total_key = (_get_operation_index(timeline, started), event.node, "reboot")
         counts[key] += 1
         counts[total_key] += key[0] == total_key[0]
-        if max(counts[key], counts[total_key]) == 2 and not _has_failed(
-            timeline, event.node, event.time
-        ):
+        failure_count = _count_failures(timeline, event.node, event.time)
+        if max(counts[key], counts[total_key]) > 1 + failure_count:
             yield Finding("O1", event.time, f"{event.node} rebooted twice")
         if not overlaps_any([item.interval for item in maintenances], event.time, event.time):
             yield Finding("O2", event.time, f"{event.node} rebooted outside maintenance")
-    if timeline.run.final_state != "paused" and timeline.history.schema_samples:
-        for node in timeline.history.schema_samples[-1].cordoned_guests:
-            if not any(fault.action == "drain_host" for fault in timeline.history.faults):
-                yield Finding("O1", timeline.run.finished, f"{node} stays in maintenance")
+    yield from _check_final_cordons(timeline)
+
+
+def _check_final_cordons(timeline: Timeline) -> Iterator[Finding]:
+    if timeline.run.final_state != "paused" and (sample := timeline.get_final_schema_sample()):
+        drained_nodes = {
+            node
+            for fault in timeline.history.faults
+            if fault.action == "drain_host" and fault.ended is None
+            for node in fault.nodes
+        }
+        for node in sample.cordoned_guests.keys() - drained_nodes:
+            yield Finding("O1", timeline.run.finished, f"{node} stays in maintenance")
 
 
 def list_takeovers(timeline: Timeline, faults: FaultModel) -> list[Interval]:
     """Return, for each loss of the leader while the database was up, the time without one."""
-    takeovers, history = [], timeline.history
+    takeovers, history, database = [], timeline.history, faults.database
+    outages = [
+        Interval(item.start, item.end + MAX_WRITE_OUTAGE_S) for item in database.primary_losses
+    ]
+    outages += database.suspensions
     losses = [
         fault
         for fault in history.faults
@@ -143,7 +188,7 @@ def list_takeovers(timeline: Timeline, faults: FaultModel) -> list[Interval]:
             other is not fault and other.started < end and get_fault_end(other) + 1 > fault.started
             for other in losses
         )
-        if not is_overlapped and not overlaps_any(faults.api_windows, fault.started, end):
+        if not is_overlapped and not overlaps_any(outages, fault.started, end):
             takeovers.append(Interval(fault.started, end))
     return takeovers
 
@@ -178,7 +223,7 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if (time := _find_excess(intervals, limit)) is not None:
             yield Finding("O2", time, f"over {limit} {name} were in maintenance")
     control_times: dict[tuple[int, bool], list[float]] = defaultdict(list)
-    other_switches, reverts = [], _list_disk_reverts(timeline)
+    other_switches, reverts = [], _list_reverts(timeline)
     for switch in _list_switches(timeline):
         old, new = switch.predecessor, switch.successor
         intervals = [
@@ -190,8 +235,8 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             yield Finding("O2", switch.time, f"{detail} outside maintenance")
         key = (_get_operation_index(timeline, switch.time), new.release > old.release)
         if (
-            _has_failed(timeline, new.node, switch.time)
-            or timeline.find_process_fault(old, switch.time)
+            _is_being_restored(timeline, new.node, switch.time)
+            or timeline.find_process_fault(old.node, old.component, switch.time)
             or _count_earlier_reverts(timeline, reverts, switch)
         ):
             continue
@@ -226,27 +271,33 @@ def check_pauses(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             if pause.start < maintenance.start < pause.end:
                 detail = f"{maintenance.node} entered maintenance during a pause"
                 yield Finding("O4", maintenance.start, detail)
-        yield from _check_reaction(timeline, pause.blockers, pause.end)
+        yield from _check_reaction(timeline, faults, pause)
 
 
 def _check_reaction(
-    timeline: Timeline, blockers: dict[tuple[str, str], float], resumed: float
+    timeline: Timeline, faults: FaultModel, pause: PausePeriod
 ) -> Iterator[Finding]:
     """An unreachable member is reported in time, and the pause ends after its return."""
-    for (reason, subject), reported in blockers.items():
+    database, resumed = faults.database, pause.end
+    nodes = {subject.partition("/")[0] for _, subject in pause.blockers}.union(database.nodes)
+    # The lab's operator resumes only after all faults have ended.
+    ends = [
+        get_fault_end(fault)
+        for fault in timeline.history.faults
+        if fault.started < resumed and (pause.needs_resume or nodes.intersection(fault.nodes))
+    ]
+    for (reason, subject), reported in pause.blockers.items():
         node = subject.partition("/")[0]
         causes = [f for f in timeline.history.faults if node in f.nodes and f.started <= reported]
         if reason != "member_unreachable" or not causes:
             continue
         operation = timeline.operations[_get_operation_index(timeline, reported)]
-        delay_s = reported - max(causes[-1].started, operation.start)
-        if delay_s > MAX_PAUSE_REACTION_S and len(blockers) == 1:
-            yield Finding("O4", reported, f"{subject} was reported after {delay_s:.0f} s")
-        ends = [
-            get_fault_end(fault) for fault in timeline.history.faults if fault.started < resumed
-        ]
-        only_reason = all(other == reason for other, _ in blockers)
-        if only_reason and resumed - max(ends) > MAX_PAUSE_REACTION_S:
+        start = max(causes[-1].started, operation.start)
+        is_first = reported == pause.start  # A later blocker adds to a pause that is reported.
+        if is_first and reported > database.postpone_deadline(start, MAX_PAUSE_REACTION_S):
+            yield Finding("O4", reported, f"{subject} was reported after {reported - start:.0f} s")
+        only_reason = all(other == reason for other, _ in pause.blockers)
+        if only_reason and resumed > database.postpone_deadline(max(ends), MAX_PAUSE_REACTION_S):
             detail = f"the pause went on for {resumed - max(ends):.0f} s after {subject} returned"
             yield Finding("O4", resumed, detail)
 
@@ -281,8 +332,8 @@ def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             late = chain[0].started > operation.end
             if (
                 serving[-1].release != operation.release
-                and not (late or node in timeline.removed_nodes)
-            ) and not timeline.find_process_fault(serving[-1], operation.end):
+                and not (late or timeline.get_removal_time(node, component) <= operation.end)
+            ) and not timeline.find_process_fault(node, component, operation.end):
                 detail = f"{node}/{component} ran release {serving[-1].release}"
                 yield Finding(promise, operation.end, f"{detail} after the {operation.direction}")
     if run.final_state in ("finalized", "rolled_back") and timeline.operations:
@@ -293,16 +344,20 @@ def _check_final_processes(timeline: Timeline) -> Iterator[Finding]:
     run, release = timeline.run, timeline.operations[-1].release
     promise = "S1" if run.final_state == "finalized" else "O3"
     running = [p for p in timeline.history.processes if p.release and p.exited is None]
-    running = [item for item in running if item.node not in timeline.removed_nodes]
+
+    def is_removed(node: str, component: str) -> bool:
+        return timeline.get_removal_time(node, component) <= run.finished
+
+    running = [item for item in running if not is_removed(item.node, item.component)]
     for item in running:
         if item.release != release:
             detail = f"{item.node}/{item.component} of release {item.release} remains"
             yield Finding(promise, run.finished, detail)
     present = {(item.node, item.component) for item in running}
-    hit = {
-        n for f in timeline.history.faults for n in f.nodes if get_fault_end(f) > run.finished - 10
-    }
     for node, role in run.roles.items():
         for component in _COMPONENTS.get(role, ()):
-            if (node, component) not in present and node not in hit | timeline.removed_nodes:
+            if (node, component) not in present and not (
+                is_removed(node, component)
+                or timeline.find_process_fault(node, component, run.finished)
+            ):
                 yield Finding(promise, run.finished, f"{node}/{component} does not run")

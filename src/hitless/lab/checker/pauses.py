@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 from hitless.lab.checker.coverage import MAX_DISK_READ_INTERVAL_S, NEW_GUEST_GRACE_S, ProbeCoverage
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless.lab.checker.history import UNANSWERED, ExchangeKind, GuestEvidence
 from hitless.lab.checker.limits import (
@@ -22,6 +22,7 @@ from hitless.lab.checker.timeline import (
     Timeline,
     get_lifetime,
     list_status_periods,
+    overlaps_any,
 )
 
 STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.

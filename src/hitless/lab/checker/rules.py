@@ -3,11 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from hitless.lab.checker.faults import FaultModel, overlaps_any
+from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import Finding
 from hitless.lab.checker.history import format_rule, format_translation
 from hitless.lab.checker.limits import MAX_RULE_DELAY_S
-from hitless.lab.checker.timeline import Timeline, get_lifetime
+from hitless.lab.checker.timeline import Timeline, get_lifetime, overlaps_any
 from hitless.lab.guest.protocol import RAW_ECHO_PORT
 
 _RAW_ECHO_RULE = format_rule("udp", RAW_ECHO_PORT, RAW_ECHO_PORT)

@@ -4,17 +4,21 @@ import dataclasses
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import Fault, History, Process, Run, StatusSample
-from hitless.lab.checker.limits import PROCESS_TIME_TOLERANCE_S
+from hitless.lab.checker.history import Fault, History, Process, Run, SchemaSample, StatusSample
+from hitless.lab.checker.limits import MAX_HANDOFF_PAUSE_S, PROCESS_TIME_TOLERANCE_S
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Direction
 
 RESTART_TIMEOUT_S = 10  # From a fault's end until the node agent has replaced what it killed.
+STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss")
+ORDERLY_ACTIONS = ("reboot", "restart_with_release")  # On a host, guests must not notice these.
+PARTITIONS = ("partition_control_network", "partition_network")
+_PROCESS_ENDING_ACTIONS = (*STOPPING_ACTIONS, *ORDERLY_ACTIONS, "fill_disk")
 
 
 class Interval(NamedTuple):
@@ -31,12 +35,32 @@ class Interval(NamedTuple):
         return Interval(self.start - margin_s, self.end + margin_s)
 
 
+def overlaps_any(windows: Iterable[Interval], start: float, end: float) -> bool:
+    return any(window.overlaps(start, end) for window in windows)
+
+
+def merge_intervals(intervals: Iterable[Interval]) -> list[Interval]:
+    merged: list[Interval] = []
+    for item in sorted(intervals):
+        if merged and item.start <= merged[-1].end:
+            merged[-1] = Interval(merged[-1].start, max(merged[-1].end, item.end))
+        else:
+            merged.append(item)
+    return merged
+
+
 def get_lifetime(process: Process) -> Interval:
     return Interval(process.started, math.inf if process.exited is None else process.exited)
 
 
 def get_fault_end(fault: Fault) -> float:
     return math.inf if fault.ended is None else fault.ended
+
+
+def get_fault_window(fault: Fault, recovery_s: float, max_duration_s: float = math.inf) -> Interval:
+    """Starts early enough for a probe that was in flight when the fault hit."""
+    end = min(get_fault_end(fault), fault.started + max_duration_s)
+    return Interval(fault.started - MAX_HANDOFF_PAUSE_S, end + recovery_s)
 
 
 def list_status_periods(
@@ -53,7 +77,12 @@ class Maintenance:
     start: float
     end: float
     switches: list[Interval] = dataclasses.field(default_factory=list)  # The calls to the node.
-    failed: bool = False
+    failure_times: list[float] = dataclasses.field(default_factory=list)  # One for each attempt.
+    last_action_started: float = 0
+
+    def add_failure(self, time: float) -> None:
+        if not self.failure_times or self.failure_times[-1] < self.last_action_started:
+            self.failure_times.append(time)
 
     @property
     def interval(self) -> Interval:
@@ -65,6 +94,7 @@ class PausePeriod:
     start: float
     end: float
     blockers: dict[tuple[str, str], float]  # When each reason and subject was first reported.
+    needs_resume: bool = False
 
 
 @dataclasses.dataclass
@@ -103,7 +133,7 @@ class Timeline:
         self.pauses: list[PausePeriod] = []
         self.operations: list[OperationPeriod] = []
         self.soak_s = 0.0
-        self.removed_nodes: set[str] = set()
+        self._removals: dict[str, float] = {}  # When each "NODE" or "NODE/COMPONENT" was removed.
         self.migrating_guest_ids: set[str] = set()  # At the end of the run.
         self._read_journal()
         periods: list[PausePeriod | OperationPeriod] = [*self.pauses, *self.operations]
@@ -139,6 +169,15 @@ class Timeline:
     def format_time(self, time: float) -> str:
         return f"{time - self.run.started:.2f} s"
 
+    def get_removal_time(self, node: str, component: str) -> float:
+        """Return when an operator removed that member or its node, or infinity."""
+        return min(self._removals.get(name, math.inf) for name in (node, f"{node}/{component}"))
+
+    def get_final_schema_sample(self) -> SchemaSample | None:
+        """Return None if the database did not answer after the load had stopped."""
+        samples, end = self.history.schema_samples, min(self.run.load_stopped, self.run.finished)
+        return samples[-1] if samples and samples[-1].last_seen >= end else None
+
     def list_service_successions(self) -> Iterator[Succession]:
         for chain in self.service_chains.values():
             yield from map(Succession, chain, chain[1:])
@@ -156,14 +195,15 @@ class Timeline:
             if earlier.node != later.node and get_lifetime(earlier).contains(later.started)
         ]
 
-    def find_process_fault(self, process: Process, time: float) -> Fault | None:
-        """Return a fault that explains why `process` was replaced at `time`."""
+    def find_process_fault(self, node: str, component: str, time: float) -> Fault | None:
+        """Return a fault that explains why that service was replaced or absent at `time`."""
         for fault in self.history.faults:
-            component = "hypervisor" if fault.component == "successor" else fault.component
-            component = "" if fault.action == "restart_with_release" else component
+            target = "hypervisor" if fault.component == "successor" else fault.component
+            target = "" if fault.action == "restart_with_release" else target
             if (
-                process.node in fault.nodes
-                and component in ("", "node_agent", process.component)
+                node in fault.nodes
+                and fault.action in _PROCESS_ENDING_ACTIONS
+                and target in ("", "node_agent", component)
                 and fault.started <= time <= get_fault_end(fault) + RESTART_TIMEOUT_S
             ):
                 return fault
@@ -179,7 +219,7 @@ class Timeline:
                 for item in processes
                 if get_lifetime(item).end > exited and item.started >= powered_off
             ]
-            fault = self.find_process_fault(chain[-1], exited)
+            fault = self.find_process_fault(chain[-1].node, chain[-1].component, exited)
             maintenances = self.maintenances.get(chain[-1].node, [])
             if fault or not any(
                 item.interval.widen(self.tolerance_s).contains(exited) for item in maintenances
@@ -218,7 +258,7 @@ class Timeline:
                 case records.ManualCommand(
                     command="host remove" | "member remove", subject=subject
                 ):
-                    self.removed_nodes.add(subject.partition("/")[0])
+                    self._removals.setdefault(subject, entry.time)
             self._read_node_record(entry)
             self._read_state_record(entry)
 
@@ -227,14 +267,17 @@ class Timeline:
             return
         current, switches = maintenances[-1], maintenances[-1].switches
         match entry.record:
-            case records.ActionStarted(action="switch" | "restore"):
-                switches.append(Interval(entry.time, current.end))
+            case records.ActionStarted(action=action):
+                current.last_action_started = entry.time
+                if action in ("switch", "restore"):
+                    switches.append(Interval(entry.time, current.end))
             case records.ActionFinished(action=action, state=state):
-                current.failed |= state != "succeeded"
+                if state != "succeeded":
+                    current.add_failure(entry.time)
                 if action in ("switch", "restore") and switches:
                     switches[-1] = Interval(switches[-1].start, entry.time)
             case records.NodeFailed():
-                current.failed = True
+                current.add_failure(entry.time)
             case records.MaintenanceEnded():
                 current.end = entry.time
                 switches[:] = [Interval(start, min(end, entry.time)) for start, end in switches]
@@ -245,6 +288,7 @@ class Timeline:
         if isinstance(record, records.Paused):
             if pause is None:
                 self.pauses.append(pause := PausePeriod(entry.time, end, {}))
+            pause.needs_resume |= record.needs_resume
             for blocker in record.blockers:
                 pause.blockers.setdefault((blocker.reason, blocker.subject), entry.time)
         elif pause and isinstance(record, records.Resumed | records.OperationStarted):

@@ -29,7 +29,9 @@ CHECKS = (
     guests.check_connections,
     rules.check_rules,
     api.check_requests,
+    api.check_refusals,
     api.check_accepted_work,
+    api.check_final_records,
     linearizability.check_linearizability,
     versions.check_messages,
     versions.check_rows,
@@ -101,6 +103,7 @@ def build_report(history: History) -> Report:
         probe_counts=_count_probes(timeline),
         extra={
             "watcher_delay_ms": round(delay_s * 1000, 1),
+            "database_recovery_s": round(faults.database.get_recovery_s(), 2),
             "longest_takeover_s": round(
                 max((end - start for start, end in takeovers), default=0), 2
             ),

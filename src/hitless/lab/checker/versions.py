@@ -7,8 +7,27 @@ from collections.abc import Iterator
 
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless.lab.checker.history import Process
 from hitless.lab.checker.limits import COLUMNS, FEATURES
-from hitless.lab.checker.timeline import Succession, Timeline
+from hitless.lab.checker.timeline import RESTART_TIMEOUT_S, Succession, Timeline, get_fault_window
+
+
+def _is_injected_below_cap(timeline: Timeline, process: Process) -> bool:
+    """Whether a fault started `process` too late to register. The schema samples confirm that."""
+    registered_by = process.started + RESTART_TIMEOUT_S
+    return any(
+        (fault.action in ("restart_with_release", "add_host") or fault.disk != "intact")
+        and process.node in fault.nodes
+        and get_fault_window(fault, RESTART_TIMEOUT_S)
+        .widen(timeline.tolerance_s)
+        .contains(process.started)
+        for fault in timeline.history.faults
+    ) and any(
+        sample.cap > process.release
+        and sample.first_seen <= registered_by
+        and sample.last_seen >= process.started
+        for sample in timeline.history.schema_samples
+    )
 
 
 class ServingIndex:
@@ -20,21 +39,18 @@ class ServingIndex:
     def __init__(self, timeline: Timeline, releases: range, role: str | None = None) -> None:
         entries = []
         for (node, component), chain in timeline.service_chains.items():
-            if node in timeline.removed_nodes or role not in (None, timeline.run.roles.get(node)):
+            if role not in (None, timeline.run.roles.get(node)):
                 continue
             changes = [item.time for item in map(Succession, chain, chain[1:])]
-            for process, start, end in zip(
-                chain, [chain[0].started, *changes], [*changes, math.inf], strict=True
+            removed, refused = timeline.get_removal_time(node, component), False
+            for index, (process, start, end) in enumerate(
+                zip(chain, [chain[0].started, *changes], [*changes, math.inf], strict=True)
             ):
-                # An old process that the lab started may have been refused registration.
-                injected = any(
-                    node in fault.nodes and fault.started <= process.started + timeline.tolerance_s
-                    for fault in timeline.history.faults
-                    if fault.action in ("restart_with_release", "add_host")
-                )
-                if process.release in releases and not injected:
+                is_restart = index > 0 and process.release == chain[index - 1].release
+                refused = (refused and is_restart) or _is_injected_below_cap(timeline, process)
+                if process.release in releases and not refused:
                     name = f"{node}/{component} of release {process.release}"
-                    entries.append((start, end - timeline.tolerance_s, name))
+                    entries.append((start, min(end, removed) - timeline.tolerance_s, name))
         entries.sort()
         self._starts = [start for start, _, _ in entries]
         self._longest = list(itertools.accumulate(((end, name) for _, end, name in entries), max))
@@ -89,7 +105,7 @@ def check_rows(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     final = history.schema_samples[-1]
     obsolete = {name for item in range(1, final.contracted) for name in COLUMNS[item]}
     remaining = sorted((obsolete - COLUMNS[final.contracted]) & set(final.columns))
-    if remaining and timeline.run.final_state == "finalized":
+    if remaining and timeline.run.final_state == "finalized" and timeline.get_final_schema_sample():
         yield Finding("V2", end, f"the columns {remaining} still exist after contract")
     for checksum in history.archive_checksums[1:]:
         first = history.archive_checksums[0]

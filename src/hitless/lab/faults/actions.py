@@ -304,8 +304,10 @@ class FaultInjector:
 
     async def _inject_hold_read_transaction(self, fault: Fault, event: LabEvent) -> Injection:
         self._record_start(fault)
+        primary = await self._targets.database_roles.find_primary()
         stack = contextlib.AsyncExitStack()
-        await stack.enter_async_context(node_faults.hold_table_lock(self._description.database))
+        lock = node_faults.hold_table_lock(self._description.database, primary)
+        await stack.enter_async_context(lock)
         return self._finish_later(fault, stack.aclose)
 
     async def _inject_create_guests(self, fault: Fault, event: LabEvent) -> Injection:

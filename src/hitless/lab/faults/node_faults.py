@@ -5,16 +5,12 @@ import contextlib
 import os
 import signal
 import socket
-import ssl
 import uuid
 from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 
-import asyncpg
-
-from hitless.compat.member import retry_until_answered
-from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
+from hitless.lab.clients import connect_to_database_server
 from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabError, LabNode
 from hitless.lab.faults.targets import ProcessHandles, Victim
 from hitless.lab.launcher.bundles import get_bundle_path
@@ -116,22 +112,9 @@ async def switch_release(
 
 
 @contextlib.asynccontextmanager
-async def hold_table_lock(config: DatabaseConfig) -> AsyncIterator[None]:
+async def hold_table_lock(config: DatabaseConfig, primary: LabNode) -> AsyncIterator[None]:
     """Keep a read transaction open on the table that every release changes, as a backup would."""
-    database = Database(config)
-    try:
-        sql = "SELECT host(inet_server_addr()), inet_server_port()"
-        (row,) = await retry_until_answered(lambda: database.fetch(sql))
-    finally:
-        await database.close()
-    connection = await asyncpg.connect(
-        host=row[0],
-        port=row[1],
-        user=config.user,
-        password=Path(config.password_file).read_text().strip(),
-        database=config.name,
-        ssl=ssl.create_default_context(cafile=config.authority),
-    )
+    connection = await connect_to_database_server(config, primary.addresses["management"])
     try:
         await connection.execute("BEGIN; SELECT FROM servers LIMIT 1")
         yield

@@ -1,8 +1,10 @@
 """A tenant's client. It retries as the API's documentation says, and records each attempt."""
 
 import asyncio
+import contextlib
 import random
 import secrets
+import sys
 import time
 from typing import TypeVar
 
@@ -15,7 +17,7 @@ from hitless.lab.load.http import HttpClient, NotConnectedError, Response
 
 T = TypeVar("T")
 DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.
-# Spreads the retries of a long outage, and still leaves time to succeed after a 25 s failover.
+# Spreads the retries of a long outage.
 MAX_RETRY_JITTER_S = 2.0
 # A write with an unknown outcome is repeated through a long outage, until its key resolves it.
 # So is a delete, whose guest would otherwise keep its memory with no probe checking it.
@@ -24,19 +26,18 @@ MAX_RESOLUTION_DURATION_S = 120.0
 
 class _ErrorDetail(msgspec.Struct):
     code: str
+    message: str = ""
 
 
 class _ErrorReply(msgspec.Struct):
     error: _ErrorDetail
 
 
-def _get_error_code(response: Response) -> str:
-    if response.status < 400:
-        return ""
-    try:
-        return msgspec.json.decode(response.body, type=_ErrorReply).error.code
-    except msgspec.DecodeError:
-        return ""
+def _decode_error(response: Response) -> _ErrorDetail:
+    if response.status >= 400:
+        with contextlib.suppress(msgspec.DecodeError):
+            return msgspec.json.decode(response.body, type=_ErrorReply).error
+    return _ErrorDetail("")
 
 
 class RecordingClient:
@@ -102,12 +103,14 @@ class RecordingClient:
             response = await self._http.send_request(
                 method, path, headers, content, self._timeout_s
             )
-            code = _get_error_code(response)
+            error = _decode_error(response)
         except TimeoutError:
-            code = "timeout"
+            error = _ErrorDetail("timeout")
         except NotConnectedError:
-            code = "not_connected"
+            error = _ErrorDetail("not_connected")
         except ConnectionError:
-            code = "reset"
+            error = _ErrorDetail("reset")
         retry_after = response.retry_after_s is not None
-        return Attempt(sent, time.time(), response.status, code, retry_after), response
+        message = sys.intern(error.message)  # An outage repeats a few messages many times.
+        attempt = Attempt(sent, time.time(), response.status, error.code, retry_after, message)
+        return attempt, response

@@ -1,4 +1,4 @@
-"""Passively captures the RPC connections between a sample of nodes and the conductors.
+"""Passively captures the RPC connections between the nodes, or a sample of them, and the conductors.
 
 The descriptor tables say which process holds each end. At the end of the run each message is
 decrypted with the node's key log, and decoded by the code that its receiver was running.
@@ -21,12 +21,13 @@ import msgspec
 
 from hitless.lab.checker.history import CapturedMessage, Process
 from hitless.lab.description import CONDUCTOR_PORT, LabDescription, LabNode
-from hitless.lab.probes.sockets import create_socket, receive_data
+from hitless.lab.probes.sockets import create_socket, get_drop_count, receive_data
 from hitless.lab.probes.tls import Stream, load_secrets
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.peer import Frame, FrameKind
 
+MAX_COMPLETE_HOST_COUNT = 32  # Up to this size, every host and network node is captured.
 SAMPLED_HOST_COUNT = 3
 POLL_INTERVAL_S = 0.05
 MAX_OWNER_LOOKUPS = 5
@@ -71,6 +72,14 @@ def _read_endpoints(pid: int, descriptor: int) -> tuple[Endpoint, Endpoint] | No
         os.close(pidfd)
 
 
+def _select_nodes(description: LabDescription) -> list[LabNode]:
+    hosts, network_nodes = map(description.get_local_nodes, ("host", "network"))
+    if len(description.get_nodes("host")) <= MAX_COMPLETE_HOST_COUNT:
+        return hosts + network_nodes
+    step = max((len(hosts) - 1) // (SAMPLED_HOST_COUNT - 1), 1)
+    return hosts[::step][:SAMPLED_HOST_COUNT] + network_nodes[:1]
+
+
 class MessageCapture:
     def __init__(
         self, description: LabDescription, services_by_node: Mapping[str, Sequence[Process]]
@@ -78,11 +87,7 @@ class MessageCapture:
         """The caller keeps `services_by_node` up to date."""
         self._description = description
         self._services_by_node = services_by_node
-        hosts = description.get_local_nodes("host")
-        step = max((len(hosts) - 1) // (SAMPLED_HOST_COUNT - 1), 1)
-        self._nodes = (
-            hosts[::step][:SAMPLED_HOST_COUNT] + description.get_local_nodes("network")[:1]
-        )
+        self._nodes = _select_nodes(description)
         self._nodes_by_address = {
             socket.inet_aton(node.addresses["management"]): node
             for node in (*self._nodes, *description.get_nodes("control"))
@@ -112,14 +117,19 @@ class MessageCapture:
                 yield msgspec.structs.replace(message, error=error)
 
     async def keep_capturing(self) -> None:
+        """Raises OverflowError if messages go unseen, which makes the run invalid."""
         while self._captured_size < MAX_CAPTURED_BYTES:
             for node in self._nodes:
                 with contextlib.suppress(OSError):  # The node is off, or has no more packets.
                     source = self._get_socket(node)
                     while True:
                         self._add_packet(*receive_data(source, 1 << 18))
+            for name, (_, source) in self._sockets.items():
+                if drop_count := get_drop_count(source):
+                    raise OverflowError(f"the capture of {name} dropped {drop_count} packets")
             self._resolve_owners()
             await asyncio.sleep(POLL_INTERVAL_S)
+        raise OverflowError(f"the capture stopped at its limit of {MAX_CAPTURED_BYTES} bytes")
 
     def _get_socket(self, node: LabNode) -> socket.socket:
         """A node that has rebooted has a new network namespace."""
