@@ -1,4 +1,5 @@
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -75,19 +76,21 @@ async def test_too_few_repetitions_count_as_not_fired():
     assert schedule.list_unfired_required_ids() == ["a"]
 
 
-def test_random_faults_follow_the_seed_and_keep_a_quorum():
+def test_random_faults_follow_the_seed_and_overlap_on_control_nodes():
     scenario = load_scenario(SCENARIO_DIRECTORY / "chaos.toml")
     draws = [list_faults(replace(scenario, seed=seed)) for seed in range(200)]
     assert draws[0] == list_faults(replace(scenario, seed=0)) != draws[1]
+    overlap_sizes = Counter()
     for faults in draws:
-        assert len(faults) == scenario.random_faults.count
-        components = [
-            fault.target.component
-            for fault in faults
-            if fault.action in ("power_loss", "partition_control_network", "fill_disk")
-            or (fault.action, fault.target.component) == ("sigkill", "database")
-        ]
-        assert components.count("database") + components.count("orchestrator") == 1
-        assert sum(fault.target.network_node is not None for fault in faults) == 1
+        overlap = [fault for fault in faults if fault.target.database_role]
+        overlap_sizes[len({fault.target.database_role for fault in overlap})] += 1
+        assert len(faults) == scenario.random_faults.count + len(overlap[1:])
+        for fault in overlap[1:]:
+            assert fault.when.fault == overlap[0].id
+            assert fault.when.delay_s < overlap[0].duration_s
+        control_faults = [fault for fault in faults if fault.target.network_node is None]
+        assert sum(fault.disk != "intact" for fault in control_faults) <= 1
+        assert len(faults) - len(control_faults) == 1
+    assert overlap_sizes.keys() == {0, 2, 3} and min(overlap_sizes.values()) > 40
     with pytest.raises(ScenarioError, match="allow no fault"):
         list_faults(replace(scenario, random_faults=RandomFaults(1, ("add_host",))))

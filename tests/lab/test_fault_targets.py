@@ -2,12 +2,10 @@ import asyncio
 
 from hitless.lab.faults.events import EventTranslator, LabEvent
 from hitless.lab.faults.targets import TargetResolver
-from hitless.lab.launcher.configuration import describe_lab
-from hitless.lab.launcher.credentials import create_credentials
-from hitless.lab.layout import expand_scenario
 from hitless.lab.scenario import load_scenario
+from hitless.lab.scenario_faults import Fault, Target, Trigger
 from hitless.server.messages import LeaderReply
-from tests.support.lab import SCENARIO_DIRECTORY
+from tests.support.lab import SCENARIO_DIRECTORY, describe_scenario
 
 
 class FakeOperator:
@@ -20,10 +18,35 @@ class FakeOperator:
         return reply
 
 
+class FakeDatabase:
+    def __init__(self, primary):
+        self.primary = primary
+
+    async def fetch(self, sql):
+        return [(self.primary.addresses["management"],)]
+
+
+async def test_triggered_fault_keeps_the_database_roles_of_its_trigger(tmp_path):
+    description = describe_scenario(load_scenario(SCENARIO_DIRECTORY / "crash.toml"), tmp_path)
+    database = FakeDatabase(description.get_node("control-1"))
+    resolver = TargetResolver(description, EventTranslator(), None, database)
+
+    async def find_names(fault_id, role, trigger_id=None):
+        trigger = Trigger("fault_started", fault=trigger_id)
+        fault = Fault(fault_id, trigger, "power_loss", Target(database_role=role))
+        return sorted(n.name for n in await resolver.find_nodes(fault, LabEvent(trigger.event)))
+
+    assert await find_names("a", "standbys") == ["control-0", "control-2"]
+    database.primary = description.get_node("control-2")
+    assert await find_names("b", "primary", "a") == ["control-1"]
+    assert await find_names("c", "second_standby", "b") == ["control-2"]
+    assert await find_names("d", "second_standby") == ["control-1"]
+    assert await find_names("e", "clone_source") == []
+
+
 async def test_concurrent_faults_kill_successive_leaders(tmp_path):
     scenario, operator = load_scenario(SCENARIO_DIRECTORY / "crash.toml"), FakeOperator()
-    layout = expand_scenario(scenario)
-    description = describe_lab(scenario, layout, tmp_path, create_credentials(), (), 0)
+    description = describe_scenario(scenario, tmp_path)
     resolver = TargetResolver(description, EventTranslator(), operator, None)
 
     async def kill_leader(fault):

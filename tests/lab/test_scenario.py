@@ -11,7 +11,7 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 EXAMPLE_PATH = SCENARIO_DIRECTORY / "example.toml"
 
 
-@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.stem)
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.rglob("*.toml")), ids=lambda p: p.stem)
 def test_layout_respects_capacity_pools_and_groups(path):
     scenario = load_scenario(path)
     layout = expand_scenario(scenario)
@@ -56,6 +56,8 @@ def test_gib_keys_are_converted():
         (", value = 0.75", "", "needs value"),
         ('action = "sigstop"', 'action = "add_host"', "needs host"),
         ('release = "old" }', "host = 12 }", "target.host=12"),
+        ('action = "sigstop"', 'action = "cut_replication"', "needs a target.database_role"),
+        ('release = "old" }', 'database_role = "standbys" }', "selects several"),
     ],
 )
 def test_invalid_scenario_names_its_cause(original, replacement, message):

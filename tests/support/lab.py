@@ -8,6 +8,10 @@ from pathlib import Path
 
 import tomli_w
 
+from hitless.lab.launcher.configuration import describe_lab
+from hitless.lab.launcher.credentials import create_credentials
+from hitless.lab.layout import expand_scenario
+
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 LAB_COMMAND = (sys.executable, "-m", "hitless", "lab")
 
@@ -17,6 +21,12 @@ def run_lab_command(*arguments, prefix=(), expected_code=0):
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == expected_code, result.stdout + result.stderr
     return result
+
+
+def describe_scenario(scenario, directory):
+    """Return the description of a lab that is not started."""
+    layout = expand_scenario(scenario)
+    return describe_lab(scenario, layout, directory, create_credentials(), (), 0)
 
 
 def write_scenario(directory, name, **tables):

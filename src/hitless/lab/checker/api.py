@@ -62,7 +62,7 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             yield Finding("A1", call.finished, detail)
     yield from _check_first_attempts(timeline, faults)
     for outage in _find_write_outages(timeline):
-        if outage.end > (deadline := database.get_outage_deadline(outage)):
+        if outage.end > (deadline := database.get_outage_deadline(outage.start)):
             detail = f"no write succeeded for {outage.end - outage.start:.1f} s"
             yield Finding("A1", deadline, f"{detail} (limit {deadline - outage.start:.1f} s)")
     yield from _check_offered_load(timeline)

@@ -25,12 +25,8 @@ DATABASE_COMPONENTS = ("", "database", "database_agent")
 CATCH_UP_EVIDENCE_S = 1.0  # For this long, a node must be the primary or a current standby.
 _POLL_TOLERANCE_S = 0.5
 _DISABLING_ACTIONS = (*STOPPING_ACTIONS, "reboot", "fill_disk", "slow_disk")
-_RESTARTING_ACTIONS = (
-    "sigkill",
-    "power_loss",
-    "reboot",
-    "fill_disk",
-)  # PostgreSQL exits on ENOSPC.
+# PostgreSQL exits if it cannot write its WAL.
+_RESTARTING_ACTIONS = ("sigkill", "power_loss", "reboot", "fill_disk")
 
 
 def is_isolating(fault: Fault) -> bool:
@@ -95,12 +91,13 @@ class DatabaseModel:
                 deadline = max(deadline, item.end + limit_s)
         return deadline
 
-    def get_outage_deadline(self, outage: Interval) -> float:
-        """Return when a write had to succeed again."""
-        is_failover = overlaps_any(self.primary_losses, outage.start, outage.end)
-        deadline = outage.start + (MAX_FAILOVER_OUTAGE_S if is_failover else MAX_WRITE_OUTAGE_S)
+    def get_outage_deadline(self, start: float) -> float:
+        """Return when a write had to succeed again, after one failed at `start`."""
+        deadline = start + MAX_WRITE_OUTAGE_S
+        if overlaps_any(self.primary_losses, start, deadline):
+            deadline = start + MAX_FAILOVER_OUTAGE_S
         for item in self.suspensions:
-            if item.overlaps(outage.start, deadline):
+            if item.overlaps(start, deadline):
                 deadline = max(deadline, item.end)
         return deadline
 

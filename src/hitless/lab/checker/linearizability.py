@@ -65,11 +65,8 @@ def check_linearizability(timeline: Timeline, faults: FaultModel) -> Iterator[Fi
             findings = (*_check_order(record), *_check_values(record))
             for promise, time, detail in findings[:3]:
                 yield Finding(promise, time, f"server {server_id}: {detail}")
-        elif (
-            record.first_seen
-            and (label := next(iter(record.first_seen)).label) in unresolved_labels
-        ):
-            unresolved_labels.remove(label)
+        elif labels := unresolved_labels & {state.label for state in record.first_seen}:
+            unresolved_labels -= labels
         elif record.first_seen:
             detail = f"server {server_id} exists, but no acknowledged create made it"
             yield Finding("A2", min(record.first_seen.values()), detail)

@@ -5,12 +5,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hitless.lab.faults.events import DATABASE, ORCHESTRATOR
+from hitless.lab.faults.events import DATABASE, DATABASE_AGENT, ORCHESTRATOR
 from hitless.lab.scenario import Scenario, ScenarioError
-from hitless.lab.scenario_faults import Action, Fault, Target, Trigger
+from hitless.lab.scenario_faults import Action, DatabaseRole, Fault, Target, Trigger
 
 _AGENTS = ("compute_agent", "storage_agent", "network_agent")
 _SERVICES = ("api", "scheduler", "conductor", ORCHESTRATOR, "haproxy")
+_DATABASE_ROLES: tuple[DatabaseRole, ...] = ("primary", "first_standby", "second_standby")
 _Choice = tuple[Action, Target, dict[str, Any]]
 
 
@@ -26,7 +27,7 @@ def _advance_trigger(fault: Fault) -> Fault:
 
 
 def _draw_faults(scenario: Scenario) -> list[Fault]:
-    """At most one fault takes a control node out of the database's quorum, so a majority stays."""
+    """One of the `count` faults hits the database. Often it is a group of overlapping ones."""
     settings, generator = scenario.random_faults, random.Random(f"faults-{scenario.seed}")
     # Each run draws from these groups once, if the fleet has a survivor, and otherwise from all.
     groups = [_list_node_choices] * settings.count
@@ -54,7 +55,37 @@ def _draw_faults(scenario: Scenario) -> list[Fault]:
         name = f"random-{index}-{action}-{target.component or 'node'}"
         # Another fault may have its target powered off.
         options["target_timeout_s"] = 2 * settings.duration_range_s[1]
-        faults.append(Fault(name, trigger, action, target, **options))
+        overlap = (
+            _draw_overlap(scenario, index, trigger) if list_choices is _list_quorum_choices else []
+        )
+        faults += overlap or [Fault(name, trigger, action, target, **options)]
+    return faults
+
+
+def _draw_overlap(scenario: Scenario, index: int, trigger: Trigger) -> list[Fault]:
+    """Return faults on two or three control nodes, or for a third of the seeds none.
+
+    Each starts during the first. At most one node returns with an old or empty disk.
+    """
+    settings, generator = scenario.random_faults, random.Random(f"overlap-{scenario.seed}")
+    faults: list[Fault] = []
+    for role in generator.sample(_DATABASE_ROLES, generator.choice((0, 2, 3))):
+        has_lost_disk = any(fault.disk != "intact" for fault in faults)
+        choices = [
+            (action, target, options)
+            for action, target, options in _list_overlap_choices(generator, role)
+            if action in (settings.actions or (action,))
+            and not (has_lost_disk and "disk" in options)
+        ]
+        if not choices:
+            return []
+        action, target, options = generator.choice(choices)
+        if faults:
+            delay_s = round(generator.uniform(0, 0.8 * (faults[0].duration_s or 0)), 2)
+            trigger = Trigger("fault_started", fault=faults[0].id, delay_s=delay_s)
+        options["duration_s"] = round(generator.uniform(*settings.duration_range_s), 1)
+        options["target_timeout_s"] = 2 * settings.duration_range_s[1]
+        faults.append(Fault(f"random-{index}-{action}-{role}", trigger, action, target, **options))
     return faults
 
 
@@ -122,6 +153,23 @@ def _list_quorum_choices(
         ("fill_disk", node, {}),
         *(("power_loss", node, {"disk": disk}) for disk in ("intact", "old", "empty")),
     ]
+
+
+def _list_overlap_choices(generator: random.Random, role: DatabaseRole) -> list[_Choice]:
+    node = Target(database_role=role)
+    component = generator.choice((DATABASE, DATABASE_AGENT))
+    choices: list[_Choice] = [
+        ("power_loss", node, {}),
+        *(("power_loss", node, {"disk": disk}) for disk in ("old", "empty")),
+        ("sigkill", replace(node, component=component), {}),
+        ("sigstop", replace(node, component=component), {}),
+        ("partition_control_network", node, _draw_direction(generator)),
+        ("fill_disk", node, {}),
+        ("slow_disk", node, {"syncs_per_s": 2.5}),
+    ]
+    if role != "primary":
+        choices += [("cut_replication", node, {}), ("slow_replication", node, {"mib_per_s": 0.01})]
+    return choices
 
 
 def _list_network_node_choices(

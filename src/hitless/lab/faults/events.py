@@ -8,6 +8,7 @@ from hitless.orchestrator.plan import NodePlan, Plan
 
 ORCHESTRATOR = "orchestrator"
 DATABASE = "database"
+DATABASE_AGENT = "database_agent"
 
 
 class LabEvent(msgspec.Struct, frozen=True):

@@ -12,14 +12,19 @@ from hitless.database.client import Database
 from hitless.lab.database_processes import read_program_name
 from hitless.lab.description import LabDescription, LabNode
 from hitless.lab.faults.database_roles import DatabaseRoles
-from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, LabEvent
+from hitless.lab.faults.events import (
+    DATABASE,
+    DATABASE_AGENT,
+    ORCHESTRATOR,
+    EventTranslator,
+    LabEvent,
+)
 from hitless.lab.processes import LabProcess, list_node_processes
 from hitless.lab.scenario_faults import Fault, Target
 from hitless.server.client import OperatorClient
 
 WHOLE_NODE = "node"  # As a component: every process of the node but its guests.
-_DATABASE_AGENT = "database_agent"
-_ALIASES = {"patroni": _DATABASE_AGENT}
+_ALIASES = {"patroni": DATABASE_AGENT}
 _COMPONENT_ROLES = {
     **dict.fromkeys(("compute_agent", "storage_agent", "hypervisor"), ("host",)),
     **dict.fromkeys(("storage", "nbdkit"), ("storage",)),
@@ -161,7 +166,7 @@ class TargetResolver:
         elif component == ORCHESTRATOR and target.control_node is None:
             leader_name = await self._find_leader()
             nodes = [node for node in nodes if node.name == leader_name]
-        elif component in (DATABASE, _DATABASE_AGENT) and target.control_node is None:
+        elif component in (DATABASE, DATABASE_AGENT) and target.control_node is None:
             primary = await self.database_roles.find_primary()
             nodes = [node for node in nodes if node == primary]
         self._generator.shuffle(nodes)

@@ -1,4 +1,4 @@
-"""Passively captures the RPC connections between the nodes, or a sample of them, and the conductors.
+"""Passively captures the RPC connections between the agents and the conductors.
 
 The descriptor tables say which process holds each end. At the end of the run each message is
 decrypted with the node's key log, and decoded by the code that its receiver was running.
@@ -73,7 +73,10 @@ def _read_endpoints(pid: int, descriptor: int) -> tuple[Endpoint, Endpoint] | No
 
 
 def _select_nodes(description: LabDescription) -> list[LabNode]:
-    hosts, network_nodes = map(description.get_local_nodes, ("host", "network"))
+    hosts, network_nodes = (
+        description.get_local_nodes("host"),
+        description.get_local_nodes("network"),
+    )
     if len(description.get_nodes("host")) <= MAX_COMPLETE_HOST_COUNT:
         return hosts + network_nodes
     step = max((len(hosts) - 1) // (SAMPLED_HOST_COUNT - 1), 1)
