@@ -150,6 +150,7 @@ class Fault(Strict, frozen=True):
     guests: GuestBurst | None = None
     network: Network | None = None
     disk: Literal["intact", "old", "empty"] = "intact"  # After power_loss.
+    reset: bool = False  # For cut_replication: both ends notice the cut at once.
     offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
 
     def __post_init__(self) -> None:
@@ -162,6 +163,8 @@ class Fault(Strict, frozen=True):
                 f"fault {self.id}: action={self.action!r} needs a target.database_role "
                 f"in {list(_STANDBY_ROLES)}, not {role!r}"
             )
+        if self.reset and self.action != "cut_replication":
+            raise ValueError(f"fault {self.id}: action={self.action!r} takes no reset")
         if role == "standbys" and self.action in ("sigkill", "sigstop"):
             raise ValueError(
                 f"fault {self.id}: action={self.action!r} hits one node, "

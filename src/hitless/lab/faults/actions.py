@@ -172,7 +172,9 @@ class FaultInjector:
         if fault.action in REPLICATION_ACTIONS:
             primary = self._targets.database_roles.get_primary(fault)
             peer, server = primary.name, (primary.addresses[network], POSTGRES_PORT)
-        cut = LinkCut(uuid.uuid4().hex, network, direction, server, fault.mib_per_s or 0)
+        cut = LinkCut(
+            uuid.uuid4().hex, network, direction, server, fault.mib_per_s or 0, fault.reset
+        )
         self._record_start(fault, nodes, network=network, peer=peer)
         await self._send_request("cut_link", nodes, cut=cut)
         return self._finish_later(

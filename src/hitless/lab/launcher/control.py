@@ -25,6 +25,7 @@ class LinkCut(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     direction: Literal["both", "inbound", "outbound"] = "both"
     server: tuple[str, int] | None = None  # Only those to and from this address and TCP port.
     mib_per_s: float = 0  # Only those above this rate, in each direction.
+    reset: bool = False  # Answer each TCP packet with a reset.
 
 
 class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -203,23 +203,25 @@ class Fabric:
             await self._run_on_switch(node.host.rack, "ip", [line])
 
     async def cut_link(self, node: LabNode, cut: LinkCut) -> None:
-        """Drop packets silently. Those of the clients pass, so that they can observe the node."""
+        """Drop packets. Those of the clients pass, so that they can observe the node."""
         name = get_link_name(node, cut.network)
         clients = ", ".join(
             n.addresses["management"] for n in self._description.get_nodes("client")
         )
         chains = []
-        for direction, hook, peer_address, peer_port in (
-            ("outbound", "prerouting priority 0; iifname", "ip daddr", "tcp dport"),
-            ("inbound", "postrouting priority 0; oifname", "ip saddr", "tcp sport"),
+        for direction, hook, interface, peer_address, peer_port in (
+            ("outbound", "prerouting", "iifname", "ip daddr", "tcp dport"),
+            ("inbound", "postrouting", "oifname", "ip saddr", "tcp sport"),
         ):
-            rule = f'{hook} "{name}" {peer_address} != {{ {clients} }}'
+            # The kernel cannot reject a packet after routing it.
+            hook, verdict = ("forward", "reject with tcp reset") if cut.reset else (hook, "drop")
+            rule = f'{hook} priority 0; {interface} "{name}" {peer_address} != {{ {clients} }}'
             if cut.server:
                 rule += f" {peer_address} {cut.server[0]} {peer_port} {cut.server[1]}"
             if bytes_per_s := round(cut.mib_per_s * 2**20):
                 rule += f" limit rate over {bytes_per_s} bytes/second burst {_MTU} bytes"
             if cut.direction in ("both", direction):
-                chains.append(f"chain {direction} {{ type filter hook {rule} drop; }}")
+                chains.append(f"chain {direction} {{ type filter hook {rule} {verdict}; }}")
         lines = [f"table ip cut-{cut.cut_id}-{name} {{", *chains, "}"]
         await self._run_nft(node, cut.network, lines)
 
