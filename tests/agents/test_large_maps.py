@@ -30,7 +30,7 @@ def load_generation():
     libc.unshare(libc.CLONE_NEWNET)
     nftables = Nftables()
     nftables.commit([f"add table {TABLE}"])
-    generation, ruleset = Generation(nftables, "1", build_base), Ruleset()
+    generation, ruleset = Generation(nftables, 1, build_base), Ruleset()
     name = f"{generation.prefix}aliases"
     ruleset.add_set(name, ADDRESS_MAP_TYPE, map(" : ".join, list_pairs()))
     ruleset.add_chain(generation.prefix + ENTRY_CHAIN, f"ip daddr set ip daddr map @{name}")

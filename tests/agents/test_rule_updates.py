@@ -48,7 +48,7 @@ def count_drops():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     nftables = Nftables()
     nftables.commit([f"add table {TABLE}"])
-    generation = Generation(nftables, "1", build_base)
+    generation = Generation(nftables, 1, build_base)
     generation.update(build_ruleset(generation.prefix, 0))
     generation.activate()
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

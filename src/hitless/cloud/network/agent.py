@@ -203,7 +203,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.context.descriptors.store(_SOCKETS_KEY, b"", copies)
 
     def _create_generation(self) -> Generation:
-        return Generation(self.nftables, self.context.release, self.build_base)
+        return Generation(self.nftables, self.codec.newest_version, self.build_base)
 
     def _is_loading(self) -> bool:
         return self._ruleset_outdated and self.revision >= 0 and not self.failure

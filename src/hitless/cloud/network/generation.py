@@ -50,10 +50,10 @@ def _is_abandoned(prefix: str) -> bool:
 
 class Generation:
     def __init__(
-        self, nftables: Nftables, release: str, build_base: Callable[[str], Ruleset]
+        self, nftables: Nftables, format_version: int, build_base: Callable[[str], Ruleset]
     ) -> None:
         """`build_base` returns the base chains for a generation's prefix."""
-        self.prefix = f"r{release}_{os.urandom(4).hex()}_"
+        self.prefix = f"r{format_version}_{os.urandom(4).hex()}_"
         self.active = False
         self._nftables = nftables
         self._reader = RulesetReader(nftables.netlink)
