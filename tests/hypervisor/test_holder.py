@@ -46,9 +46,11 @@ def kill_together(*pids):
 
 
 async def kill_agent_and_hypervisor(host):
+    states = await host.get_guest_states()
     kill_together(host.process.pid, await host.get_hypervisor_pid())
     host.process.wait()
     await host.start()
+    assert await host.get_guest_states() == states
 
 
 async def test_node_agent_and_hypervisor_are_killed_together(host, specs):

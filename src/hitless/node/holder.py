@@ -8,8 +8,8 @@ Both arguments are listening sockets. A node agent connects to the first:
     node agent  Attach, Detach and Update, as its connections and its stores change
 
 While no node agent is connected, the holder reads the attached connections and accepts new ones on
-the supervision socket, so its copy stays current. It sends no command. A holder outlives upgrades
-of the node agent, so these messages must stay compatible.
+the supervision socket, so its copy stays current. It sends no command. The next node agent may be of
+another version, so the first two messages must stay compatible.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from hitless.protocol import supervision
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.channel import Channel, close_descriptors
 
+INSTALLATION = os.path.realpath(__file__)
 _PATH_CHECK_INTERVAL_S = 0.1
 
 
@@ -50,6 +51,7 @@ class Detach(msgspec.Struct, tag=True):
 class Handover(msgspec.Struct, tag=True):
     """Carries the supervision socket."""
 
+    installation: str  # A node agent of another installation replaces the holder.
     protocol_version: Literal[1] = 1
 
 
@@ -79,7 +81,7 @@ class _Holder:
             for component, store in self._stores.items():
                 for key, entry in store.entries.items():
                     send_update(channel, component, key, entry)
-            channel.send(msgspec.msgpack.encode(Handover()), [self._listener.fileno()])
+            channel.send(msgspec.msgpack.encode(Handover(INSTALLATION)), [self._listener.fileno()])
             await channel.closed
             connection = await self._serve_until_next_agent()
 

@@ -41,6 +41,7 @@ class HolderClient:
         self._mirrored_components: set[str] = set()
         self._attached: dict[Channel, holder.Attach] = {}
         self._channel: Channel | None = None
+        self._is_holder_outdated = False
         self._tasks = TaskSet()
         self._supervision: asyncio.Task[None] | None = None
 
@@ -63,7 +64,8 @@ class HolderClient:
                     self._mirrored_components.add(component)
                     self.get_store(component).update(key, StoredEntry(metadata, descriptors))
                     self.get_store(component).unconfirmed_keys.add(key)
-                case holder.Handover():
+                case holder.Handover(installation):
+                    self._is_holder_outdated = installation != holder.INSTALLATION
                     handover.set_result(descriptors[0])
 
         with contextlib.suppress(FileNotFoundError, ConnectionRefusedError):
@@ -82,6 +84,9 @@ class HolderClient:
 
     def attach(self, component: str, incarnation: str, channel: Channel) -> None:
         """Mirror the store of `component`, and let the holder read what is left in `channel`."""
+        if self._is_holder_outdated:  # The service has a copy, or is about to receive one.
+            self._is_holder_outdated = False
+            self._kill_holder()
         self._mirrored_components.add(component)
         for previous, message in list(self._attached.items()):
             if message.incarnation == incarnation:
