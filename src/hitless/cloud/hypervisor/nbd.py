@@ -1,7 +1,9 @@
 """An NBD client that never fails a request: it reconnects and replays until the server answers.
 
 A request is replayed only after the server has closed the previous connection, so an old write
-cannot land on top of a newer one. The connection opens at the first request.
+cannot land on top of a newer one. The stream never ends inside a request: a server may then send
+its FIN while other writes are still in progress, as nbdkit does. The connection opens at the first
+request.
 """
 
 import asyncio
@@ -11,6 +13,7 @@ import logging
 import os
 import select
 import socket
+import struct
 from collections.abc import Callable
 
 from hitless.cloud import nbd_protocol as wire
@@ -32,7 +35,31 @@ _ESTABLISHED_TIMEOUT_MS = (1 << 31) - 1
 _KEEPALIVE_INTERVAL_S = 10  # A server that rebooted answers a probe with RST.
 _MIN_RETRY_DELAY_S = 0.005
 _MAX_RETRY_DELAY_S = 0.5
+# The kernel accepts whole requests, so a crash of this process truncates none. It is only a limit.
+_SEND_BUFFER_BYTES = 1 << 29
+_STALL_CHECK_INTERVAL_S = 1.0
+_SHORT_RTO_MAX_MS, _DEFAULT_RTO_MAX_MS = 1000, 120_000
+_SO_SNDBUFFORCE, _TCP_RTO_MAX_MS = 32, 44
+_UNACKNOWLEDGED_COUNT = struct.Struct("=24xI")  # In tcp_info.
+_DISCONNECT_REQUEST = wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
 _log = logging.getLogger(__name__)
+
+
+def _raise_send_limits(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SEND_BUFFER_BYTES)
+    connection.setsockopt(socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT, _SEND_BUFFER_BYTES)
+
+
+def _shorten_backoff(connection: socket.socket) -> None:
+    """Make TCP notice the end of an outage within a second, where it would take up to 120 s."""
+    connection.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)  # Retries data that had no route.
+    information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _UNACKNOWLEDGED_COUNT.size)
+    # Only for retransmissions. Despite TCP_USER_TIMEOUT, 15 unanswered window probes end the
+    # connection, which would skip the fence.
+    is_retransmitting = _UNACKNOWLEDGED_COUNT.unpack(information)[0] > 0
+    limit_ms = _SHORT_RTO_MAX_MS if is_retransmitting else _DEFAULT_RTO_MAX_MS
+    with contextlib.suppress(OSError):  # Linux 6.15 added the option.
+        connection.setsockopt(socket.SOL_TCP, _TCP_RTO_MAX_MS, limit_ms)
 
 
 class NbdClient:
@@ -59,6 +86,7 @@ class NbdClient:
         self._events = 0
         self._retry_timer: asyncio.TimerHandle | None = None
         self._retry_delay_s = 0.0
+        self._stall_timer: asyncio.TimerHandle | None = None
         self._idle: asyncio.Event | None = None
 
     def submit(self, cookie: int, command: int, offset: int, length: int, data: bytes) -> None:
@@ -72,13 +100,13 @@ class NbdClient:
         if self._phase is ConnectionPhase.READY:
             self._unsent += request
             self._flush()
-        else:
-            self.resume()
+        self.resume()
 
     def resume(self) -> None:
         """Connect if requests are waiting for it."""
         if self._requests and self.connection is None and self._retry_timer is None:
             self._connect()
+        self._schedule_stall_check()
 
     def abandon_requests(self) -> list[int]:
         """Return the cookies of the unanswered requests, which are never sent again."""
@@ -99,19 +127,22 @@ class NbdClient:
         """Close an idle connection."""
         if self.connection is not None and self._phase is ConnectionPhase.READY:
             with contextlib.suppress(OSError):
-                self.connection.send(
-                    wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
-                )
+                self.connection.send(_DISCONNECT_REQUEST)
         self._end_connection()
 
     def fence(self) -> None:
         """Half-close the connection; the next one opens after the server has closed its end."""
-        if self.connection is not None:
-            self._phase = ConnectionPhase.FENCING
-            self._unsent.clear()
-            with contextlib.suppress(OSError):  # After a reset the next read reports EOF.
-                self.connection.shutdown(socket.SHUT_WR)
-            self._watch(select.EPOLLIN)
+        if self.connection is None:
+            return
+        self._phase = ConnectionPhase.FENCING
+        self._schedule_stall_check()
+        if self._unsent:  # `_flush` calls this again. An older successor only sends these bytes.
+            self._unsent += _DISCONNECT_REQUEST
+            self._flush()
+            return
+        with contextlib.suppress(OSError):  # After a reset the next read reports EOF.
+            self.connection.shutdown(socket.SHUT_WR)
+        self._watch(select.EPOLLIN)
 
     def export_state(self) -> VolumeState:
         requests, unsent = tuple(self._requests.values()), bytes(self._unsent)
@@ -127,6 +158,7 @@ class NbdClient:
 
     def adopt_connection(self, descriptor: int) -> None:
         self.connection = socket.socket(socket.AF_INET, _SOCKET_TYPE, 0, descriptor)
+        _raise_send_limits(self.connection)
         self._watch(select.EPOLLIN | (select.EPOLLOUT if self._unsent else 0))
 
     def store_connection(self) -> None:
@@ -136,9 +168,9 @@ class NbdClient:
 
     def close(self) -> None:
         """Close this process's descriptor, with no effect on the connection's other holders."""
-        if self._retry_timer is not None:
-            self._retry_timer.cancel()
-            self._retry_timer = None
+        for timer in filter(None, (self._retry_timer, self._stall_timer)):
+            timer.cancel()
+        self._retry_timer = self._stall_timer = None
         if self.connection is not None:
             self._poller.unregister(self.connection.fileno())
             self.connection.close()
@@ -153,6 +185,7 @@ class NbdClient:
             connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_S)
             connection.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, _CONNECT_TIMEOUT_MS)
+            _raise_send_limits(connection)
             code = connection.connect_ex(split_address(self._spec.server_address))
             if code not in (0, errno.EINPROGRESS):
                 raise OSError(code, os.strerror(code))
@@ -188,6 +221,18 @@ class NbdClient:
         if self._poller.running:  # Otherwise a handoff is undecided; its winner calls `resume`.
             self.resume()
 
+    def _schedule_stall_check(self) -> None:
+        is_waiting = self._requests or self._phase is ConnectionPhase.FENCING
+        if is_waiting and self._stall_timer is None:
+            loop = asyncio.get_running_loop()
+            self._stall_timer = loop.call_later(_STALL_CHECK_INTERVAL_S, self._check_stall)
+
+    def _check_stall(self) -> None:
+        self._stall_timer = None
+        if self.connection is not None:
+            _shorten_backoff(self.connection)
+            self._schedule_stall_check()
+
     def _log_stall(self, reason: str) -> None:
         if self._requests and not self._retry_delay_s:  # Once for each outage.
             spec = self._spec
@@ -213,6 +258,8 @@ class NbdClient:
         except OSError as error:
             self._reconnect(str(error))
             return
+        if self._phase is ConnectionPhase.FENCING and not self._unsent:
+            self.fence()
         self._watch(select.EPOLLIN | (select.EPOLLOUT if self._unsent else 0))
 
     def _handle_event(self) -> None:
