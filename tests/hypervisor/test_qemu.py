@@ -163,3 +163,55 @@ async def test_booting_machine_with_waiting_packets_migrates(cluster):
             client.sendto(b"early", (spec.address, 7000))
     assert (await cluster.migrate(spec)).status == "switched"
     await wait_until(lambda: is_listening(spec.address), timeout_s=90)
+
+
+def extend_command(config, *arguments):
+    return msgspec.structs.replace(config, guest_command=(*config.guest_command, *arguments))
+
+
+async def test_machine_that_cannot_continue_is_reported_as_exited(qemu_config):
+    """Like a KVM internal error, a shutdown that leaves QEMU running makes it refuse "cont"."""
+    config = extend_command(qemu_config, "-no-shutdown", "-append", "panic=-1 rdinit=/absent")
+    async with run_cluster(None, config=config) as cluster:
+        host, spec = cluster.hosts[0], await cluster.start_guest(image.MIN_MEMORY_MIB)
+
+        async def has_exited():
+            return (await host.get_report(spec)).state == "exited"
+
+        await wait_until(has_exited)
+        assert (await host.switch_release(2)).state == "succeeded"
+        assert await find_problems(host) == ()
+        await host.call_hypervisor(DeleteGuest(spec.guest_id))
+
+
+async def test_emulated_machine_is_recognized_although_its_command_mentions_kvm(qemu_config):
+    async with run_cluster(None, config=extend_command(qemu_config, "-cpu", "kvm64")) as cluster:
+        await cluster.start_guest(image.MIN_MEMORY_MIB)
+        (pid,) = cluster.hosts[0].list_guest_processes()
+        arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        assert int(arguments[arguments.index("-m") + 1].removesuffix("K")) % 256 != 0
+        assert "-mon" not in arguments  # QEMU 11.1 deprecates it.
+
+
+STOP_FIRST_SPARE = """
+import runpy, signal
+from hitless.cloud.hypervisor.qemu.sending import Sender
+original = Sender._start_logging
+def stop_spare(sender):
+    Sender._start_logging = original
+    signal.pidfd_send_signal(sender._machine.migration_descriptors[0], signal.SIGSTOP)
+    return original(sender)
+Sender._start_logging = stop_spare
+runpy.run_module("hitless.releases.v2.hypervisor", run_name="__main__")
+"""
+
+
+async def test_replacement_is_repeated_when_the_new_process_hangs(qemu_config):
+    """With video RAM, the old process fills the channel before it stops the guest."""
+    config = extend_command(qemu_config, "-device", "VGA,vgamem_mb=256")
+    async with run_cluster(None, config=config) as cluster:
+        host, spec = cluster.hosts[0], await cluster.start_guest(image.MIN_MEMORY_MIB)
+        await wait_until(lambda: is_listening(spec.address), timeout_s=90)
+        host.replace_program(2, STOP_FIRST_SPARE)
+        assert (await host.switch_release(2)).state == "succeeded"
+        await wait_until_replaced(host)

@@ -8,8 +8,8 @@ Both arguments are listening sockets. A node agent connects to the first:
     node agent  Attach, Detach and Update, as its connections and its stores change
 
 While no node agent is connected, the holder reads the attached connections and accepts new ones on
-the supervision socket, so its copy stays current. It sends no command. The next node agent may be of
-another version, so the first two messages must stay compatible.
+the supervision socket, so its copy stays current. It sends no command. The next node agent may be
+of another version, so the first two messages must stay compatible.
 """
 
 import asyncio

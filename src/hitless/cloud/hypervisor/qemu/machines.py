@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import itertools
+import logging
 import os
 import signal
 import socket
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Mapping
 from pathlib import Path
 from typing import cast
 
@@ -19,6 +22,7 @@ from hitless.cloud.hypervisor.guests import (
     describe_sandbox,
     read_pid,
 )
+from hitless.cloud.hypervisor.launching import execute_command
 from hitless.cloud.hypervisor.qemu import ethernet
 from hitless.cloud.hypervisor.qemu.monitor import Monitor
 from hitless.cloud.messages import GuestSpec
@@ -31,15 +35,19 @@ NETWORK_DEVICE_PATH = "/machine/peripheral/nic/virtio-backend"
 ENDED_STATUSES = ("completed", "failed", "cancelled")  # Of a migration.
 _LINK_DESCRIPTOR = 6
 _RELEASE_VARIABLE = "HITLESS_RELEASE"
+_BASE_ARGUMENTS = (
+    *("-nodefaults", "-no-user-config", "-display", "none"),
+    *("-chardev", f"socket,id=monitor,fd={CONTROL_DESCRIPTOR}", "-qmp", "chardev:monitor"),
+)
+# Under software emulation, QEMU 7.2 misses writes during a migration if the size of the RAM is a
+# multiple of 256 KiB, and the guest then crashes. See journal/qemu-runtime.md.
+_EMULATION_RAM_REDUCTION_KIB = 8
+_FATAL_STATUSES = ("internal-error", "shutdown")  # Only a reset leaves these run states.
+_STATUS_DELAY_S = 0.5  # Keeps the query out of a migration's pause.
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.002, 0.5
 _OFFLOADS = ("csum", "gso", "host_tso4", "host_tso6", "host_ecn", "host_ufo")
 _GUEST_OFFLOADS = ("guest_csum", "guest_tso4", "guest_tso6", "guest_ecn", "guest_ufo")
-
-
-def _compute_ram_kib(spec: GuestSpec, command: Sequence[str]) -> int:
-    # Under software emulation, QEMU 7.2 misses writes during a migration if the size of the RAM is
-    # a multiple of 256 KiB, and the guest then crashes. See journal/qemu-runtime.md.
-    is_emulated = not any("kvm" in argument and argument[0] != "/" for argument in command)
-    return spec.memory_mib * 1024 - (8 if is_emulated else 0)
+_log = logging.getLogger(__name__)
 
 
 def _build_arguments(spec: GuestSpec, ram_kib: int) -> list[str]:
@@ -52,14 +60,11 @@ def _build_arguments(spec: GuestSpec, ram_kib: int) -> list[str]:
     network = f"mac={ethernet.GUEST_MAC.hex(':')},rx_queue_size=1024,romfile=,"
     network += ",".join(f"{name}=off" for name in features)
     options = [
-        ("-display", "none"),
         ("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny"),
         ("-object", "main-loop,id=loop,thread-pool-max=8"),  # Within the guest's task limit.
         ("-m", size),
         ("-object", f"memory-backend-file,id=ram,{memory}"),
         ("-machine", "memory-backend=ram"),
-        ("-chardev", f"socket,id=monitor,fd={CONTROL_DESCRIPTOR}"),
-        ("-mon", "chardev=monitor,mode=control"),
         ("-blockdev", f"file,node-name=volume,{volume}"),
         # With a given geometry, a waiting destination does not read the volume.
         ("-device", "virtio-blk-pci,drive=volume,cyls=16383,heads=16,secs=63"),
@@ -71,7 +76,7 @@ def _build_arguments(spec: GuestSpec, ram_kib: int) -> list[str]:
             options.append(
                 ("-fw_cfg", f"name=opt/hitless/{name},string={value.replace(',', ',,')}")
             )
-    return ["-nodefaults", "-no-user-config", *(word for option in options for word in option)]
+    return [*_BASE_ARGUMENTS, *(word for option in options for word in option)]
 
 
 @dataclasses.dataclass
@@ -122,6 +127,14 @@ class VirtualMachine(Guest):
                     return value
         return None
 
+    def read_ram_kib(self) -> int:
+        """Return the size that the QEMU process was launched with, perhaps by another release."""
+        arguments = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")
+        sizes = [size for name, size in itertools.pairwise(arguments) if name == "-m"]
+        if not sizes:
+            raise ProcessLookupError(f"the QEMU process {self.pid} has exited")
+        return int(sizes[-1].removesuffix("K"))
+
     def exchange_emulator(self, emulator: Emulator) -> Emulator:
         """Make `emulator` the guest's process, with held packets, and return the previous one."""
         previous = Emulator(self.pidfd, self.guest_tun, self.control, self.monitor)
@@ -136,25 +149,31 @@ class VirtualMachine(Guest):
 class MachineTable(GuestTable):
     runtime_name = "qemu"
     guest_type = VirtualMachine
+    _is_emulated: bool | None = None  # None before the first launch.
 
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:
-        await self._start_qemu(guest, self._unlaunched.pop(guest), {}, get_machine(guest).monitor)
+        if self._is_emulated is None:
+            self._is_emulated = await self._detect_emulation(guest.spec)
+        ram_kib = guest.spec.memory_mib * 1024 - _EMULATION_RAM_REDUCTION_KIB * self._is_emulated
+        monitor = get_machine(guest).monitor
+        await self._start_qemu(guest, self._unlaunched.pop(guest), {}, monitor, ram_kib)
+
+    def watch_exit(self, guest: Guest) -> None:
+        super().watch_exit(guest)
+        machine = get_machine(guest)
+        machine.monitor.on_stop = lambda: self.tasks.spawn(self._handle_stop(machine))
 
     async def create_emulator(self, machine: VirtualMachine) -> Emulator:
         """Start another QEMU process on the RAM and volume of `machine`, to receive its state."""
-        devices = describe_sandbox(machine.spec)
-        sandbox = devices._replace(host_interface="", guest_mtu=0, has_volume=False)
-        channel, (pidfd, namespace) = await self._launcher.create_child(sandbox)
-        os.close(namespace)
-        pending, link, control = _create_sockets(channel)
-        emulator = Emulator(pidfd, link, control, Monitor(control, self.poller))
+        ram_kib = machine.read_ram_kib()
+        pending, emulator = await self._create_spare_process(machine.spec)
         self.store_spare(machine, emulator)
         try:
             with contextlib.closing(pending), contextlib.ExitStack() as stack:
                 volume = libc.pidfd_getfd(machine.pidfd, VOLUME_DESCRIPTOR)
                 stack.callback(os.close, volume)
                 inherited = {VOLUME_DESCRIPTOR: volume}
-                await self._start_qemu(machine, pending, inherited, emulator.monitor)
+                await self._start_qemu(machine, pending, inherited, emulator.monitor, ram_kib)
         except BaseException:
             self.discard_emulator(machine, emulator)
             raise
@@ -171,24 +190,65 @@ class MachineTable(GuestTable):
         self.store(machine)
 
     def discard_emulator(self, machine: VirtualMachine, emulator: Emulator) -> None:
-        emulator.kill()
+        self._close_emulator(emulator)
         machine.migration_descriptors = []
         self.store(machine)
+
+    async def _create_spare_process(self, spec: GuestSpec) -> tuple[PendingLaunch, Emulator]:
+        sandbox = describe_sandbox(spec)._replace(host_interface="", guest_mtu=0, has_volume=False)
+        channel, (pidfd, namespace) = await self._launcher.create_child(sandbox)
+        os.close(namespace)
+        pending, link, control = _create_sockets(channel)
+        return pending, Emulator(pidfd, link, control, Monitor(control, self.poller))
+
+    def _close_emulator(self, emulator: Emulator) -> None:
+        emulator.kill()
         self.poller.unregister(emulator.control.fileno())
         emulator.control.close()
         close_descriptors((emulator.pidfd, emulator.link))
 
+    async def _detect_emulation(self, spec: GuestSpec) -> bool:
+        """Ask a stopped QEMU, since the command may fall back from KVM or only mention it."""
+        pending, emulator = await self._create_spare_process(spec)
+        try:
+            with contextlib.closing(pending):
+                command = [*self._command, *_BASE_ARGUMENTS, "-m", f"{spec.memory_mib}M", "-S"]
+                control = pending.endpoints[CONTROL_DESCRIPTOR].fileno()
+                descriptors = {2: 2, CONTROL_DESCRIPTOR: control}
+                await execute_command(pending.channel, command, {}, descriptors)
+            await _negotiate_capabilities(emulator.monitor)
+            return not (await emulator.monitor.execute("query-kvm"))["enabled"]
+        finally:
+            self._close_emulator(emulator)
+
     async def _continue(self, machine: VirtualMachine) -> None:
         # QEMU refuses "cont" while it finishes a migration, and may stop the guest after it.
+        start_time = time.monotonic()
         while machine.state == "running" and not machine.deleting:
             await self.poller.wait_until_running()
-            with contextlib.suppress(OSError):
+            try:
                 machine.monitor.post("migrate_cancel")
                 migration = await machine.monitor.execute("query-migrate")
                 await machine.monitor.execute("cont")
                 if migration.get("status", "completed") in ENDED_STATUSES:
                     return
-            await asyncio.sleep(0.002)
+            except OSError:
+                await self._kill_if_crashed(machine)
+            delay_s = _MIN_RETRY_DELAY_S + (time.monotonic() - start_time) / 20
+            await asyncio.sleep(min(delay_s, _MAX_RETRY_DELAY_S))
+
+    async def _handle_stop(self, machine: VirtualMachine) -> None:
+        await asyncio.sleep(_STATUS_DELAY_S)
+        await self.poller.wait_until_running()
+        await self._kill_if_crashed(machine)
+
+    async def _kill_if_crashed(self, machine: VirtualMachine) -> None:
+        """End a QEMU that can never continue its guest, which is then reported as exited."""
+        with contextlib.suppress(OSError):
+            status = (await machine.monitor.execute("query-status"))["status"]
+            if status in _FATAL_STATUSES and machine.state == "running" and not machine.deleting:
+                _log.warning("guest %s has stopped with status=%s", machine.spec.guest_id, status)
+                machine.send_signal(signal.SIGKILL)
 
     async def _create_devices(self, spec: GuestSpec) -> tuple[PendingLaunch, list[int]]:
         sandbox = describe_sandbox(spec)._replace(guest_mtu=0)
@@ -201,18 +261,26 @@ class MachineTable(GuestTable):
         await self._run_blocking(tun.delete_tun, guest.host_tun)
 
     async def _start_qemu(
-        self, guest: Guest, pending: PendingLaunch, descriptors: Mapping[int, int], monitor: Monitor
+        self,
+        guest: Guest,
+        pending: PendingLaunch,
+        descriptors: Mapping[int, int],
+        monitor: Monitor,
+        ram_kib: int,
     ) -> None:
-        ram_kib = _compute_ram_kib(guest.spec, self._command)
         command = [*self._command, *_build_arguments(guest.spec, ram_kib)]
         if guest.state != "starting":
             command += ["-incoming", "defer", "-S"]
         environment = {_RELEASE_VARIABLE: self.context.service.release}
         await self._execute(guest, pending, command, environment, {2: 2, **descriptors})
-        try:
-            await monitor.execute("qmp_capabilities")
-        except OSError as error:
-            raise RemoteError("launch_failed", f"{error}; see the host's log") from None
+        await _negotiate_capabilities(monitor)
+
+
+async def _negotiate_capabilities(monitor: Monitor) -> None:
+    try:
+        await monitor.execute("qmp_capabilities")
+    except OSError as error:
+        raise RemoteError("launch_failed", f"{error}; see the host's log") from None
 
 
 def get_machine(guest: Guest) -> VirtualMachine:

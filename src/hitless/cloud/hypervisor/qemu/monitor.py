@@ -33,6 +33,7 @@ class _Message(msgspec.Struct):
 
 class Monitor:
     def __init__(self, connection: socket.socket, poller: Poller) -> None:
+        self.on_stop: Callable[[], object] = lambda: None
         self._connection = connection
         self._poller = poller
         self._received = b""
@@ -93,6 +94,8 @@ class Monitor:
                 self._dispatch(msgspec.json.decode(line, type=_Message))
 
     def _dispatch(self, message: _Message) -> None:
+        if message.event == "STOP":
+            self.on_stop()
         if message.event:
             for handler in self._handlers:
                 handler(message.event, message.data)

@@ -25,6 +25,7 @@ from hitless.cloud.hypervisor.qemu.priority import boost_process
 
 _DRAIN_TIMEOUT_S = 0.01
 _DISK_IDLE_TIMEOUT_S = 0.5
+_STEP_TIMEOUT_S = 5.0
 _RECEIVING_TIMEOUT_S = 8.0
 _RECEIVING_INTERVAL_S = 0.2
 _QUEUE_INDEX_MODULUS = 1 << 16
@@ -91,7 +92,9 @@ class Sender:
         """Make QEMU save to `channel`, which this closes. The block ends at the pause's timeout."""
         monitor = self._machine.monitor
         if self._machine.continuation is not None:  # It would cancel this migration.
-            await asyncio.wait([self._machine.continuation])
+            done, _ = await asyncio.wait([self._machine.continuation], timeout=_STEP_TIMEOUT_S)
+            if not done:
+                raise TimeoutError(f"QEMU did not resume the guest in {_STEP_TIMEOUT_S:g} s")
         await _prepare_channel(monitor, channel, local=local)
         limits = {
             "max-bandwidth": _UNLIMITED_BYTES_PER_S,
@@ -107,6 +110,8 @@ class Sender:
         boost_process(self._machine.pid, self._machine.pidfd)
         try:
             async with self._timeout:
+                if local:  # The conductor aborts a remote copy that makes no progress.
+                    self._timeout.reschedule(asyncio.get_running_loop().time() + _STEP_TIMEOUT_S)
                 with monitor.subscribe(self._handle_event):
                     await monitor.execute("migrate", {"uri": "fd:migration"})
                     yield
@@ -115,6 +120,8 @@ class Sender:
                 raise
             if self.pause_start_time:
                 raise TimeoutError(f"the pause took over {self._pause_timeout_s} s") from None
+            if local:
+                raise TimeoutError(f"QEMU did not save in {_STEP_TIMEOUT_S:g} s") from None
             detail = f"the guest's RAM did not converge in {_MAX_PASS_COUNT} passes"
             raise MigrationError("not_converging", detail) from None
 
