@@ -33,6 +33,7 @@ __all__ = ["BARRIER_CALL", "Connection", "Database", "add_barrier"]
 
 OPERATION_TIMEOUT_S = 2.0
 _KEEPALIVE_INTERVAL_S = 0.5
+_SLOW_OPERATION_S = 0.25
 _WARM_CONNECTION_COUNT = 4
 _MAX_OWN_BARRIER_COUNT = 4
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
@@ -226,6 +227,8 @@ class Database:
             connection = await self._take_connection(primary, deadline)
             primary.busy.add(connection)
             timer = loop.call_at(deadline, connection.terminate)
+            # A silent primary is then given up a barrier's timeout after its loss, and not two.
+            check = loop.call_later(_SLOW_OPERATION_S, primary.start_barrier)
             try:
                 yield primary, connection
             except asyncio.CancelledError:
@@ -233,10 +236,11 @@ class Database:
                 raise
             finally:
                 timer.cancel()
+                check.cancel()
                 primary.busy.discard(connection)
                 if connection.is_closed() or connection.is_in_transaction():
                     connection.terminate()
-                    self._tasks.spawn(primary.pass_barrier())  # Detects a lost primary.
+                    primary.start_barrier()  # Detects a lost primary.
                 else:
                     primary.idle.append(connection)
         finally:
@@ -250,7 +254,7 @@ class Database:
                 if not (connection := primary.idle.pop()).is_closed():
                     return connection
             if failure := await self._wait_for_connection(primary, deadline - loop.time()):
-                self._tasks.spawn(primary.pass_barrier())  # Detects a lost primary.
+                primary.start_barrier()  # Detects a lost primary.
                 raise DatabaseUnavailableError(failure)
         raise DatabaseUnavailableError(f"lost the primary at {primary.address}")
 

@@ -6,6 +6,9 @@ import msgspec
 
 from hitless.rpc.peer import split_address
 
+# The database agent sets it on its server, to say what the next commit waits for.
+WAIT_REASON_SETTING = "hitless.wait_reason"
+
 
 class DatabaseConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     addresses: tuple[str, ...]  # HOST:PORT of every server; the client finds the primary.
@@ -30,6 +33,15 @@ def _is_loopback(host: str) -> bool:
 
 class DatabaseUnavailableError(ConnectionError):
     """The operation had no effect, and can be retried."""
+
+
+class NoPrimaryError(DatabaseUnavailableError):
+    """`wait_reason` is what the database agents wait for, if any has said so."""
+
+    def __init__(self, wait_reason: str, failures: list[str]) -> None:
+        causes = "; ".join(filter(None, (wait_reason, *failures)))
+        super().__init__(f"no database primary with a quorum: {causes}")
+        self.wait_reason = wait_reason
 
 
 class LockTimeoutError(DatabaseUnavailableError):

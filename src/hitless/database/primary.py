@@ -6,11 +6,17 @@ of CPU would have each handshake abandoned, and be unreachable for as long as th
 
 import asyncio
 import contextlib
+import re
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import asyncpg
 
-from hitless.database.config import DatabaseConfig, DatabaseUnavailableError
+from hitless.database.config import (
+    WAIT_REASON_SETTING,
+    DatabaseConfig,
+    DatabaseUnavailableError,
+    NoPrimaryError,
+)
 from hitless.linux.files import read_secret
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet
@@ -28,7 +34,10 @@ _OUTAGE_WAIT_S = 0.1  # From the start of a discovery that follows a failed one.
 _PROMOTION_POLL_INTERVAL_S = 0.1
 BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction wait for a quorum.
 BARRIER_SQL = f"SELECT {BARRIER_CALL}"
+_CHECKED_BARRIER_SQL = f"SELECT current_setting('synchronous_standby_names'), {BARRIER_CALL}"
+_STATE_SQL = f"SELECT pg_is_in_recovery(), current_setting('{WAIT_REASON_SETTING}', true)"
 _SESSION_SETTINGS = {
+    "synchronous_commit": "on",  # Whatever the server, the database or the role sets.
     # Bounds how long a stopped or partitioned client holds its locks.
     "idle_in_transaction_session_timeout": "2s",
     # Below the operation's timeout, so that a write behind such a client has a known outcome.
@@ -45,14 +54,23 @@ def _terminate_if_unreplicated(connection: Any, message: Any) -> None:
         connection.terminate()
 
 
+def count_synchronous_standbys(standby_names: str) -> int:
+    """Return how many standbys a commit waits for, under that synchronous_standby_names."""
+    if match := re.match(r"\s*(?:ANY|FIRST)?\s*(\d+)\s*\(", standby_names, re.IGNORECASE):
+        return int(match[1])
+    return 1 if standby_names.strip() else 0
+
+
 class Primary:
     """One life of a primary server: it ends when the barrier's connection fails."""
 
-    def __init__(self, address: str, control: Connection, pool_size: int) -> None:
+    def __init__(self, address: str, control: Connection, config: DatabaseConfig) -> None:
         self.address = address
+        self.failure = "is not the primary, or has no quorum"
+        self._server_count = len(config.addresses)
         self.control = control
         self.control_lock = asyncio.Lock()
-        self.slots = asyncio.Semaphore(pool_size)
+        self.slots = asyncio.Semaphore(config.pool_size)
         self.idle: list[Connection] = []
         self.busy: set[Connection] = set()
         self.late_attempts: set[asyncio.Task[str]] = set()  # To add a connection; with no waiter.
@@ -65,16 +83,25 @@ class Primary:
 
     async def pass_barrier(self) -> bool:
         """Wait for a quorum commit that starts after this call. Callers share commits."""
+        return await asyncio.shield(self.start_barrier())
+
+    def start_barrier(self) -> asyncio.Task[bool]:
         if self._next_barrier is None:
             self._next_barrier = asyncio.create_task(self._commit_barrier())
-        return await asyncio.shield(self._next_barrier)
+        return self._next_barrier
 
     async def _commit_barrier(self) -> bool:
         async with self.control_lock:
             self._next_barrier = None
             timer = asyncio.get_running_loop().call_later(BARRIER_TIMEOUT_S, self.close)
             try:
-                await self.control.execute(BARRIER_SQL)
+                standby_names = await self.control.fetchval(_CHECKED_BARRIER_SQL)
+                if count_synchronous_standbys(standby_names) < self._server_count // 2:
+                    self.failure = (
+                        f"has synchronous_standby_names={standby_names!r}, so a commit is not on "
+                        f"a majority of the {self._server_count} servers"
+                    )
+                    self.close()
             except Exception:
                 self.close()
             timer.cancel()
@@ -89,10 +116,12 @@ class PrimaryFinder:
         self._password = read_secret(config.password_file)
         self._tls = config.authority and create_anonymous_context(config.authority)
         self.primary: Primary | None = None
-        self._discovery: asyncio.Task[Primary | str] | None = None
-        self._discovery_failure = ""
+        self._discovery: asyncio.Task[Primary | None] | None = None
+        self._failures: list[str] = []  # Of the last discovery that failed.
+        self._wait_reason = ""
         self._discovery_started_at = self._outage_expires_at = 0.0
         self._late_attempts: dict[str, asyncio.Task[str]] = {}  # At most one for each address.
+        self._wait_reasons: dict[str, str] = {}  # By address, from the current discovery.
         self._tasks = TaskSet()
 
     async def close(self) -> None:
@@ -130,19 +159,17 @@ class PrimaryFinder:
             self._discovery_started_at = now
             self._discovery = self._tasks.spawn(self._discover_primary())
         discovery = self._discovery
-        result: Primary | str = self._discovery_failure
         # During an outage, callers that each waited for a silent server would fill the proxy.
         wait_s = max(self._discovery_started_at + _OUTAGE_WAIT_S - now, 0)
         await asyncio.wait([discovery], timeout=wait_s if now < self._outage_expires_at else None)
-        if discovery.done():
-            result = discovery.result()
-        if isinstance(result, str):
-            raise DatabaseUnavailableError(f"no database primary with a quorum: {result}")
-        return result
+        if discovery.done() and (primary := discovery.result()):
+            return primary
+        raise NoPrimaryError(self._wait_reason, self._failures)
 
-    async def _discover_primary(self) -> Primary | str:
-        """Return the first server that passes the barrier, or why none did."""
+    async def _discover_primary(self) -> Primary | None:
+        """Return the first server that passes the barrier, or record why none did."""
         silent = set(self._config.addresses)
+        self._wait_reasons.clear()
         attempts = {item: self._tasks.spawn(self._try_server(item, silent)) for item in silent}
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DISCOVERY_TIMEOUT_S):
@@ -166,14 +193,16 @@ class PrimaryFinder:
             else:
                 self._late_attempts[address] = task
         await asyncio.sleep(0.05)  # Limits the rate of handshakes during an outage.
-        self._discovery_failure = "; ".join(errors)
+        self._failures = errors
+        # A member that is cut off waits for both others, and so gives the longer reason.
+        self._wait_reason = min(filter(None, self._wait_reasons.values()), key=len, default="")
         self._outage_expires_at = asyncio.get_running_loop().time() + 2 * DISCOVERY_TIMEOUT_S
-        return self.primary or self._discovery_failure
+        return self.primary
 
     async def _try_server(self, address: str, silent: set[str]) -> str:
         """Set `primary`, or return why not. `silent` has the addresses that are yet to answer."""
         try:
-            primary = Primary(address, await self.connect(address), self._config.pool_size)
+            primary = Primary(address, await self.connect(address), self._config)
         except DatabaseUnavailableError as error:
             return str(error)
         finally:
@@ -182,12 +211,20 @@ class PrimaryFinder:
             # A dead server's timeout must not delay the notice of a standby's promotion.
             with contextlib.suppress(Exception):
                 async with asyncio.timeout(_ATTEMPT_TIMEOUT_S):
-                    while await primary.control.fetchval("SELECT pg_is_in_recovery()") and silent:
+                    while await self._is_standby(primary):
+                        if not silent:
+                            return f"{address} is a standby"
                         await asyncio.sleep(_PROMOTION_POLL_INTERVAL_S)
             if not await primary.pass_barrier():
-                return f"{address} is not the primary, or has no quorum"
+                return f"{address} {primary.failure}"
             self.primary, self._outage_expires_at = self.primary or primary, 0.0
             return ""
         finally:
             if self.primary is not primary:
                 primary.close()
+
+    async def _is_standby(self, server: Primary) -> bool:
+        [(is_in_recovery, self._wait_reasons[server.address])] = await server.control.fetch(
+            _STATE_SQL
+        )
+        return bool(is_in_recovery)

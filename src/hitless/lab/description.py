@@ -21,7 +21,7 @@ SERVER_PORT = 7003
 MIGRATION_PORT = 7004
 PROXY_PORT = 443
 POSTGRES_PORT = 5432
-PATRONI_PORT = 8008
+DATABASE_AGENT_PORT = 8008
 FIRST_NBD_PORT = 10809
 
 Role = Literal["control", "network", "host", "storage", "client"]
