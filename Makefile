@@ -44,12 +44,13 @@ lint: setup
 
 # Labs check time limits, so they run apart from the other tests and with 8 cores each.
 test: lint
-	@scripts/setup.sh chromium fonts-dejavu-core prometheus systemd
+	@scripts/setup.sh chromium etcd-client etcd-server fonts-dejavu-core prometheus systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 
 # From the released commit, which it takes from Git history. `make test` includes these tests.
-test-upgrade: setup
+test-upgrade:
+	@scripts/setup.sh etcd-client etcd-server systemd
 	$(BIN)/pytest -q tests/upgrade
 
 # In its own namespaces, with no uplink, so that its servers use fixed ports and all end with it.

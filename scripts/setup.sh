@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
-    conntrack curl etcd-client etcd-server gcc haproxy iproute2 iputils-ping libc6-dev nbdkit
+    conntrack curl gcc haproxy iproute2 iputils-ping libc6-dev nbdkit
     netcat-openbsd nftables postgresql-15 procps python3 python3-venv util-linux "$@"
 )
 missing=()

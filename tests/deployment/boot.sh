@@ -19,7 +19,7 @@ for directory in dev run tmp root opt etc/systemd etc/hitless etc/postgresql var
     mount -t tmpfs -o mode=755 tmpfs $directory
 done
 chmod 1777 tmp
-chown etcd var/lib/etcd
+[ ! -e /usr/bin/etcd ] || chown etcd var/lib/etcd
 chown postgres var/lib/postgresql
 mkdir -p dev/net dev/shm opt/clone opt/site-packages
 for device in null zero full random urandom fuse net/tun; do cp -a /dev/$device dev/$device; done
@@ -35,7 +35,7 @@ mount -t cgroup2 cgroup2 sys/fs/cgroup
 
 units=usr/lib/systemd/system
 mkdir etc/systemd/system $units/service.d
-cp /$units/etcd.service /$units/haproxy.service $units/
+for unit in etcd haproxy; do [ ! -e /$units/$unit.service ] || cp /$units/$unit.service $units/; done
 for target in sysinit basic multi-user; do echo '[Unit]' >$units/$target.target; done
 printf '[Service]\nStandardOutput=append:/var/log/%%N.log\n' >$units/service.d/log.conf
 

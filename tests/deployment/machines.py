@@ -14,13 +14,12 @@ NAMESPACE_OPTIONS = ("--pid", "--mount", "--uts", "--ipc", "--cgroup")
 INSTALL_SCRIPT = """
 python3 -m venv --without-pip $prefix
 packages=$(echo $prefix/lib/*/site-packages)
-cp -r src/hitless $packages/
+cp -r $source/src/hitless* $packages/
 echo /opt/site-packages >$packages/dependencies.pth
 for entry in hitless:hitless.cli.main patroni:patroni.__main__; do
     printf '#!%s\\nfrom %s import main\\nif __name__ == "__main__": main()\\n' \
         $prefix/bin/python3 ${entry#*:} | install /dev/stdin $prefix/bin/${entry%:*}
 done
-ln -sfn $prefix /opt/hitless/current
 ln -sfn /opt/hitless/current/bin/hitless /usr/local/bin/hitless
 """
 
@@ -52,8 +51,9 @@ class Machine:
             time.sleep(0.2)
         return result.stdout.strip()
 
-    def install_hitless(self, version):
-        self.run_script(f"prefix=/opt/hitless/{version}\n{INSTALL_SCRIPT}")
+    def install_hitless(self, version, source=".", *, is_current=True):
+        link = "ln -sfn $prefix /opt/hitless/current" if is_current else ""
+        self.run_script(f"prefix=/opt/hitless/{version} source={source}\n{INSTALL_SCRIPT}{link}")
 
     def get_main_pid(self, unit):
         return int(self.run_script(f"systemctl show --value --property=MainPID {unit}"))
@@ -92,17 +92,19 @@ def build_boot_command(group, root_directory, hostname, *, unshare_options=(), m
 
 
 @contextlib.contextmanager
-def boot_machine(name, directory):
-    """Yield a machine with hitless installed, and with no link but its loopback."""
+def boot_machine(name, directory, source=".", mounts=()):
+    """Yield a machine with hitless installed from `source`, and with no link but its loopback."""
     root_directory = directory / name
     root_directory.mkdir()
     with create_control_group() as group:
-        command = build_boot_command(group, root_directory, name, unshare_options=["--net"])
+        command = build_boot_command(
+            group, root_directory, name, unshare_options=["--net"], mounts=mounts
+        )
         with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
             try:
                 machine = Machine(name, wait_for_systemd(process))
                 machine.wait_until_succeeds("systemctl is-active multi-user.target", 30)
-                machine.install_hitless("0.1.0")
+                machine.install_hitless("0.1.0", source)
                 yield machine
             finally:
                 process.kill()

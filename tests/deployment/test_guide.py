@@ -29,6 +29,7 @@ ROLES_BY_HEADING = {
     "every node": ("control", "network", "host"),
 }
 CLIENT = "export HITLESS_CONFIG=~/.hitless/client.toml; hitless"
+DATABASE_STATUS = "hitless database status --config /etc/hitless/database/database.toml"
 CURL = (
     "curl -fsS --cacert ~/.hitless/authority/authority.crt"
     ' -H "Authorization: Bearer $(cat ~/.hitless/admin.token)"'
@@ -47,7 +48,8 @@ def connect_machines(machines):
     )
     for role, (count, subnet, networks) in ROLES.items():
         for index in range(count):
-            machine = machines[f"{role}-{index}"]
+            if (machine := machines.get(f"{role}-{index}")) is None:
+                continue
             for network in networks:
                 number = NETWORK_NUMBERS[network]
                 line = (
@@ -65,7 +67,7 @@ def connect_machines(machines):
                 machine.run_script("ip route add 100.64.0.0/16 via 10.5.1.1")
 
 
-def adapt_example(example, role, index):
+def adapt_example(example, role, index, repository=REPOSITORY):
     """Give the example the node's own name and addresses. Lines that list peers stay."""
 
     def adapt_line(line):
@@ -76,7 +78,7 @@ def adapt_example(example, role, index):
         line = re.sub(rf"\b({role}|server)-0", rf"\1-{index}", line)
         return re.sub(r"\b(10\.\d\.\d\.1?1)0\b(?!/2)", rf"\g<1>{index}", line)
 
-    text = (REPOSITORY / "deploy/examples" / example).read_text()
+    text = (repository / "deploy/examples" / example).read_text()
     if example == "node.toml":
         text = text.replace('"host', f'"{role}').replace("10.1.2.", f"10.1.{ROLES[role][1]}.")
     return "".join(map(adapt_line, text.splitlines(keepends=True)))
@@ -94,7 +96,7 @@ def distribute_files(machines):
         role, index = issued.name.split("-")
         examples = {"node.toml": "node.toml", "cloud.toml": f"cloud-{role}.toml"}
         if role == "control":
-            examples |= {name: name for name in ("patroni.yml", "etcd.env", "haproxy.cfg")}
+            examples |= {"haproxy.cfg": "haproxy.cfg", "database/database.toml": "database.toml"}
             examples["server/server.toml"] = "server.toml"
         for name, example in examples.items():
             text = adapt_example(example, role, index)
@@ -102,10 +104,10 @@ def distribute_files(machines):
 
 
 def find_primary(machines):
-    command = "curl -fsS --cacert authority.crt --cert node.crt --key node.key"
-    script = f"cd /etc/hitless; {command} https://10.1.0.10:8008/cluster | grep quorum_standby"
-    members = json.loads(machines["control-0"].wait_until_succeeds(script))["members"]
-    return next(machines[member["name"]] for member in members if member["role"] == "leader")
+    script = f"[ $({DATABASE_STATUS} | grep -cE '(primary|standby) +[0-9]+ +yes') = 3 ]"
+    machines["control-0"].wait_until_succeeds(script)
+    statuses = json.loads(machines["control-0"].run_script(f"{DATABASE_STATUS} --json"))
+    return next(machines[name] for name, item in statuses.items() if item["role"] == "primary")
 
 
 def run_block(machines, heading, script):
@@ -159,17 +161,17 @@ def disturb_daemons(machines):
 
 
 def lose_primary(machines):
-    """Only the standbys' units can have revoked the lease and fenced the promotion."""
+    """Its agent's replacement causes no failover, and the loss of its link does."""
     primary = find_primary(machines)
+    postmaster_pid = primary.run_script("pgrep -ox postgres")
+    agent_pid = primary.get_main_pid("hitless-database")
+    primary.run_script("systemctl kill --kill-whom=main --signal=KILL hitless-database")
+    block_until(lambda: primary.get_main_pid("hitless-database") not in (0, agent_pid), 60)
+    assert find_primary(machines) is primary
+    assert primary.run_script("pgrep -ox postgres") == postmaster_pid
     primary.run_script("ip link set management down")
-    standbys = [m for name, m in machines.items() if name.startswith("control") and m != primary]
-
-    def is_logged(text, unit):
-        script = f"grep '{text}' /var/log/{unit}.log"
-        return any(machine.try_script(script).stdout for machine in standbys)
-
-    block_until(lambda: is_logged(f"revoked the lease of {primary.name}", "hitless-failure-*"), 60)
-    block_until(lambda: is_logged("database.fence .* exited with 0", "patroni"), 60)
+    standby = next(m for name, m in machines.items() if name.startswith("control") and m != primary)
+    standby.wait_until_succeeds(f"{DATABASE_STATUS} | grep -E 'primary +[0-9]+ +yes'")
     machines["operator"].wait_until_succeeds(f"{CLIENT} member list")
 
 

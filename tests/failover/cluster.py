@@ -215,7 +215,18 @@ class Cluster:
             await node.boot()
         primary, *_ = await self.wait_until_healthy()
         await run_program(
-            *("nsenter", "-m", "-p", "-t", str(primary.init.pid), "runuser", "-u", "postgres", "--", "psql"),
+            *(
+                "nsenter",
+                "-m",
+                "-p",
+                "-t",
+                str(primary.init.pid),
+                "runuser",
+                "-u",
+                "postgres",
+                "--",
+                "psql",
+            ),
             lines=[
                 "CREATE ROLE cloud LOGIN PASSWORD 'cloud';",
                 "CREATE DATABASE cloud OWNER cloud;",

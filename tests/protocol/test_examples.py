@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from hitless.cloud.config import CloudConfig
+from hitless.failover.config import AgentConfig
 from hitless.protocol.configuration import NodeConfig, decode_toml, load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.server.config import OperatorConfig
@@ -21,6 +22,7 @@ def test_cloud_example_loads(role):
 
 def test_daemon_and_client_examples_load():
     assert load_toml(EXAMPLES / "node.toml", NodeConfig).role == "host"
+    assert load_toml(EXAMPLES / "database.toml", AgentConfig).name == "control-0"
     assert load_toml(EXAMPLES / "client.toml", OperatorConfig).client.urls
     assert load_driver_factory(load_toml(EXAMPLES / "server.toml", OperatorConfig).server)
 

@@ -5,9 +5,12 @@ import json
 import os
 import stat
 import subprocess
+import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+import tomli_w
 
 from hitless.lab.description import load_description
 from tests.support.lab import LAB_COMMAND, run_lab_command, write_scenario
@@ -64,19 +67,20 @@ def test_hosts_have_no_password_and_only_digests_of_tokens_are_stored(lab):
         assert hashlib.sha256(token.encode()).hexdigest() in stored
 
 
-def test_certificate_of_a_host_commands_neither_patroni_nor_etcd(lab):
-    address = lab.get_node("control-0").addresses["management"]
+def test_certificate_of_a_host_commands_no_database_agent(lab, tmp_path):
+    def list_statuses(node):
+        document = tomllib.loads(
+            (lab.get_node("control-0").config_directory / "database/database.toml").read_text()
+        )
+        document["tls"] = tomllib.loads(
+            (lab.get_node(node).config_directory / "node.toml").read_text()
+        )["tls"]
+        (path := tmp_path / "database.toml").write_text(tomli_w.dumps(document))
+        command = (sys.executable, "-m", "hitless", "database", "status", "--json", "--config")
+        return json.loads(run_on_node(lab, node, *command, path).stdout).values()
 
-    def get_status_code(node, stem, port, path):
-        files = lab.get_node(node).config_directory / stem
-        options = ("-sk", "-o/dev/null", "-w%{http_code}", "--cert", f"{files}.crt", "-d{}")
-        url = f"https://{address}:{port}{path}"
-        return run_on_node(lab, node, "curl", *options, "--key", f"{files}.key", url).stdout
-
-    assert get_status_code("control-0", "server", 8008, "/reload") == "202"
-    assert get_status_code("host-0", "node", 8008, "/reload") == "403"
-    assert get_status_code("control-0", "etcd/etcd", 2379, "/v3/maintenance/status") == "200"
-    assert get_status_code("host-0", "node", 2379, "/v3/maintenance/status") == "000"
+    assert "primary" in [status["role"] for status in list_statuses("control-0")]
+    assert ["has none of the roles" in status for status in list_statuses("host-0")] == [True]
 
 
 def test_sockets_of_a_host_are_for_root_alone(lab):

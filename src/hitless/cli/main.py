@@ -26,6 +26,7 @@ _COMMANDS = {
     "member": "host:member",
     "release": "release:release",
     "node": "node:node",
+    "database": "database:database",
     "certificate": "certificate:certificate",
     "server": "server:run_server",
     "lab": "lab:lab",

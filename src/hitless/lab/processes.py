@@ -15,10 +15,10 @@ _SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
 _OTHER_COMMANDS = {
     "node_agent": re.compile(rb"\0-m\0hitless\0node\0serve\0"),
     "server": re.compile(rb"\0-m\0hitless\0server\0"),
-    "patroni": re.compile(rb"\0-m\0patroni\0"),
+    "database_agent": re.compile(rb"\0-m\0hitless\.failover\.service\0"),
     **{
         name: re.compile(rb"\A([^\0]*/)?%s\0" % name.encode())
-        for name in ("postgres", "etcd", "haproxy", "nbdkit")
+        for name in ("postgres", "haproxy", "nbdkit")
     },
 }
 

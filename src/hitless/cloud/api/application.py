@@ -21,7 +21,7 @@ from hitless.cloud.api.operation import ERROR_STATUSES, ApiError, Call, Gate, Op
 from hitless.cloud.api.resources import Error, ErrorDetail, IdempotencyKey
 from hitless.compat.membership import Membership, VersionState
 from hitless.database.client import Database
-from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from hitless.database.config import DatabaseUnavailableError, NoPrimaryError, OutcomeUnknownError
 from hitless.protocol.escaping import encode_json, escape_json
 from hitless.rpc.rate_limit import RateLimiter
 
@@ -123,7 +123,9 @@ class Application:
         except DatabaseUnavailableError as error:
             if self._refusal_log_limiter.admit(""):
                 _log.warning("refused %s %s: %s", operation.method, operation.path, error)
-            return _build_error_response("unavailable", "the database is unavailable")
+            reason = error.wait_reason if isinstance(error, NoPrimaryError) else ""
+            message = ": ".join(filter(None, ("the database is unavailable", reason)))
+            return _build_error_response("unavailable", message)
         except OutcomeUnknownError as error:
             _log.warning("unknown outcome of %s %s: %s", operation.method, operation.path, error)
             message = "the commit was not confirmed; retry with the same Idempotency-Key"

@@ -10,6 +10,5 @@ class BuiltinConfig(Strict, frozen=True):
     kind: Literal["builtin"]
     database: DatabaseConfig
     api_health_url: str  # Through HAProxy, as tenants reach it.
-    # Patroni's REST API by node name; its members have the nodes' names. It verifies the
-    # orchestrator's client certificate.
-    patroni_urls: dict[str, str] = {}
+    # HOST:PORT by node name, for moving the primary before a control node's reboot.
+    database_agents: dict[str, str] = {}

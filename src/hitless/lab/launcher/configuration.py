@@ -141,8 +141,7 @@ def configure_node(
         if node.role == "control":
             commands.append(database.BOOT_COMMAND)
             units += [
-                database.configure_etcd(description, credentials, node),
-                *database.configure_patroni(description, credentials, node),
+                database.configure_agent(description, credentials, node),
                 proxy.configure_api_proxy(description, node, tls, environment),
                 _configure_server(description, credentials, node),
             ]
@@ -277,8 +276,8 @@ def _configure_server(
         kind="builtin",
         database=cloud,
         api_health_url=f"https://{node.addresses['public']}/health/database",
-        patroni_urls={
-            peer.name: f"https://{_format_endpoint(peer, constants.PATRONI_PORT)}"
+        database_agents={
+            peer.name: _format_endpoint(peer, constants.DATABASE_AGENT_PORT)
             for peer in control_nodes
         },
     )

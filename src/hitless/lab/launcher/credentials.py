@@ -13,9 +13,8 @@ from hitless.linux.files import write_file
 from hitless.node.certificates import Credential, ReleaseKeys, create_authority, create_release_keys
 
 
-class LabCredentials(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class LabCredentials(msgspec.Struct, frozen=True):
     authority: Credential
-    etcd_authority: Credential  # etcd accepts any certificate of its authority, so it has its own.
     release_keys: ReleaseKeys
     secret: bytes
     format_version: Literal[1] = 1
@@ -27,7 +26,6 @@ class LabCredentials(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def create_credentials() -> LabCredentials:
     return LabCredentials(
         create_authority("hitless lab"),
-        create_authority("hitless lab etcd"),
         create_release_keys(),
         secrets.token_bytes(32),
     )

@@ -20,8 +20,6 @@ _PACKAGES = {
     "nsenter": "util-linux",
     "setpriv": "util-linux",
     "unshare": "util-linux",
-    "etcd": "etcd-server",
-    "etcdctl": "etcd-client",
     "haproxy": "haproxy",
     "nbdkit": "nbdkit",
     "gcc": "gcc",

@@ -1,0 +1,132 @@
+"""Follows docs/leaving-patroni.md under load, from the released guide's deployment."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from hitless.database.config import DatabaseConfig
+from hitless.lab.scenario import load_scenario
+from hitless.linux.namespaces import enter_network_namespace
+from hitless.protocol.configuration import load_toml
+from hitless.server.config import OperatorConfig
+from hitless.server.drivers import load_driver_factory
+from tests.deployment.machines import REPOSITORY, boot_machine
+from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
+from tests.failover.load import Load
+from tests.support.lab import SCENARIO_DIRECTORY
+
+pytestmark = pytest.mark.lab
+COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit
+NAMES = ("control-0", "control-1", "control-2")
+PSQL = "cd /; runuser -u postgres -- psql -XAt"
+QUORUM_SQL = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
+MAX_OUTAGE_S = 10
+
+
+def list_blocks(path):
+    return re.findall(r"```sh\n# On .*?\.\n(.*?)```", path.read_text(), re.S)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    (released := tmp_path / "released").mkdir()
+    archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", COMMIT])
+    subprocess.run(["tar", "-x", "-C", released], input=archive, check=True)
+    options = {"source": "/opt/released", "mounts": [(released, "/opt/released")]}
+    with contextlib.ExitStack() as stack:
+        machines = {
+            name: stack.enter_context(boot_machine(name, tmp_path, **options))
+            for name in ("operator", *NAMES)
+        }
+        deploy_released_database(machines, released)
+        yield machines
+
+
+def deploy_released_database(machines, released):
+    keys_block, database_block, *_ = list_blocks(released / "docs/deployment.md")
+    connect_machines(machines)
+    machines["operator"].run_script(keys_block)
+    for index, name in enumerate(NAMES):
+        directory = machines[name].root / "etc/hitless"
+        issued = machines["operator"].root / "root/.hitless/authority/issued" / name
+        shutil.copytree(issued, directory, dirs_exist_ok=True)
+        for path in ("patroni.yml", "etcd.env", "haproxy.cfg", "server/server.toml"):
+            text = adapt_example(os.path.basename(path), "control", index, released)
+            (directory / path).write_text(text)
+        machines[name].run_script(f"cd /opt/released\n{database_block}")
+    password = (machines["operator"].root / "root/.hitless/cloud.password").read_text().strip()
+    wait_for_primary(machines).run_script(
+        f"{PSQL} -c \"CREATE ROLE cloud LOGIN PASSWORD '{password}'\""
+        " -c 'CREATE DATABASE cloud OWNER cloud'"
+    )
+
+
+def wait_for_primary(machines):
+    """Return the one that has both standbys, under Patroni or under the agents."""
+    deadline = time.monotonic() + 90
+    for name in itertools.cycle(NAMES):
+        if machines[name].try_script(f'{PSQL} -c "{QUORUM_SQL}"').stdout.strip() == "2":
+            return machines[name]
+        assert time.monotonic() < deadline, machines[name].run_script("tail -n 30 /var/log/*.log")
+        time.sleep(0.1)
+
+
+def kill_primary(machines):
+    wait_for_primary(machines).run_script("kill -KILL $(pgrep -x postgres) || true")
+    wait_for_primary(machines)
+
+
+def leave_patroni(machines):
+    configure, switch, clean_up = list_blocks(REPOSITORY / "docs/leaving-patroni.md")
+    for index, name in enumerate(NAMES):
+        machines[name].install_hitless("0.2.0", is_current=False)
+        (directory := machines[name].root / "etc/hitless/database").mkdir()
+        (directory / "database.toml").write_text(adapt_example("database.toml", "control", index))
+        machines[name].run_script(configure)
+    kill_primary(machines)
+    for name in NAMES[:-1]:
+        machines[name].run_script(switch)
+        machines[name].wait_until_succeeds("grep waiting /var/log/hitless-leave-patroni.log")
+        kill_primary(machines)
+        machines[name].run_script("systemctl is-active patroni")
+    machines[NAMES[-1]].run_script(switch)
+    find_primary(machines)
+    kill_primary(machines)
+    for name in NAMES:
+        machines[name].run_script(clean_up)
+    kill_primary(machines)
+
+
+def test_released_database_changes_to_the_agents_and_loses_no_write(machines):
+    home = machines["operator"].root / "root/.hitless"
+    addresses = tuple(f"10.1.0.1{index}:5432" for index in range(3))
+    files = (str(home / "cloud.password"), str(home / "authority/authority.crt"))
+
+    async def run_under_load():
+        load = Load(DatabaseConfig(addresses, "cloud", "cloud", *files), 1, 100)
+        await load.start()
+        await asyncio.to_thread(leave_patroni, machines)
+        await asyncio.sleep(2)
+        return await load.finish(), load.list_commit_times()
+
+    with (
+        open(f"/proc/{machines['operator'].pid}/ns/net") as namespace,
+        enter_network_namespace(namespace.fileno()),
+    ):
+        violations, commit_times = asyncio.run(run_under_load())
+    outages = sorted(round(b - a, 1) for a, b in itertools.pairwise(commit_times))
+    print("longest write outages in s:", outages[-8:])
+    assert violations == []
+    assert len(commit_times) > 300 and outages[-1] < MAX_OUTAGE_S
+    for name in NAMES:
+        assert machines[name].try_script("pgrep -f 'bin/patron[i]|^etcd'").stdout == ""
+    config = load_toml(machines[NAMES[0]].root / "etc/hitless/server/server.toml", OperatorConfig)
+    assert config.server.driver["database_agents"]["control-1"] == "10.1.0.11:8008"
+    assert load_driver_factory(config.server)
