@@ -15,7 +15,8 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture
 def server():
-    with run_server() as server:
+    with run_server() as server, run_server(server):
+        server.change_settings(synchronous_standby_names="*")
         yield server
 
 
@@ -38,6 +39,24 @@ async def test_read_without_a_quorum_is_refused(server, database):
     await remove_quorum(server)
     with pytest.raises(DatabaseUnavailableError):
         await database.fetch("TABLE items")
+
+
+@pytest.mark.parametrize(("standby_names", "server_count"), [("", 2), ("ANY 1 (*)", 4)])
+async def test_commit_on_less_than_a_majority_is_refused(server, standby_names, server_count):
+    config = server.create_database()
+    others = [f"127.0.0.1:{find_free_port()}" for _ in range(server_count - 1)]
+    database = Database(msgspec.structs.replace(config, addresses=(*config.addresses, *others)))
+    server.change_settings(synchronous_standby_names=standby_names)
+    with pytest.raises(DatabaseUnavailableError, match=r"synchronous_standby_names=.* majority"):
+        await database.execute("CREATE TABLE items ()")
+    await database.close()
+
+
+async def test_role_cannot_make_commits_asynchronous(server):
+    server.run_sql("ALTER ROLE postgres SET synchronous_commit = off")
+    database = Database(server.create_database())
+    assert await database.fetch_value("SELECT current_setting('synchronous_commit')") == "on"
+    await database.close()
 
 
 @pytest.mark.parametrize("key", [1, 2])

@@ -19,7 +19,8 @@ _SCHEMA = (
     "CREATE TABLE writes (id int PRIMARY KEY, key int, value int, padding text)",
     f"INSERT INTO counters SELECT key, 0 FROM generate_series(0, {_KEY_COUNT}) key",
 )
-_WRITE_SQL = """WITH counter AS (UPDATE counters SET value = value + 1 WHERE key = $2 RETURNING value)
+_WRITE_SQL = """
+WITH counter AS (UPDATE counters SET value = value + 1 WHERE key = $2 RETURNING value)
 INSERT INTO writes SELECT $1, $2, value, repeat('x', 1000) FROM counter RETURNING value"""
 
 

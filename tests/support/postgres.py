@@ -68,6 +68,7 @@ class PostgresServer:
 
     def start(self):
         options = f"-p {self.port} -k '' -h 127.0.0.1 -c fsync=off -c max_connections=300"
+        options += " -c wal_retrieve_retry_interval=100"
         log_path = self.directory / "log"
         self.run_program(
             "pg_ctl", "-D", self.data_directory, "-o", options, "-l", log_path, "start"

@@ -71,9 +71,10 @@ def deploy_released_database(machines, released):
 def wait_for_primary(machines):
     """Return the one that has both standbys, under Patroni or under the agents."""
     deadline = time.monotonic() + 90
-    for name in itertools.cycle(NAMES):
-        if machines[name].try_script(f'{PSQL} -c "{QUORUM_SQL}"').stdout.strip() == "2":
-            return machines[name]
+    while True:
+        for name in NAMES:
+            if machines[name].try_script(f'{PSQL} -c "{QUORUM_SQL}"').stdout.strip() == "2":
+                return machines[name]
         assert time.monotonic() < deadline, machines[name].run_script("tail -n 30 /var/log/*.log")
         time.sleep(0.1)
 

@@ -52,6 +52,12 @@ class AgentClient:
 
     async def release_member(self, name: str) -> None:
         """Return once the other members commit, and can elect a primary, without `name`."""
+        if name not in self._addresses:
+            return
+        if len(self._addresses) < 3:
+            raise SwitchoverError(
+                f"a database of {len(self._addresses)} members needs each of them"
+            )
         detail = "the database agents did not answer"
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SWITCHOVER_TIMEOUT_S):

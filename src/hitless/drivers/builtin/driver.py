@@ -16,8 +16,8 @@ from hitless.database.client import BARRIER_CALL, Connection, Database
 from hitless.drivers.builtin.bundle_checks import find_bundle_problems
 from hitless.drivers.builtin.checks import Checks
 from hitless.drivers.builtin.config import BuiltinConfig
-from hitless.drivers.builtin.patroni import Patroni
 from hitless.drivers.builtin.schema_runner import SchemaRunner
+from hitless.failover.client import AgentClient, SwitchoverError
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -36,7 +36,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
-from hitless.rpc.tls import TlsConfig, create_anonymous_context
+from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 
 ACKNOWLEDGEMENT_TIMEOUT_S = 8.0
 DRAIN_TIMEOUT_S = 20.0
@@ -73,7 +73,9 @@ class BuiltinDriver:
         self._nodes = nodes
         self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
         self._schema = SchemaRunner(self._database, self._change, self._checks.measure_api_latency)
-        self._patroni = Patroni(config.patroni_urls, self._http)
+        self._database_agents = AgentClient(
+            config.database_agents, create_context(tls, server_side=False)
+        )
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -161,7 +163,10 @@ class BuiltinDriver:
             if time.monotonic() > deadline:
                 raise BlockedError(blocker)
             await asyncio.sleep(_POLL_INTERVAL_S)
-        await self._patroni.release_node(node)
+        try:
+            await self._database_agents.release_member(node)
+        except SwitchoverError as error:
+            raise BlockedError(Blocker("member_unreachable", node, str(error))) from None
 
     async def record_baseline(self, node: str) -> bytes:
         return await self._checks.record_baseline(node, await self._get_role(node))
