@@ -2,13 +2,14 @@
 
 import collections
 import dataclasses
+import itertools
 import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from hitless.orchestrator.drain.fleet import Fleet
-from hitless.orchestrator.drain.guests import compute_demand, find_guest_blocker
-from hitless.orchestrator.drain.links import Link, find_path, get_drain_rate, get_path_rate
+from hitless.orchestrator.drain.guests import find_guest_blocker, is_path_too_slow
+from hitless.orchestrator.drain.links import Link, find_path, get_drain_rate
 from hitless.orchestrator.driver import Blocker
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import find_refusal, get_failure_domain, get_free_mib
@@ -33,6 +34,8 @@ class DrainPlan:
     unplaced: list[Guest] = dataclasses.field(default_factory=list)
     missing_reserve_mib: int = 0
     waste_s: float = 0  # Expected wait for shared links, plus the second move of some guests.
+    has_ordered_evictions: bool = False  # Each must complete before the next can be reserved.
+    is_search_incomplete: bool = False  # A feasible plan may exist.
 
     @property
     def is_feasible(self) -> bool:
@@ -78,6 +81,9 @@ def plan_drain(
 
 def describe_shortage(fleet: Fleet, source: Host, plan: DrainPlan) -> Blocker:
     """Name the host whose addition makes the infeasible `plan` feasible."""
+    if refusals := fleet.refusals.describe(source.pool, plan.unplaced):
+        detail = f"no destinations are left to drain {source.name}: {refusals}"
+        return Blocker("insufficient_capacity", source.pool, detail)
     pool = fleet.pools[source.pool]
     # The new host raises the reserve too, and only its whole blocks count toward it.
     block_mib = pool.block_mib if fleet.create_reserve_ratio else 0
@@ -97,6 +103,8 @@ def describe_shortage(fleet: Fleet, source: Host, plan: DrainPlan) -> Blocker:
     else:
         reserve = format_memory(fleet.get_reserve_mib(source.pool))
         detail += f"tenants would keep less than the reserve of {reserve} for creates"
+    if plan.is_search_incomplete:
+        detail += "; not every rearrangement of the other guests was searched"
     return Blocker("insufficient_capacity", source.pool, detail)
 
 
@@ -132,11 +140,12 @@ class _Draft:
                     continue
                 if find_refusal(guest, host, self._get_free_mib(host), domains):
                     continue
+                if not self._can_reach(guest, source, host):
+                    continue
                 delay_s = self._estimate_delay_s(guest, source, host)
                 if delay_s <= 0:
                     return host
-                if delay_s < math.inf:
-                    options.append((delay_s, host.name))
+                options.append((delay_s, host.name))
                 if len(options) == _MAX_COMPARED_HOST_COUNT:
                     break
             if options:
@@ -154,10 +163,15 @@ class _Draft:
     def evict_for(self, guest: Guest, evictions: list[Assignment]) -> Host | None:
         """Return a host for `guest`, and add the moves that free it to `evictions`."""
         domains = self._find_occupied_domains(guest)
-        hosts = self._fleet.list_emptiest_hosts(self._source.pool, _MAX_EVICTION_HOST_COUNT)
+        permitted = (
+            host
+            for host in self._fleet.iterate_emptiest(self._source.pool)
+            if host is not self._source
+            and not find_refusal(guest, host, host.memory_mib, domains)
+            and self._can_reach(guest, self._source, host)
+        )
+        hosts = itertools.islice(permitted, _MAX_EVICTION_HOST_COUNT)
         for host in sorted(hosts, key=self._get_free_mib, reverse=True):
-            if host is self._source or find_refusal(guest, host, host.memory_mib, domains):
-                continue
             saved = self._claimed_mib.copy(), self._planned_mib.copy(), self._occupied_domains[:]
             moves = self._evict_from(host, guest.memory_mib, evictions)
             if self._get_free_mib(host) >= guest.memory_mib:
@@ -221,15 +235,12 @@ class _Draft:
         planned = {domain for group, domain in self._occupied_domains if group == guest.group_id}
         return planned | self._fleet.find_occupied_domains(guest)
 
+    def _can_reach(self, guest: Guest, source: Host, destination: Host) -> bool:
+        is_refused = self._fleet.refusals.excludes(guest, destination)
+        return not is_refused and not is_path_too_slow(guest, source, destination)
+
     def _estimate_delay_s(self, guest: Guest, source: Host, destination: Host) -> float:
-        """Return infinity if a slower link on the way would stop `guest` from converging."""
         path = find_path(source, destination)
-        rate = get_path_rate(path)
-        if rate < get_drain_rate(source) and (
-            compute_demand(guest, get_drain_rate(source)).converges
-            > compute_demand(guest, rate).converges
-        ):
-            return math.inf
         finish_s = max(
             (self._backlog_mib.get(link, 0) + self._planned_mib.get(link, 0) + guest.memory_mib)
             / link.mib_per_s

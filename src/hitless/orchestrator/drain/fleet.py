@@ -3,8 +3,10 @@
 import bisect
 import collections
 import dataclasses
+import heapq
 from collections.abc import Iterator, Mapping
 
+from hitless.orchestrator.drain.refusals import Refusals
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import find_occupied_domains, get_failure_domain, get_free_mib
 
@@ -31,6 +33,7 @@ class Fleet:
         self.hosts: dict[str, Host] = {}
         self.revisions: dict[str, int] = {}
         self.pools: dict[str, Pool] = {}
+        self.refusals = Refusals()
         self._hosts_by_group: dict[str, set[str]] = collections.defaultdict(set)
         self._changed_hosts: dict[str, None] = {}  # An ordered set, for reproducible plans.
 
@@ -62,9 +65,23 @@ class Fleet:
         names = self._hosts_by_group.get(guest.group_id, ())
         return find_occupied_domains(guest, (self.hosts[name] for name in names))
 
+    def list_other_members(self, guest: Guest) -> list[tuple[Guest, Host]]:
+        """Return the rest of the group of `guest`, once for each host that runs or awaits one."""
+        hosts = (self.hosts[name] for name in self._hosts_by_group.get(guest.group_id, ()))
+        return [
+            (other, host)
+            for host in hosts
+            for other in (*host.guests, *host.incoming)
+            if other.group_id == guest.group_id and other.guest_id != guest.guest_id
+        ]
+
     def has_free_domain(self, guest: Guest, source: Host) -> bool:
         """Return whether anti-affinity leaves `guest` a host other than `source`, however full."""
-        domains = self.find_occupied_domains(guest)
+        domains = {  # A member in another pool may be able to make way.
+            get_failure_domain(guest, host)
+            for member, host in self.list_other_members(guest)
+            if member.pool == guest.pool or not member.migratable
+        }
         return any(
             host.pool == guest.pool
             and host is not source
@@ -78,10 +95,10 @@ class Fleet:
         for index in range(bisect.bisect_left(entries, (guest.memory_mib, "")), len(entries)):
             yield self.hosts[entries[index][1]]
 
-    def list_emptiest_hosts(self, pool: str, count: int) -> list[Host]:
-        open_hosts = self.pools[pool].open_hosts
-        entries = sorted(open_hosts[True][-count:] + open_hosts[False][-count:], reverse=True)
-        return [self.hosts[name] for _, name in entries[:count]]
+    def iterate_emptiest(self, pool: str) -> Iterator[Host]:
+        """Yield the open hosts of `pool` in descending order of free memory."""
+        entries = heapq.merge(*map(reversed, self.pools[pool].open_hosts.values()), reverse=True)
+        return (self.hosts[name] for _, name in entries)
 
     def _add_pools(self, hosts: list[Host]) -> None:
         for name in {host.pool for host in hosts}:

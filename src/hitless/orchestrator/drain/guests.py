@@ -4,7 +4,7 @@ import functools
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from hitless.orchestrator.drain.links import get_drain_rate
+from hitless.orchestrator.drain.links import find_path, get_drain_rate, get_path_rate
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.placement.convergence import TARGET_FINAL_COPY_S, predict_precopy
@@ -25,8 +25,12 @@ class Demand(NamedTuple):
     converges: bool
 
 
+def is_in_scope(guest: Guest, scope: DrainScope) -> bool:
+    return scope == "all_guests" or not guest.handoff
+
+
 def list_guests(host: Host, scope: DrainScope) -> list[Guest]:
-    return [guest for guest in host.guests if scope == "all_guests" or not guest.handoff]
+    return [guest for guest in host.guests if is_in_scope(guest, scope)]
 
 
 def compute_demand(guest: Guest, link_mib_per_s: float, throttle_ratio: float = 0) -> Demand:
@@ -49,6 +53,14 @@ def _compute_demand(
             link_time_s = precopy.copied_mib / link_mib_per_s + share * MIGRATION_OVERHEAD_S
             options.append(Demand(link_time_s, share, precopy.converges))
     return min(options)
+
+
+def is_path_too_slow(guest: Guest, source: Host, destination: Host) -> bool:
+    """Return whether a slower link on the way would stop `guest` from converging."""
+    rate, drain_rate = get_path_rate(find_path(source, destination)), get_drain_rate(source)
+    return rate < drain_rate and (
+        compute_demand(guest, drain_rate).converges > compute_demand(guest, rate).converges
+    )
 
 
 def estimate_drain_s(host: Host, scope: DrainScope) -> float:

@@ -6,9 +6,12 @@ import dataclasses
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
+from msgspec.structs import replace
+
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import BusyGuests, compute_demand, describe_busy_guest
 from hitless.orchestrator.drain.links import Link, Path, admit_rate, find_path, get_path_rate
+from hitless.orchestrator.drain.refusals import MAX_CAUSE_LENGTH
 from hitless.orchestrator.drain_protocol import DrainContext
 from hitless.orchestrator.driver import Blocker, Migration, Move
 from hitless.orchestrator.records import MigrationFinished, MigrationStarted
@@ -92,7 +95,7 @@ class Migrations:
             for migration in migrations:
                 known_ids.discard(migration.move.migration_id)
                 if migration.state in ("completed", "aborted"):
-                    finished.append(migration)
+                    finished.append(replace(migration, detail=migration.detail[:MAX_CAUSE_LENGTH]))
                 elif migration.move.migration_id not in self.transfers:
                     await self._adopt(migration)
                 else:

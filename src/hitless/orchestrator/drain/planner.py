@@ -3,9 +3,14 @@
 import asyncio
 import collections
 import contextlib
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
-from hitless.orchestrator.drain.destinations import Assignment, describe_shortage, plan_drain
+from hitless.orchestrator.drain.destinations import (
+    Assignment,
+    DrainPlan,
+    describe_shortage,
+    plan_drain,
+)
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import (
     QUIET_WAIT_S,
@@ -15,15 +20,18 @@ from hitless.orchestrator.drain.guests import (
     list_guests,
 )
 from hitless.orchestrator.drain.migrations import Drain, Migrations
+from hitless.orchestrator.drain.search import search_drain
 from hitless.orchestrator.drain.selection import HostSelector
 from hitless.orchestrator.drain_protocol import DrainContext, DrainPlanner, DrainScope
-from hitless.orchestrator.driver import BlockedError, Blocker, Move
+from hitless.orchestrator.driver import BlockedError, Blocker, Move, ReservationRefusedError
 from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.placement.model import Host
 from hitless.rpc.tasks import wait_for_event
 
 MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before the operation pauses.
 _MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan and its reservation.
+# A race with a create changes the plan, so this many refusals of one plan have another cause.
+_MAX_UNEXPLAINED_REFUSAL_COUNT = 3
 _POLL_INTERVAL_S = 1.0
 
 
@@ -40,6 +48,7 @@ class Planner:
         self._selector = HostSelector(context, self._fleet, self._busy_guests)
         self._refresh_lock = asyncio.Lock()
         self._stall_time: float | None = None  # Since when only busy guests are left to move.
+        self._refusal_counts: dict[str, collections.Counter[tuple[str, ...]]] = {}  # By host, plan.
 
     async def run(self) -> None:
         has_cleaned_up = False
@@ -67,6 +76,7 @@ class Planner:
         if isinstance(result, str):
             return result
         now = asyncio.get_running_loop().time()
+        self._fleet.refusals.expire_in_pause(now)
         self._stall_time = now if self._stall_time is None else self._stall_time
         is_waiting = result.has_busy_guest and now - self._stall_time < QUIET_WAIT_S
         if is_waiting or result.has_pending_host or not result.list_blockers():
@@ -143,7 +153,8 @@ class Planner:
 
     async def _reserve_host(self, host: str, scope: DrainScope) -> list[Blocker]:
         """Cordon `host` and reserve for all its guests, or return the shortage that prevents it."""
-        for _ in range(_MAX_RESERVE_ATTEMPT_COUNT):
+        attempt_count = 0
+        while attempt_count < _MAX_RESERVE_ATTEMPT_COUNT:
             await self._synchronize()
             if (source := self._fleet.hosts.get(host)) is None:
                 break
@@ -160,14 +171,26 @@ class Planner:
                     break
             backlog_mib = self._migrations.compute_backlog_mib()
             plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
-            if not plan.is_feasible and (guests or scope == "all_guests"):
-                return [describe_shortage(self._fleet, source, plan)]
+            if guests or scope == "all_guests":
+                if plan.evictions or not plan.is_feasible:
+                    plan = search_drain(self._fleet, source, guests, scope, plan)
+                if not plan.is_feasible:
+                    return [describe_shortage(self._fleet, source, plan)]
             if plan.evictions:
-                await self._evict(host, plan.evictions)
+                await self._evict(host, plan)
             elif await self._reserve_moves(host, plan.moves, None if is_cordoned else host):
                 await self._migrations.refresh_host(host)
                 break
+            # An attempt that excludes one of its own destinations is progress.
+            attempt_count += not any(map(self._is_excluded, plan.evictions + plan.moves))
         return []
+
+    def _is_excluded(self, assignment: Assignment) -> bool:
+        host = self._fleet.hosts.get(assignment.destination)
+        return host is not None and self._fleet.refusals.excludes(assignment.guest, host)
+
+    def _exclude_hosts(self, guest_id: str, names: Iterable[str], cause: str) -> None:
+        self._fleet.refusals.add(guest_id, filter(None, map(self._fleet.hosts.get, names)), cause)
 
     async def _reserve_moves(
         self, host: str, assignments: Sequence[Assignment], cordon: str | None = None
@@ -181,15 +204,50 @@ class Planner:
         is_reserved = True
         try:
             is_reserved = await context.driver.reserve(moves, cordon=cordon, owner=context.owner)
+        except ReservationRefusedError as error:
+            is_reserved = False
+            for refusal in error.refusals:
+                self._exclude_hosts(refusal.guest_id, sorted(refusal.hosts), refusal.detail)
         finally:
             for move in moves if is_reserved else ():
                 self._migrations.track(move, host)
+        if is_reserved:
+            self._refusal_counts.pop(host, None)
+        else:
+            self._count_refusal(host, assignments)
         return is_reserved
 
-    async def _evict(self, host: str, evictions: Sequence[Assignment]) -> None:
-        """Free space for the large guests of `host`. The caller plans again whatever happens."""
-        if not self._migrations.list_transfers(host):
-            await self._reserve_moves(host, evictions)
+    def _count_refusal(self, host: str, assignments: Sequence[Assignment]) -> None:
+        """Exclude the destinations of a plan that the cloud keeps refusing without a cause."""
+        source = self._fleet.hosts.get(host)
+        if source is None or source.incoming or not all(a.guest.running for a in assignments):
+            return  # The cause is known, and ends by itself.
+        key = tuple(f"{item.guest.guest_id} {item.destination}" for item in assignments)
+        counts = self._refusal_counts.setdefault(host, collections.Counter())
+        counts[key] += 1
+        if counts[key] >= _MAX_UNEXPLAINED_REFUSAL_COUNT:
+            del counts[key]
+            for item in assignments:
+                cause = "the cloud refused the reservation and gave no cause"
+                self._exclude_hosts(item.guest.guest_id, [item.destination], cause)
+
+    async def _evict(self, host: str, plan: DrainPlan) -> None:
+        """Make room for the guests of `host`. The caller plans again whatever happens."""
+        is_ordered = plan.has_ordered_evictions
+        for batch in [[item] for item in plan.evictions] if is_ordered else [plan.evictions]:
+            if not (
+                self._migrations.list_transfers(host) or await self._reserve_moves(host, batch)
+            ):
+                return
+            drain = await self._run_evictions(host)
+            await self._synchronize()
+            for failure in drain.failures:
+                cause = f"its migration failed: {failure.detail or 'timeout'}"
+                self._exclude_hosts(failure.move.guest_id, [failure.move.destination], cause)
+            if drain.completed_count < len(batch):
+                return
+
+    async def _run_evictions(self, host: str) -> Drain:
         with self._register_drain(host) as drain:
             self._migrations.admit()
             while transfers := self._migrations.list_transfers(host):
@@ -197,6 +255,7 @@ class Planner:
                     await self._migrations.cancel(transfers)  # They have become busy.
                 await self._start_admitted(host)
                 await _wait_for_change(drain)
+        return drain
 
     async def _empty_host(self, host: str, scope: DrainScope, drain: Drain) -> list[Blocker]:
         """Return no blocker once `host` is empty."""
@@ -244,13 +303,18 @@ class Planner:
         if missing:
             await self._synchronize()
             # The reserve for creates is not checked: finishing the drain restores it soonest.
+            source = self._fleet.hosts.get(source.name, source)
             plan = plan_drain(
                 self._fleet,
-                self._fleet.hosts.get(source.name, source),
+                source,
                 missing,
                 self._migrations.compute_backlog_mib(),
                 avoided_hosts={failure.move.destination for failure in drain.failures},
             )
+            if plan.unplaced:
+                plan = search_drain(
+                    self._fleet, source, missing, scope, plan, allow_evictions=False
+                )
             if plan.moves:
                 await self._reserve_moves(source.name, plan.moves)
             for guest in plan.unplaced:

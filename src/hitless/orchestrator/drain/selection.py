@@ -11,6 +11,7 @@ from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import BusyGuests, estimate_drain_s, list_guests
 from hitless.orchestrator.drain.links import Link, get_drain_rate
 from hitless.orchestrator.drain.ordering import HostQueue, compute_memory_budget_s
+from hitless.orchestrator.drain.search import search_drain
 from hitless.orchestrator.drain_protocol import DrainContext, DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.placement.model import Host
@@ -18,6 +19,8 @@ from hitless.placement.rules import get_free_mib
 
 # While other hosts are in maintenance, no more hosts of a pool than this are planned in one call.
 _MAX_PLAN_COUNT = 12
+# A pause repeats the search every second, so it stops after this many inconclusive hosts of a pool.
+_MAX_INCOMPLETE_SEARCH_COUNT = 2
 
 
 @dataclasses.dataclass
@@ -28,6 +31,12 @@ class Obstacles:
     has_busy_guest: bool = False  # It may slow down by itself.
     has_pending_host: bool = False  # It only waits for a create or a delete to finish.
     shortages: dict[str, tuple[int, Blocker]] = dataclasses.field(default_factory=dict)  # By pool.
+
+    def add_shortage(self, fleet: Fleet, host: Host, plan: DrainPlan) -> None:
+        """Keep each pool's smallest."""
+        known = self.shortages.get(host.pool)
+        if known is None or plan.missing_mib < known[0]:
+            self.shortages[host.pool] = plan.missing_mib, describe_shortage(fleet, host, plan)
 
     def list_blockers(self) -> list[Blocker]:
         return [blocker for _, blocker in self.shortages.values()] + self.guests
@@ -106,24 +115,64 @@ class HostSelector:
         self.rebuild(candidates)
         obstacles = Obstacles()
         for pool in self._queue.list_pools(collections.Counter(), 0):
-            smallest: Host | None = None
-            for name in list(self._queue.iterate_hosts(pool, 0)):
-                if (host := self._fleet.hosts.get(name)) is None or name not in candidates:
-                    continue
-                scope = candidates[name]
-                if self._add_guest_blockers(host, scope, obstacles):
-                    continue
-                if not self._has_pool_capacity(host, scope):
-                    smallest = min(host, smallest or host, key=lambda item: item.memory_mib)
-                elif not self._plan_with_evictions(host, scope, obstacles).is_feasible:
-                    await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
-                elif all(guest.running for guest in list_guests(host, scope)):
+            names = self._queue.iterate_hosts(pool, 0)
+            scopes = {name: candidates[name] for name in names if name in candidates}
+            deferred = {name: scopes.pop(name) for name in list(scopes) if self._is_last(name)}
+            for group in (scopes, deferred):
+                if name := await self._search_pool(group, obstacles):
                     return name
-                else:
-                    obstacles.has_pending_host = True
-            if smallest and smallest.name in candidates:
-                self._plan_with_evictions(smallest, candidates[smallest.name], obstacles)
         return obstacles
+
+    async def _search_pool(
+        self, scopes: Mapping[str, DrainScope], obstacles: Obstacles
+    ) -> str | None:
+        """Use best fit on every host, and then the exhaustive search on those that came closest."""
+        hosts = (self._fleet.hosts[name] for name in scopes if name in self._fleet.hosts)
+        missing_mib: dict[str, int] = {}
+        oversized = []
+        for host in hosts:
+            if self._add_guest_blockers(host, scopes[host.name], obstacles):
+                continue
+            if not self._has_pool_capacity(host, scopes[host.name]):
+                oversized.append(host)
+                continue
+            plan = self._plan_with_evictions(host, scopes[host.name])
+            if not plan.is_feasible:
+                missing_mib[host.name] = plan.missing_mib
+                await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
+            elif _is_ready(host, scopes[host.name]):
+                return host.name
+            else:
+                obstacles.has_pending_host = True
+        incomplete_count = 0
+        names = sorted(missing_mib, key=missing_mib.__getitem__)
+        for host in filter(None, map(self._fleet.hosts.get, names)):
+            scope = scopes[host.name]
+            plan = self._plan_with_evictions(host, scope)
+            plan = search_drain(self._fleet, host, list_guests(host, scope), scope, plan)
+            if not plan.is_feasible:
+                obstacles.add_shortage(self._fleet, host, plan)
+            elif _is_ready(host, scope):
+                return host.name
+            else:
+                obstacles.has_pending_host = True
+            incomplete_count += plan.is_search_incomplete
+            if incomplete_count == _MAX_INCOMPLETE_SEARCH_COUNT:
+                break
+            await asyncio.sleep(0)
+        if oversized:
+            host = min(oversized, key=lambda item: item.memory_mib)
+            if not (plan := self._plan_with_evictions(host, scopes[host.name])).is_feasible:
+                obstacles.add_shortage(self._fleet, host, plan)
+        return None
+
+    def _is_last(self, name: str) -> bool:
+        """A host that stays cordoned takes no guest back, so its drain uses up memory for good.
+
+        Every other migration can be reversed, so no order of the other hosts can strand one.
+        """
+        host = self._fleet.hosts.get(name)
+        return bool(host and host.cordons and host.guests)
 
     def _enqueue(self, name: str, scope: DrainScope) -> None:
         if host := self._fleet.hosts.get(name):
@@ -159,9 +208,10 @@ class HostSelector:
                 continue
             scope = candidates[name]
             if (
-                self._has_pool_capacity(host, scope)
+                not self._is_last(name)
+                and self._has_pool_capacity(host, scope)
                 and not self._add_guest_blockers(host, scope, Obstacles())
-                and all(guest.running for guest in list_guests(host, scope))
+                and _is_ready(host, scope)
             ):
                 yield host
 
@@ -184,12 +234,10 @@ class HostSelector:
             )
         return bool(blockers)
 
-    def _plan_with_evictions(
-        self, host: Host, scope: DrainScope, obstacles: Obstacles
-    ) -> DrainPlan:
-        plan = plan_drain(self._fleet, host, list_guests(host, scope), {}, allow_evictions=True)
-        known = obstacles.shortages.get(host.pool)
-        if not plan.is_feasible and (known is None or plan.missing_mib < known[0]):
-            blocker = describe_shortage(self._fleet, host, plan)
-            obstacles.shortages[host.pool] = plan.missing_mib, blocker
-        return plan
+    def _plan_with_evictions(self, host: Host, scope: DrainScope) -> DrainPlan:
+        return plan_drain(self._fleet, host, list_guests(host, scope), {}, allow_evictions=True)
+
+
+def _is_ready(host: Host, scope: DrainScope) -> bool:
+    """Return False while a guest is being created or deleted."""
+    return all(guest.running for guest in list_guests(host, scope))

@@ -1,0 +1,54 @@
+"""Remembers the destinations that the cloud refused although the placement rules permit them."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from hitless.placement.model import Guest, Host
+
+RETRY_DELAY_S = 300.0  # From a pause to the next attempt at the refused destinations.
+MAX_CAUSE_LENGTH = 1024  # Of the text that a host or the cloud supplies.
+
+
+class _Refusal(NamedTuple):
+    claimed_mib: int
+    cause: str
+
+
+class Refusals:
+    """A refusal lapses when its host has lost guests, since that frees vCPUs and disk too.
+
+    None expires while the operation runs, or slow attempts could cycle forever without a pause.
+    """
+
+    def __init__(self) -> None:
+        self._by_guest: dict[str, dict[str, _Refusal]] = {}
+        self._latest_by_pool: dict[str, str] = {}
+        self._retry_time: float | None = None
+
+    def add(self, guest_id: str, hosts: Iterable[Host], cause: str) -> None:
+        cause = cause[:MAX_CAUSE_LENGTH]
+        for host in hosts:
+            self._by_guest.setdefault(guest_id, {})[host.name] = _Refusal(host.claimed_mib, cause)
+            self._latest_by_pool[host.pool] = guest_id
+        self._retry_time = None
+
+    def excludes(self, guest: Guest, host: Host) -> bool:
+        refusals = self._by_guest.get(guest.guest_id)
+        refusal = refusals.get(host.name) if refusals else None
+        return refusal is not None and host.claimed_mib >= refusal.claimed_mib
+
+    def describe(self, pool: str, unplaced: Iterable[Guest]) -> str | None:
+        """Name the refusals of an `unplaced` guest, or else the latest ones in `pool`."""
+        guest_ids = (guest.guest_id for guest in unplaced if guest.guest_id in self._by_guest)
+        if (guest_id := next(guest_ids, self._latest_by_pool.get(pool))) is None:
+            return None
+        *others, (name, refusal) = self._by_guest[guest_id].items()
+        hosts = f"{name} and {len(others)} more" if others else name
+        return f"{hosts} refused guest {guest_id}: {refusal.cause}"
+
+    def expire_in_pause(self, now: float) -> None:
+        """Call whenever no host can be drained. The cloud's rules may have changed meanwhile."""
+        if self._retry_time is None:
+            self._retry_time = now + RETRY_DELAY_S
+        elif now >= self._retry_time:
+            self._by_guest, self._latest_by_pool, self._retry_time = {}, {}, None
