@@ -22,6 +22,7 @@ from hitless.failover.status import Status
 from hitless.lab.launcher import database
 from hitless.lab.launcher.clock import CLOCK_SKEW_SOURCE
 from hitless.lab.launcher.commands import compile_library, create_namespaces, run_program
+from hitless.lab.launcher.disks import SLOW_DISK_SOURCE
 from hitless.lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
 from hitless.linux import libc
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
@@ -49,7 +50,7 @@ def run_isolated(module, *arguments, **options):
 
 
 class Node:
-    def __init__(self, directory, name, authority):
+    def __init__(self, directory, name, authority, is_in_memory):
         self.name, self.address = name, ADDRESSES[name]
         self.directory = directory / name
         self.disk, self.snapshot = self.directory / "disk", self.directory / "snapshot"
@@ -57,7 +58,8 @@ class Node:
         self._rule_count = 0
         for path in (self.disk, self.snapshot):
             path.mkdir(parents=True)
-            libc.mount("tmpfs", str(path), "tmpfs", data=f"size={_DISK_BYTES}")
+            if is_in_memory:
+                libc.mount("tmpfs", str(path), "tmpfs", data=f"size={_DISK_BYTES}")
         shutil.chown(self.disk, "postgres")
         credential = issue_certificate(authority, name, "control", [self.address])
         config_directory = self.directory / "config"
@@ -80,6 +82,32 @@ class Node:
     async def run(self, *command, lines=()):
         return await run_program("nsenter", "-n", "-t", str(self.init.pid), *command, lines=lines)
 
+    async def run_command(self, *arguments):
+        """Run `hitless database` with this node's network and files."""
+        script = (
+            f'mount -t tmpfs tmpfs /run; mkdir {NODE_MOUNT}; mount --rbind "$0" {NODE_MOUNT}; "$@"'
+        )
+        command = (sys.executable, "-m", "hitless", "database", *arguments)
+        config = f"--config={NODE_MOUNT}/config/database.toml"
+        return await self.run("unshare", "-m", "sh", "-c", script, self.directory, *command, config)
+
+    async def run_sql(self, *lines):
+        prefix = (
+            "nsenter",
+            "-m",
+            "-p",
+            "-t",
+            str(self.init.pid),
+            "runuser",
+            "-u",
+            "postgres",
+            "--",
+        )
+        await run_program(*prefix, "psql", "-v", "ON_ERROR_STOP=1", lines=lines)
+
+    def read_log(self):
+        return (self.directory / "log").read_text()
+
     async def boot(self):
         libraries = (self.directory.parent / f"{name}.so" for name in ("clock", "disk"))
         for path in libraries:
@@ -99,7 +127,10 @@ class Node:
         link = f"link add {self.name} type veth peer eth0 address {mac} netns {self.init.pid}"
         await run_program("ip", "-b", "-", lines=[link, f"link set {self.name} master lan up"])
         await self.run(
-            "ip", "-b", "-", lines=[f"addr add {self.address}/24 dev eth0", "link set eth0 up"]
+            "ip",
+            "-b",
+            "-",
+            lines=[f"addr add {self.address}/24 dev eth0", "link set eth0 up", "link set lo up"],
         )
         self.init.stdin.close()
 
@@ -174,18 +205,20 @@ class Node:
         self._write_number("clock-offset", offset_s)
 
     def set_sync_delay(self, delay_ms):
-        self._write_number("sync-delay", delay_ms)
+        self._write_number("sync-queue", delay_ms * 1_000_000)
 
     def _resize_disk(self, size_bytes):
         libc.mount("tmpfs", str(self.disk), flags=libc.MS_REMOUNT, data=f"size={size_bytes}")
 
     def _write_number(self, name, value):
-        with open(os.open(self.directory / name, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
-            file.write(struct.pack("q", value))
+        with open(os.open(self.directory / name, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(struct.pack("qq", value, 0))
+        shutil.chown(self.directory / name, "postgres")
 
 
 class Cluster:
-    def __init__(self, directory):
+    def __init__(self, directory, *, is_in_memory=True):
+        """Only disks in memory can be filled."""
         self.directory = directory
         authority = create_authority()
         credential = issue_certificate(authority, "server", "orchestrator")
@@ -201,11 +234,9 @@ class Cluster:
             CLOCK_SKEW_SOURCE, directory / "clock.so", f'-DOFFSET_FILE="{NODE_MOUNT}/clock-offset"'
         )
         compile_library(
-            Path(__file__).with_name("slow_disk.c"),
-            directory / "disk.so",
-            f'-DDELAY_FILE="{NODE_MOUNT}/sync-delay"',
+            SLOW_DISK_SOURCE, directory / "disk.so", f'-DQUEUE_FILE="{NODE_MOUNT}/sync-queue"'
         )
-        self.nodes = [Node(directory, name, authority) for name in ADDRESSES]
+        self.nodes = [Node(directory, name, authority, is_in_memory) for name in ADDRESSES]
 
     async def start(self):
         """Boot with empty disks, and create the database `cloud`."""
@@ -214,23 +245,8 @@ class Cluster:
         for node in self.nodes:
             await node.boot()
         primary, *_ = await self.wait_until_healthy()
-        await run_program(
-            *(
-                "nsenter",
-                "-m",
-                "-p",
-                "-t",
-                str(primary.init.pid),
-                "runuser",
-                "-u",
-                "postgres",
-                "--",
-                "psql",
-            ),
-            lines=[
-                "CREATE ROLE cloud LOGIN PASSWORD 'cloud';",
-                "CREATE DATABASE cloud OWNER cloud;",
-            ],
+        await primary.run_sql(
+            "CREATE ROLE cloud LOGIN PASSWORD 'cloud';", "CREATE DATABASE cloud OWNER cloud;"
         )
 
     async def wait_until_healthy(self, timeout_s=60):

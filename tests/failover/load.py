@@ -50,6 +50,9 @@ class Load:
             await self.clients[0].execute(sql)
         self._generator = asyncio.create_task(self._generate())
 
+    def is_running(self):
+        return not self._generator.done()
+
     async def finish(self):
         """Return the violations. Call it once the database is available."""
         self._generator.cancel()

@@ -218,6 +218,8 @@ class Model:
         if length < len(primary.log):
             yield ("receives",), member._replace(log=(*member.log, primary.log[length])), {}
         acknowledged = primary.log[:length]
+        if primary.epoch >= state.committed[-1] and not is_prefix(state.committed, primary.log):
+            raise ViolationError(f"a primary answers without the commits {state.committed}")
         if primary.epoch in acknowledged or not self.has["commit_in_own_epoch"]:
             yield ("acknowledges",), member, self._commit(state, acknowledged)
         if member.target and length >= member.target:

@@ -52,7 +52,8 @@ def machines(tmp_path):
 def deploy_released_database(machines, released):
     keys_block, database_block, *_ = list_blocks(released / "docs/deployment.md")
     connect_machines(machines)
-    machines["operator"].run_script(keys_block)
+    # The load needs an address that may log in.
+    machines["operator"].run_script(f"ip address add 10.1.0.1/24 dev management\n{keys_block}")
     for index, name in enumerate(NAMES):
         directory = machines[name].root / "etc/hitless"
         issued = machines["operator"].root / "root/.hitless/authority/issued" / name

@@ -1,0 +1,167 @@
+"""Directed cases on three real members. Usage, through `run_isolated`: DIRECTORY CASE."""
+
+import asyncio
+import itertools
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from hitless.database.config import NoPrimaryError
+from hitless.lab.description import LabError
+from tests.failover.cluster import POSTGRES_PORT, Cluster
+from tests.failover.load import Load
+from tests.support.waiting import wait_until
+
+CASES = {}
+
+
+def register_case(function):
+    CASES[function.__name__] = function
+    return function
+
+
+async def wait_for_commit(load):
+    started_at = time.monotonic()
+    await wait_until(lambda: max(load.list_commit_times(), default=0) > started_at + 0.5, 30)
+
+
+async def wait_for_reason(load, text):
+    async def has_reason():
+        try:
+            await load.clients[0].fetch_value("SELECT 1")
+        except NoPrimaryError as error:
+            return text in error.wait_reason
+        except ConnectionError:
+            return False
+        return False
+
+    await wait_until(has_reason, 30)
+
+
+async def get_epoch(cluster, node):
+    return (await cluster.agents.get_status(node.name)).epoch
+
+
+async def commit_on_two_members(cluster, load):
+    """Return the primary, the standby with its commits, which is up and old, and the other."""
+    primary, old, lagging = await cluster.wait_until_healthy()
+    await old.save_disk()
+    async with lagging.drop_packets("input", f"tcp sport {POSTGRES_PORT}"):
+        await wait_for_commit(load)
+        await primary.cut_power()
+        await old.cut_power("old")
+    await old.boot()
+    return primary, old, lagging
+
+
+@register_case
+async def old_standby_waits_for_the_lost_primary(cluster, load):
+    primary, old, _ = await commit_on_two_members(cluster, load)
+    await wait_for_reason(load, f"waiting for {primary.name} (unreachable); restarted")
+    assert f"not caught up: {old.name}" in await old.run_command("status")
+    await primary.boot()
+
+
+@register_case
+async def forced_election_loses_the_commits_that_it_names(cluster, load):
+    primary, old, lagging = await commit_on_two_members(cluster, load)
+    await wait_for_reason(load, primary.name)
+    with pytest.raises(LabError, match=f"{primary.name} is unreachable"):
+        await old.run_command("force-election", "--without", lagging.name, "--yes")
+    output = await old.run_command("force-election", "--without", primary.name, "--yes")
+    assert f"commits that only {primary.name} still held, after" in output
+    await wait_for_commit(load)
+    forced_at = time.monotonic()
+    await primary.boot()
+    await cluster.wait_until_healthy()
+    violations = await load.finish()
+    assert any(item.startswith("lost write") for item in violations)
+    load.history = [item for item in load.history if item.started_at > forced_at]
+    assert await load.finish() == []
+
+
+@register_case
+async def two_empty_disks_need_an_operator(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    with pytest.raises(LabError, match="can commit"):
+        await primary.run_command("force-election", "--without", standbys[0].name, "--yes")
+    await primary.cut_power()
+    for node in standbys:
+        await node.cut_power("empty")
+    for node in cluster.nodes:
+        await node.boot()
+    await wait_for_reason(load, "have no data, so commits may be lost")
+    options = (f"--without={node.name}" for node in standbys)
+    await primary.run_command("force-election", *options, "--yes")
+
+
+@register_case
+async def switchover_needs_no_clone(cluster, load):
+    for _ in range(3):
+        primary, *_ = await cluster.wait_until_healthy()
+        clone_count = primary.read_log().count("role=cloning")
+        await primary.run_command("release", primary.name)
+        assert (await cluster.wait_until_healthy())[0] is not primary
+        assert primary.read_log().count("role=cloning") == clone_count
+    await wait_for_commit(load)
+    print(max(b - a for a, b in itertools.pairwise(load.list_commit_times())), "s without a write")
+
+
+@register_case
+async def member_is_not_released_while_another_is_down(cluster, load):
+    primary, standby, _ = await cluster.wait_until_healthy()
+    await standby.cut_power()
+    with pytest.raises(LabError, match=f"agent on {standby.name} is unreachable"):
+        await primary.run_command("release", primary.name)
+    await standby.boot()
+
+
+@register_case
+async def killed_or_stopped_agents_cause_no_election(cluster, load):
+    primary, *_ = await cluster.wait_until_healthy()
+    epoch = await get_epoch(cluster, primary)
+    for numbers in ([signal.SIGKILL], [signal.SIGSTOP, signal.SIGCONT]):
+        for number in numbers:
+            for node in cluster.nodes:
+                node.send_signal(number, b"python")
+            await asyncio.sleep(3)
+        await cluster.wait_until_healthy()
+    assert await get_epoch(cluster, primary) == epoch
+
+
+@register_case
+async def standby_is_cloned_once_its_wal_is_removed(cluster, load):
+    primary, standby, _ = await cluster.wait_until_healthy()
+    clone_count = standby.read_log().count("role=cloning")
+    async with standby.drop_packets("input", f"tcp sport {POSTGRES_PORT}"):
+        await primary.run_sql(*["SELECT pg_switch_wal(); CHECKPOINT;"] * 10)
+    await wait_until(lambda: standby.read_log().count("role=cloning") > clone_count, 30)
+
+
+@register_case
+async def damaged_data_directory_is_replaced(cluster, load):
+    _, standby, _ = await cluster.wait_until_healthy()
+    await standby.cut_power()
+    for segment in (standby.disk / "data/pg_wal").glob("0" * 7 + "?" * 17):
+        segment.unlink()
+    await standby.boot()
+
+
+async def run_case(directory, name):
+    cluster = Cluster(directory)
+    await cluster.start()
+    load = Load(cluster.database_config, 1, 100)
+    await load.start()
+    await wait_for_commit(load)
+    await CASES[name](cluster, load)
+    await cluster.wait_until_healthy()
+    if load.is_running():
+        await wait_for_commit(load)
+        assert await load.finish() == []
+
+
+if __name__ == "__main__":
+    asyncio.run(run_case(Path(sys.argv[1]), sys.argv[2]))

@@ -1,0 +1,38 @@
+"""Three real database agents and their PostgreSQL servers, under load."""
+
+import json
+
+import pytest
+
+from tests.failover.cases import CASES
+from tests.failover.cluster import run_isolated
+from tests.failover.load import Operation, check_history
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_case(tmp_path, name):
+    assert run_isolated("tests.failover.cases", tmp_path, name).returncode == 0
+
+
+@pytest.mark.lab
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_overlapping_faults_lose_no_write(tmp_path, seed):
+    result = run_isolated("tests.failover.faults", tmp_path, seed, capture_output=True)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["violations"] == [] and report["write_count"] > 200
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected"),
+    [
+        (Operation(2, True, 0, 2, 3, "ok", 2, ""), "lost write"),
+        (Operation(2, False, 0, 2, 3, "ok", 0, ""), "stale value"),
+        (Operation(2, False, 0, 2, 3, "ok", 2, ""), "read of a write that was lost"),
+        (Operation(1, True, 0, 2, 3, "refused", None, ""), "refused write took effect"),
+    ],
+)
+def test_history_check_finds(operation, expected):
+    write = Operation(1, True, 0, 0, 1, "ok", 1, "")
+    assert check_history([write], {1: (0, 1)}) == []
+    assert check_history([write, operation], {1: (0, 1)})[0].startswith(expected)

@@ -1,0 +1,25 @@
+"""The model at bounds that take seconds. docs/database.md has the larger ones."""
+
+import pytest
+
+from tests.failover.model import RULES, Model, ViolationError
+
+# Elections, restarts and writes: the least that a counterexample needs.
+BOUNDS = {
+    "durable_promise": (2, 2, 0),
+    "clone_beside": (3, 0, 1),
+    **dict.fromkeys(
+        ("start_as_standby", "restarted_cannot_vote", "hear_both", "catch_up"), (1, 1, 1)
+    ),
+}
+
+
+@pytest.mark.parametrize("bounds", [(1, 2, 1), (3, 0, 1), (2, 1, 0)])
+def test_no_interleaving_loses_a_commit(bounds):
+    assert Model().check(*bounds) > 10_000
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_each_rule_is_needed(rule):
+    with pytest.raises(ViolationError):
+        Model(removed_rule=rule).check(*BOUNDS.get(rule, (2, 0, 1)))
