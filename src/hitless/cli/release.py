@@ -83,13 +83,20 @@ def show_schema(number: str, name: str | None) -> None:
 @json_option
 @pass_client
 async def list_releases(client: OperatorClient, as_json: bool) -> None:
-    """Show the bundles that the server has."""
+    """Show the bundles that the leader has, and its unusable files."""
     releases = await client.list_releases()
     if as_json:
         print_json(releases)
         return
     rows = [
-        (item.release, ",".join(item.upgrades_from), ",".join(item.reboot_nodes), item.digest[:12])
+        (
+            item.release or "?",
+            ",".join(item.upgrades_from),
+            ",".join(item.reboot_nodes),
+            item.digest[:12],
+            item.file or "(journal)",
+        )
         for item in releases
     ]
-    print_lines(format_table(("RELEASE", "UPGRADES FROM", "REBOOTS", "DIGEST"), rows))
+    print_lines(format_table(("RELEASE", "UPGRADES FROM", "REBOOTS", "DIGEST", "FILE"), rows))
+    print_lines(f"Unusable: {item.error}" for item in releases if item.error)

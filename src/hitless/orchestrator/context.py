@@ -22,7 +22,7 @@ from hitless.protocol.node_api import StaleEpochError
 
 MAX_BLOCKER_COUNT = 200  # In one pause.
 _REASONS_THAT_NEED_RESUME: frozenset[PauseReason] = frozenset(
-    ("step_failed", "guest_probe_failed", "window_closing", "operator_hold")
+    ("step_failed", "guest_probe_failed", "window_closing", "operator_hold", "journal_restored")
 )
 _log = logging.getLogger(__name__)
 

@@ -7,12 +7,13 @@ from collections.abc import AsyncIterator, Callable, Mapping
 import msgspec
 
 from hitless.orchestrator import records
-from hitless.orchestrator.calls import flatten_blockers
+from hitless.orchestrator.bundles import BundleCatalog, BundleStore
+from hitless.orchestrator.calls import flatten_blockers, retry_while_unavailable
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.context import PassContext, submit_pause
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
-from hitless.orchestrator.environment import Environment, RefusedError, Transition
+from hitless.orchestrator.environment import Environment, RefusedError, ServerCheck, Transition
 from hitless.orchestrator.executor import Executor
 from hitless.orchestrator.health import describe_unreachable
 from hitless.orchestrator.hooks import Hooks
@@ -21,7 +22,9 @@ from hitless.orchestrator.journal import Journal
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.preflight import find_unmet_preconditions
 from hitless.orchestrator.recorder import Recorder, Subscriber
+from hitless.orchestrator.recovery import UpgradeRecovery
 from hitless.orchestrator.reporting import LiveProgress, build_status, find_rollback_boundary
 from hitless.orchestrator.state import Operation
 from hitless.orchestrator.status import Status
@@ -34,6 +37,9 @@ from hitless.orchestrator.survey import (
 )
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi, StaleEpochError
+
+# The first status should show an unrecorded upgrade, but a slow cloud must not delay a takeover.
+_RECOVERY_WAIT_S = 1.0
 
 
 class _IrreversibleError(RefusedError):
@@ -53,10 +59,20 @@ class Orchestrator:
         bundles: Mapping[str, Bundle],
         create_drain_planner: DrainPlannerFactory,
         hooks: Hooks | None = None,
+        bundle_store: BundleStore | None = None,
+        check_servers: ServerCheck | None = None,
     ) -> None:
         self._recorder = Recorder(journal, clock)
+        self._bundles = BundleCatalog(bundles, bundle_store, self._recorder)
         self.environment = Environment(
-            clock, self._recorder, driver, nodes, bundles, create_drain_planner, hooks
+            clock,
+            self._recorder,
+            driver,
+            nodes,
+            self._bundles,
+            create_drain_planner,
+            hooks,
+            check_servers,
         )
         self.state = self._recorder.state
         self.jobs = JobScheduler(self.environment, self.restart_pass)
@@ -65,6 +81,7 @@ class Orchestrator:
         self._is_ready = asyncio.Event()
         self._command_lock = asyncio.Lock()
         self._pass_lock = asyncio.Lock()  # Held by a pass, or by a command that excludes one.
+        self._recovery = UpgradeRecovery(self.environment, self._bundles, self._command_lock)
         self._context: PassContext | None = None
         self._executor: Executor | None = None
 
@@ -73,8 +90,11 @@ class Orchestrator:
         try:
             await self._recorder.load()
             await self._fence()
+            await retry_while_unavailable(self._bundles.load)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
+                recovery = tasks.create_task(self._recovery.run())
+                await asyncio.wait([recovery], timeout=_RECOVERY_WAIT_S)
                 tasks.create_task(self.jobs.run())
                 self._is_ready.set()
                 await self._run_passes()
@@ -98,7 +118,7 @@ class Orchestrator:
         ]
 
     def get_status(self, version: CloudVersion | None = None) -> Status:
-        return build_status(
+        status = build_status(
             self.state,
             self._progress,
             sequence=self.state.sequence,
@@ -108,6 +128,7 @@ class Orchestrator:
             findings=self._executor.health.blockers if self._executor else (),
             job_blockers=self.jobs.list_blockers(),
         )
+        return self._recovery.add_to_status(status)
 
     async def create_plan(self, release: str, policy: Policy) -> Plan:
         """Run the preflight and change nothing. During that upgrade, plan what remains of it."""
@@ -151,9 +172,11 @@ class Orchestrator:
             if operation:
                 await self._get_upgrade(release)  # A refusal must not interrupt the rollback.
             async with self._exclude_passes():
-                plan = await self.create_plan(release, policy)
+                transition = await self._get_upgrade(release)
+                plan = await self._build_plan(transition, policy)
                 if plan.blockers:
                     raise BlockedError(*plan.blockers)
+                await self._bundles.save_transition(transition)
                 self._start_operation(plan, fingerprint, actor)
 
     async def roll_back(self, policy: Policy, *, actor: str, fingerprint: str = "") -> None:
@@ -235,10 +258,7 @@ class Orchestrator:
             self._context = self._executor = None
 
     async def _fence(self) -> None:
-        while True:
-            with contextlib.suppress(ConnectionError):
-                return await self.environment.driver.fence(self._recorder.epoch)
-            await asyncio.sleep(0.1)
+        await retry_while_unavailable(lambda: self.environment.driver.fence(self._recorder.epoch))
 
     @contextlib.asynccontextmanager
     async def _exclude_passes(self) -> AsyncIterator[None]:
@@ -345,4 +365,7 @@ class Orchestrator:
             ),
             *await environment.driver.check_cloud(),
         ]
+        if transition.direction == "upgrade":
+            window_end = policy.get_window_end(environment.clock.get_time())
+            blockers += await find_unmet_preconditions(environment, transition, survey, window_end)
         return build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)

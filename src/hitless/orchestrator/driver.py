@@ -26,6 +26,8 @@ PauseReason = Literal[
     "guest_probe_failed",
     "window_closing",
     "operator_hold",
+    "precondition_failed",
+    "journal_restored",
 ]
 
 

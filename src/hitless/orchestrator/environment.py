@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
@@ -13,6 +13,9 @@ from hitless.orchestrator.recorder import Recorder
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi
+
+# Verifies that the servers' certificates stay valid for that many seconds.
+ServerCheck = Callable[[float], Awaitable[list[Blocker]]]
 
 
 class RefusedError(Exception):
@@ -47,6 +50,7 @@ class Environment:
     bundles: Mapping[str, Bundle]
     create_drain_planner: DrainPlannerFactory
     hooks: Hooks | None
+    check_servers: ServerCheck | None
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
     manual_drains: set[str] = dataclasses.field(default_factory=set)

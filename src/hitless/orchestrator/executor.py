@@ -13,6 +13,7 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.health import CHECK_INTERVAL_S, HealthMonitor
 from hitless.orchestrator.maintenance import NodeMaintenance
 from hitless.orchestrator.plan import NodePlan, PlanStep
+from hitless.orchestrator.preflight import verify_platforms, wait_for_preconditions
 from hitless.orchestrator.roles import RoleRunner
 from hitless.orchestrator.survey import (
     Survey,
@@ -162,6 +163,7 @@ class Executor:
             detail = f"release {bundle.manifest.release} cannot be applied: {'; '.join(problems)}"
             raise BlockedError(Blocker("step_failed", "preflight", detail))
         self._survey, self._remaining = await self._observe()
+        await wait_for_preconditions(self._context, self._survey)
 
     async def _stage_target(self, survey: Survey, role: str) -> None:
         context = self._context
@@ -224,6 +226,8 @@ class Executor:
         """Check the whole fleet afresh; if a node has changed since its step, start a new pass."""
         context = self._context
         await self.health.wait_for_fresh_check()
+        if step.ends_rollback:
+            await verify_platforms(context)
         if step.kind == "last_node":
             return
         _, remaining = await self._observe()

@@ -11,6 +11,7 @@ from hitless.orchestrator.calls import (
     flatten_blockers,
     map_concurrently,
 )
+from hitless.orchestrator.causes import add_causes
 from hitless.orchestrator.context import MAX_BLOCKER_COUNT, PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker, Member, Node
 from hitless.orchestrator.planner import build_rollback_steps
@@ -137,7 +138,8 @@ class HealthMonitor:
             reverted = await self._find_reverted({member.node for member in members})
             members = [member for member in members if member.node not in reverted]
         job_blockers = flatten_blockers(context.environment.get_blocking_jobs())
-        return describe_unreachable(members) + cloud_blockers + job_blockers
+        member_blockers = await add_causes(context.nodes, describe_unreachable(members))
+        return member_blockers + cloud_blockers + job_blockers
 
     def _list_changing_nodes(self) -> set[str]:
         """Their members restart on purpose, and their gates check them."""

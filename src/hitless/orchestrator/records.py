@@ -25,6 +25,8 @@ NodeAction = Literal["switch", "restore", "install", "undo", "reboot", "verify",
 MaintenanceResult = Literal["completed", "restored", "abandoned"]
 # "update": switch an outdated node, with a gate. "switch": `hitless node switch`, without one.
 JobKind = Literal["update", "switch", "reboot"]
+# What the manifest's reboot commands have installed on a node.
+Platform = Literal["old", "changing", "new"]
 
 
 def _get_tag(class_name: str) -> str:
@@ -176,6 +178,17 @@ class HostDeferred(_Tagged, frozen=True):
     deferred: bool
 
 
+class PlatformObserved(_Tagged, frozen=True):
+    """The node's platform differs from what its recorded actions imply."""
+
+    node: str
+    platform: Platform
+
+
+class JournalRestored(_Tagged, frozen=True):
+    """The journal is a restored backup, so the cloud may have left the state of earlier entries."""
+
+
 class ManualCommand(_Tagged, frozen=True):
     """An operator's command outside the plan, such as "host cordon" or "member remove"."""
 
@@ -207,7 +220,14 @@ _Version1Record = (
     | HostDeferred
     | ManualCommand
 )
-Record = _Version1Record | StepsReordered | RebootPending | JobStarted
+Record = (
+    _Version1Record
+    | StepsReordered
+    | RebootPending
+    | JobStarted
+    | PlatformObserved
+    | JournalRestored
+)
 _VERSION_1_REASONS = frozenset(
     (
         "member_unreachable",

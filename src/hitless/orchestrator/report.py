@@ -105,6 +105,8 @@ def _add_entry(
             _end_pause(report, entry.time)
             causes = (f"{item.reason} {item.subject}: {item.detail}" for item in record.blockers)
             report.pauses.append(Span("; ".join(causes), entry.time))
+        case records.JournalRestored():
+            report.state, report.finished_at = "unknown after a restore", entry.time
         case records.Resumed():
             _end_pause(report, entry.time)
 

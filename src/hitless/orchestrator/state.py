@@ -11,8 +11,7 @@ from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import State
 
-# What the manifest's reboot commands have installed on a node.
-Platform = Literal["old", "changing", "new"]
+Platform = records.Platform
 
 
 class JournalError(Exception):
@@ -122,6 +121,9 @@ class JournalState:
     job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
     # Removed nodes that the latest rollback could not restore.
     unrestored_nodes: set[str] = dataclasses.field(default_factory=set)
+    # The following last until the next operation starts.
+    manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
+    is_restored: bool = False
 
     def get_unfinished_operation(self) -> Operation | None:
         return self.operation if self.operation and not self.operation.result else None
@@ -153,12 +155,18 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             operation.rollback_requested_by = actor
         case records.ManualCommand("rollback refused") if operation:
             operation.rollback_requested_by = None
+        case records.ManualCommand("node switch", node):
+            state.manually_switched_nodes.add(node)
         case records.ManualCommand():
             pass
+        case records.JournalRestored():
+            _discard_progress(state)
         case records.RebootPending():
             _add_pending_reboot(state, record)
         case records.JobStarted():
             _start_maintenance(state, record, entry, operation_id=0)
+            if record.kind == "switch":
+                state.manually_switched_nodes.add(record.node)
             if record.reboot:
                 _add_pending_reboot(state, record.reboot)
         case (
@@ -175,6 +183,15 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             assert operation is not None
             _apply_to_operation(state, operation, entry)
     state.sequence = entry.sequence
+
+
+def _discard_progress(state: JournalState) -> None:
+    state.operation, state.is_restored = None, True
+    state.maintenances.clear()
+    state.migrations.clear()
+    state.platforms.clear()
+    state.unrestored_nodes.clear()
+    state.manually_switched_nodes.clear()
 
 
 def _start_operation(
@@ -200,6 +217,8 @@ def _start_operation(
         if is_upgrade and not maintenance.job:  # It starts again, in the other direction.
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
             maintenance.succeeded, maintenance.failure = set(), ()
+    state.manually_switched_nodes.clear()
+    state.is_restored = False
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
 
 
@@ -231,6 +250,8 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
         case records.StepFinished(step):
             operation.finished_steps[step] = time
             operation.automatic_resume_count = 0
+        case records.PlatformObserved(node, platform):
+            state.platforms[node] = platform
         case records.StepsReordered(steps):
             operation.plan = msgspec.structs.replace(operation.plan, steps=steps)
             operation.is_reordered = True

@@ -34,6 +34,9 @@ REMEDIES: dict[PauseReason, str] = {
     "guest_probe_failed": "Check the guests, then run `hitless resume`.",
     "window_closing": "Run `hitless resume --window DURATION` in the next window.",
     "operator_hold": "Run `hitless resume`.",
+    "precondition_failed": "Correct what the detail names. A renewed certificate needs no restart.",
+    "journal_restored": "Run `hitless resume` to finish the upgrade, or `hitless rollback` to undo"
+    " it. Both need the bundles of both releases.",
 }
 _REASONS_FOR_ROLLBACK = ("step_failed", "api_unhealthy", "guest_probe_failed")
 _ROLLBACK_REMEDY = " If the release is at fault, run `hitless rollback`."
@@ -130,3 +133,5 @@ class ReleaseStatus(msgspec.Struct, frozen=True):
     digest: str
     upgrades_from: tuple[str, ...]
     reboot_nodes: tuple[str, ...]
+    file: str = ""  # In the leader's bundle_directory. Empty if only the journal's database has it.
+    error: str = ""  # Why the file is unusable. An unreadable one has no release and no digest.

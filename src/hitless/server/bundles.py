@@ -1,10 +1,11 @@
 """The signed bundles in a directory, by release. Files can be added while the server runs."""
 
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.status import ReleaseStatus
 from hitless.protocol.bundle import Bundle, BundleError, load_bundle
 
 _log = logging.getLogger(__name__)
@@ -17,7 +18,7 @@ class BundleDirectory(Mapping[str, Bundle]):
         self._cache: dict[tuple[Path, int, int], Bundle | str] = {}  # The bundle, or its error.
 
     def __getitem__(self, release: str) -> Bundle:
-        results = self.load_bundles()
+        results = self.load_bundles().values()
         bundles = {
             item.digest: item
             for item in results
@@ -32,14 +33,13 @@ class BundleDirectory(Mapping[str, Bundle]):
         return bundles.popitem()[1]
 
     def __iter__(self) -> Iterator[str]:
-        return iter(
-            sorted({b.manifest.release for b in self.load_bundles() if isinstance(b, Bundle)})
-        )
+        results = self.load_bundles().values()
+        return iter(sorted({b.manifest.release for b in results if isinstance(b, Bundle)}))
 
     def __len__(self) -> int:
         return sum(1 for _ in self)
 
-    def load_bundles(self) -> list[Bundle | str]:
+    def load_bundles(self) -> dict[Path, Bundle | str]:
         """Return each file's bundle or error. Only new and changed files are read."""
         cache = {}
         for path in sorted(self._directory.glob("*.bundle")):
@@ -50,7 +50,7 @@ class BundleDirectory(Mapping[str, Bundle]):
             key = (path, stat.st_mtime_ns, stat.st_size)
             cache[key] = self._cache.get(key) or self._load(path)
         self._cache = cache
-        return list(cache.values())
+        return {path: result for (path, _, _), result in cache.items()}
 
     def _load(self, path: Path) -> Bundle | str:
         try:
@@ -58,3 +58,29 @@ class BundleDirectory(Mapping[str, Bundle]):
         except (BundleError, OSError) as error:
             _log.warning("ignoring a bundle: %s", error)
             return str(error)
+
+
+def describe_bundles(
+    files: Mapping[Path, Bundle | str], stored: Iterable[Bundle]
+) -> list[ReleaseStatus]:
+    """Describe every file, also an unusable one, and each stored bundle that no file equals."""
+    valid = {item.digest: item for item in files.values() if isinstance(item, Bundle)}
+    releases = [bundle.manifest.release for bundle in valid.values()]
+    statuses = [_describe_bundle(item, "") for item in stored if item.digest not in valid]
+    for path, item in files.items():
+        if isinstance(item, str):
+            statuses.append(ReleaseStatus("", "", (), (), path.name, error=item))
+        elif releases.count(item.manifest.release) > 1:
+            error = f"{path}: another file has a different bundle of this release"
+            statuses.append(_describe_bundle(item, path.name, error))
+        else:
+            statuses.append(_describe_bundle(item, path.name))
+    return sorted(statuses, key=lambda status: (not status.release, status.release))
+
+
+def _describe_bundle(bundle: Bundle, file: str, error: str = "") -> ReleaseStatus:
+    manifest = bundle.manifest
+    reboot_nodes = manifest.reboot.nodes if manifest.reboot else ()
+    return ReleaseStatus(
+        manifest.release, bundle.digest, manifest.upgrades_from, reboot_nodes, file, error
+    )

@@ -13,6 +13,10 @@ async def publish_url(database: Database, name: str, url: str) -> None:
     await database.execute(sql, name, url)
 
 
+async def list_urls(database: Database) -> dict[str, str]:
+    return {row[0]: row[1] for row in await database.fetch("SELECT name, url FROM server_urls")}
+
+
 async def find_leader_url(database: Database) -> str | None:
     rows = await database.fetch("SELECT url FROM server_urls JOIN leader_lease USING (name)")
     return rows[0]["url"] if rows else None

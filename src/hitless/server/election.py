@@ -22,6 +22,7 @@ _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
 _MIN_SILENCE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.
 _MIN_GAIN_S = 0.5  # Closer to the expiry, a connection attempt could delay the takeover.
+_MAX_EPOCH_INCREMENT = 1 << 24
 _log = logging.getLogger(__name__)
 
 
@@ -34,6 +35,8 @@ class Candidate:
         self._store = JournalStore(database)
         self._name = name
         self._loop = asyncio.get_running_loop()
+        self._won_epoch: int | None = None
+        self._increment = 1
         self._observed: Lease | None = None
         self._has_changed = asyncio.Event()
         self._read_at = -math.inf  # The start of the previous read, or the last failure.
@@ -68,11 +71,21 @@ class Candidate:
                 lease = await self.observe_lease()
                 if (remaining_s := await self._get_remaining_s(lease)) < _POLL_INTERVAL_S:
                     await asyncio.sleep(remaining_s)  # A renewal meanwhile fails `take_lease`.
-                    if epoch := await self._store.take_lease(lease, self._name):
+                    increment = self._choose_increment(lease)
+                    if epoch := await self._store.take_lease(lease, self._name, increment):
+                        self._won_epoch, self._increment = epoch, increment
                         return epoch
             except ConnectionError as error:
                 self.record_outage(error)
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _choose_increment(self, lease: Lease) -> int:
+        """Grow it while terms end with no successor: the cloud or a node knows a later epoch.
+
+        That happens when the lease comes from a backup.
+        """
+        has_successor = lease.epoch != self._won_epoch
+        return 1 if has_successor else min(self._increment * 16, _MAX_EPOCH_INCREMENT)
 
     async def _get_remaining_s(self, lease: Lease) -> float:
         # A lease under this server's own name belongs to its previous process.

@@ -6,14 +6,16 @@ replay of the whole journal (journal/leader-election.md).
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
+import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn, TypeVar
 
 from hitless.database.client import Database
 from hitless.node.client import NodeClient
-from hitless.orchestrator.calls import map_concurrently, run_concurrently
+from hitless.orchestrator.calls import map_concurrently, retry_while_unavailable, run_concurrently
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
@@ -22,6 +24,7 @@ from hitless.orchestrator.manual import ManualOperations
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import create_context
+from hitless.server.bundle_store import PostgresBundleStore
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
 from hitless.server.directory import publish_url
@@ -29,6 +32,7 @@ from hitless.server.drivers import DriverFactory
 from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
+from hitless.server.server_checks import check_servers
 from hitless.server.store import JournalStore, PostgresJournal
 
 T = TypeVar("T")
@@ -60,6 +64,8 @@ class Term:
             bundles=leadership.bundles,
             create_drain_planner=create_planner,
             hooks=CommandHooks(config.hooks) if config.hooks else None,
+            bundle_store=leadership.bundle_store,
+            check_servers=functools.partial(check_servers, config, leadership.database),
         )
         self.manual = ManualOperations(self.orchestrator)
         self.forecaster = Forecaster(self.orchestrator)
@@ -114,6 +120,9 @@ class Term:
         """JournalError also ends a standby, which could otherwise win a lease and not lead."""
         while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
+        await retry_while_unavailable(
+            lambda: self._leadership.store.record_restore(self.epoch, time.time())
+        )
         # Loads again: only a read that starts after the election has the predecessor's last entry.
         await self.orchestrator.run()
 
@@ -123,6 +132,7 @@ class Term:
 
         async def load_bundles() -> None:
             leadership.bundles.load_bundles()
+            await leadership.bundle_store.refresh()
 
         # An HTTP client's first request imports modules, which would delay the first answer.
         first_steps = (self.driver.warm_up, self.driver.measure_api_latency)
@@ -181,6 +191,7 @@ class Leadership:
         self.has_tables = asyncio.Event()
         self.create_driver = create_driver
         self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
+        self.bundle_store = PostgresBundleStore(database, config.release_key)
         self.candidate = Candidate(database, config.name)
         self._term: Term | None = None
 

@@ -6,7 +6,12 @@ from typing import NamedTuple
 import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
-from hitless.orchestrator.records import JOURNAL_FORMAT_VERSION, Entry, get_format_version
+from hitless.orchestrator.records import (
+    JOURNAL_FORMAT_VERSION,
+    Entry,
+    JournalRestored,
+    get_format_version,
+)
 from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 
@@ -29,9 +34,26 @@ CREATE TABLE IF NOT EXISTS journal (
 );
 CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
 CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
+CREATE TABLE IF NOT EXISTS bundles (
+    release text PRIMARY KEY,
+    digest text NOT NULL,
+    content bytea NOT NULL,
+    save_order bigserial
+);
+-- A restore writes the row in another transaction, so its xmin then differs from transaction_id.
+CREATE TABLE IF NOT EXISTS restore_marker (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    transaction_id xid NOT NULL DEFAULT pg_current_xact_id()::xid
+);
+INSERT INTO restore_marker DEFAULT VALUES ON CONFLICT DO NOTHING;
 """
+_IS_RESTORED_SQL = "SELECT xmin <> transaction_id AS is_restored FROM restore_marker"
 _APPEND_SQL = f"""
-WITH lease AS (SELECT FROM leader_lease WHERE epoch = $1 FOR KEY SHARE),
+WITH lease AS (
+    SELECT FROM leader_lease
+    WHERE epoch = $1 AND ($2::bigint[])[1] <= (SELECT coalesce(max(sequence), 0) + 1 FROM journal)
+    FOR KEY SHARE
+),
 inserted AS (
     INSERT INTO journal (sequence, format_version, entry)
     SELECT new.* FROM lease, unnest($2::bigint[], $3::integer[], $4::text[]) AS new
@@ -66,14 +88,15 @@ class JournalStore:
         rows = await self._database.fetch("SELECT epoch, name, renewal_count FROM leader_lease")
         return Lease(*rows[0].values())
 
-    async def take_lease(self, observed: Lease, name: str) -> int | None:
+    async def take_lease(self, observed: Lease, name: str, increment: int = 1) -> int | None:
         """Return the new epoch, or None if the lease has changed since it was `observed`."""
         rows = await self._database.execute_with_barrier(
-            "UPDATE leader_lease SET epoch = epoch + 1, name = $1"
+            "UPDATE leader_lease SET epoch = epoch + $4, name = $1"
             f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}",
             name,
             observed.epoch,
             observed.renewal_count,
+            increment,
         )
         return int(rows[0]["epoch"]) if rows else None
 
@@ -102,14 +125,29 @@ class JournalStore:
         return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
     async def append(self, epoch: int, entries: Sequence[Entry]) -> None:
-        if not await self._database.execute_with_barrier(
-            _APPEND_SQL,
-            epoch,
-            [entry.sequence for entry in entries],
-            [get_format_version(entry.record) for entry in entries],
-            [msgspec.json.encode(entry).decode() for entry in entries],
-        ):
-            raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
+        if not await self._database.execute_with_barrier(_APPEND_SQL, epoch, *_to_columns(entries)):
+            raise StaleEpochError(
+                f"epoch {epoch} no longer holds the lease, or a restore has removed its entries"
+            )
+
+    async def record_restore(self, epoch: int, time: float) -> None:
+        """Append JournalRestored, once, if the database has been restored from a dump."""
+        if not await self._database.fetch_value(_IS_RESTORED_SQL):
+            return
+        async with self._database.transaction() as connection:
+            sql = "SELECT coalesce(max(sequence), 0) + 1 FROM journal"
+            entry = Entry(await connection.fetchval(sql), time, epoch, JournalRestored())
+            if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns([entry])):
+                raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
+            await connection.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
+
+
+def _to_columns(entries: Sequence[Entry]) -> tuple[list[int], list[int], list[str]]:
+    return (
+        [entry.sequence for entry in entries],
+        [get_format_version(entry.record) for entry in entries],
+        [msgspec.json.encode(entry).decode() for entry in entries],
+    )
 
 
 class PostgresJournal:

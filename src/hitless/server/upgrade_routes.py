@@ -7,6 +7,7 @@ from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import Entry, Event
 from hitless.orchestrator.status import ReleaseStatus, Status
+from hitless.server.bundles import describe_bundles
 from hitless.server.events import stream_events
 from hitless.server.messages import (
     ApplyRequest,
@@ -44,13 +45,10 @@ async def get_history(call: Call) -> list[Entry]:
 
 
 async def list_releases(call: Call) -> list[ReleaseStatus]:
-    """The bundles that this server has."""
-    statuses = []
-    for release, bundle in call.leadership.bundles.items():
-        manifest = bundle.manifest
-        reboot_nodes = manifest.reboot.nodes if manifest.reboot else ()
-        statuses.append(ReleaseStatus(release, bundle.digest, manifest.upgrades_from, reboot_nodes))
-    return statuses
+    """This server's bundle files, and the bundles in the journal's database."""
+    leadership = call.leadership
+    stored = leadership.bundle_store.bundles.values()
+    return describe_bundles(leadership.bundles.load_bundles(), stored)
 
 
 async def check_release(call: Call) -> CheckReply:

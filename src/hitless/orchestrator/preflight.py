@@ -1,0 +1,137 @@
+"""Verifies what an upgrade and its rollback depend on, before the steps that need it."""
+
+import asyncio
+import functools
+from collections.abc import Collection, Sequence
+
+from hitless.orchestrator import records
+from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
+from hitless.orchestrator.context import PassContext
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.manifest_checks import (
+    find_component_blockers,
+    find_unmatched_reboot_patterns,
+)
+from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
+from hitless.protocol.bundle import Bundle, open_bundle
+from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
+
+_RECHECK_INTERVAL_S = 5.0
+
+
+async def find_unmet_preconditions(
+    environment: Environment, transition: Transition, survey: Survey, window_end: float
+) -> list[Blocker]:
+    """`transition` is an upgrade. Changes nothing."""
+    old, new = transition.old, transition.new
+    valid_for_s = max(window_end - environment.clock.get_time(), 0)
+    # A signed manifest cannot follow the removal of a host.
+    names = survey.nodes.keys() | environment.recorder.state.removed_nodes
+    return [
+        *find_component_blockers(old.manifest, new.manifest, survey.nodes.values()),
+        *find_unmatched_reboot_patterns(new.manifest, names),
+        *_find_replaced_bundles(transition, survey),
+        *(await environment.check_servers(valid_for_s) if environment.check_servers else ()),
+        *await check_nodes(environment, survey.statuses, (old, new), valid_for_s),
+    ]
+
+
+async def check_nodes(
+    environment: Environment,
+    names: Collection[str],
+    bundles: Sequence[Bundle],
+    valid_for_s: float = 0,
+) -> list[Blocker]:
+    """Whether the nodes can stage and run `bundles`, and have certificates for `valid_for_s`."""
+    request = ReadinessRequest(valid_for_s, tuple(map(summarize_bundle, bundles)))
+
+    @functools.cache
+    def verify_signatures(release_key: bytes) -> list[str]:
+        problems = []
+        for bundle in bundles if release_key else ():
+            try:
+                open_bundle(bundle.content, release_key)
+            except ValueError as error:
+                problems.append(
+                    f"its release_key rejects release {bundle.manifest.release}: {error}"
+                )
+        return problems
+
+    async def check_node(node: str) -> None:
+        report = await call_with_retry(
+            lambda: environment.nodes.check_readiness(node, request), node
+        )
+        if problems := [*report.problems, *verify_signatures(report.release_key)]:
+            raise BlockedError(Blocker("precondition_failed", node, "; ".join(problems)))
+
+    return flatten_blockers((await map_concurrently(check_node, sorted(names)))[1])
+
+
+async def wait_for_preconditions(context: PassContext, survey: Survey) -> None:
+    """Pause an upgrade for as long as a precondition is unmet. A rollback has to go on anyway."""
+    operation = context.operation
+    if operation.is_rollback or operation.is_ready:
+        return
+    while blockers := await find_unmet_preconditions(
+        context.environment, context.transition, survey, operation.window_end
+    ):
+        context.report_live_blockers("preconditions", tuple(blockers))
+        await asyncio.sleep(_RECHECK_INTERVAL_S)
+    context.live_blockers.pop("preconditions", None)
+
+
+async def verify_platforms(context: PassContext) -> None:
+    """Run `reboot.verify` again on every upgraded node, which may have booted since its own turn.
+
+    A node that fails counts as not upgraded, so `resume` drains and reboots it again.
+    """
+    manifest, state = context.transition.new.manifest, context.state
+    if manifest.reboot is None:
+        return
+    time_us = int(context.clock.get_time() * 1e6)
+    step_id = f"verify-{context.recorder.epoch}-{state.sequence}-{time_us}"
+
+    async def verify_node(node: str) -> str:
+        outcome = await call_with_retry(
+            lambda: context.nodes.run_reboot_action(node, step_id, manifest.release, "verify"), node
+        )
+        if outcome.state == "interrupted":
+            raise BlockedError(Blocker("member_unreachable", node, "restarted during its verify"))
+        return "" if outcome.state == "succeeded" else f"{outcome.state}: {outcome.detail}"
+
+    survey = await survey_nodes(context.environment)
+    names = [
+        name
+        for name, status in survey.statuses.items()
+        if manifest.requires_reboot(name)
+        and is_on_release(status, manifest)
+        and not is_reboot_postponed(context.transition, state.pending_reboots.get(name))
+    ]
+    failures, unanswered = await map_concurrently(verify_node, names)
+    blockers = flatten_blockers(survey.unreachable | unanswered)
+    for node, failure in sorted(failures.items()):
+        if failure:
+            context.recorder.submit(records.PlatformObserved(node, "changing"))
+            detail = f"verify for release {manifest.release} {failure}; a resume reboots it again"
+            blockers.append(Blocker("step_failed", node, detail))
+    if blockers:
+        raise BlockedError(*blockers)
+
+
+def _find_replaced_bundles(transition: Transition, survey: Survey) -> list[Blocker]:
+    """A node refuses to stage another bundle of a release that it runs."""
+    blockers = []
+    for bundle in (transition.old, transition.new):
+        release = bundle.manifest.release
+        if nodes := sorted(
+            name
+            for name, status in survey.statuses.items()
+            if release in status.selected.values() and status.staged.get(release) != bundle.digest
+        ):
+            detail = (
+                f"has digest {bundle.digest[:12]} on this server, but {len(nodes)} nodes run"
+                f" another; copy releases/{release}.bundle from the state_directory of {nodes[0]}"
+            )
+            blockers.append(Blocker("precondition_failed", f"release {release}", detail))
+    return blockers
