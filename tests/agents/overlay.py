@@ -74,6 +74,12 @@ class Namespace:
         opened.settimeout(5)
         return opened
 
+    def open_raw_socket(self, protocol):
+        number = getattr(socket, f"IPPROTO_{protocol.upper()}")
+        self.sockets.append(self.call(socket.socket, socket.AF_INET, socket.SOCK_RAW, number))
+        self.sockets[-1].settimeout(5)
+        return self.sockets[-1]
+
     def serve_echo(self, port):
         server = self.open_socket(address=("", port))
         self.call(self.loop.add_reader, server, lambda: server.sendto(*server.recvfrom(9000)))

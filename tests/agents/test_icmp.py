@@ -42,13 +42,6 @@ def set_rules(overlay, rules):
     overlay.wait_until_applied()
 
 
-def open_icmp_socket(namespace):
-    opened = namespace.call(socket.socket, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
-    namespace.sockets.append(opened)
-    opened.settimeout(5)
-    return opened
-
-
 def transfer_content(sender, receiver):
     sender.setsockopt(socket.SOL_SOCKET, 32, 4 * len(CONTENT))  # SO_SNDBUFFORCE.
     sender.sendall(CONTENT)
@@ -120,7 +113,7 @@ def test_each_error_quotes_the_packet_as_it_was_sent(overlay, remote):
             seen_source = servers[peer].recvfrom(100)[1]
             seen = build_udp_datagram(seen_source, (getattr(peer, "address", address), PORT), b"")
             sent = build_udp_datagram((own_address, seen_source[1]), (address, PORT), b"")
-            receiver, reporter = open_icmp_socket(sender), open_icmp_socket(peer)
+            receiver, reporter = sender.open_raw_socket("icmp"), peer.open_raw_socket("icmp")
             for error_type in error_types:
                 for padding in b"", bytes(2000):  # The second error arrives in fragments.
                     reporter.sendto(build_error(error_type, seen + padding), (seen_source[0], 0))
@@ -145,6 +138,6 @@ def test_closed_ports_refuse_datagrams_in_both_directions(overlay, remote):
 def test_echo_payload_that_resembles_a_quotation_is_unchanged(overlay, remote):
     guest = overlay.guests[0]
     quoted = build_udp_datagram((REMOTE_ADDRESS, 1), (guest.address, 2), b"")
-    receiver = open_icmp_socket(remote)
-    open_icmp_socket(guest).sendto(build_error(8, quoted), (REMOTE_ADDRESS, 0))
+    receiver = remote.open_raw_socket("icmp")
+    guest.open_raw_socket("icmp").sendto(build_error(8, quoted), (REMOTE_ADDRESS, 0))
     assert receiver.recv(9000)[20:] == build_error(8, quoted)

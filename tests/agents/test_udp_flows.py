@@ -86,8 +86,7 @@ def test_source_marks_unknown_datagrams_and_the_destination_decides(overlay):
     destination.call(udp_flows.import_flows, guest.address, flows)
     for name in "udp_flows", f"udp_flows_{guest.address}":
         source.execute("nft", f"flush set inet hitless {name}")
-    capture = guest.call(socket.socket, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
-    guest.sockets.append(capture)
+    capture = guest.open_raw_socket("udp")
     server.sendto(b"before", reply_address)
     assert not is_received(capture)
 

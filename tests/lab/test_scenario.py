@@ -6,6 +6,7 @@ import pytest
 
 from hitless.lab.layout import expand_scenario
 from hitless.lab.scenario import ScenarioError, convert_scenario, load_scenario
+from tests.support.lab import run_lab_command, write_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 EXAMPLE_PATH = SCENARIO_DIRECTORY / "example.toml"
@@ -37,6 +38,21 @@ def test_layout_depends_only_on_the_scenario():
     assert first == second != other
 
 
+@pytest.mark.parametrize(
+    ("tables", "message"),
+    [
+        ({"api": {"requests_per_s": 7000, "tenant_count": 1}}, "rate limit of 6000"),
+        ({"guests": {"connection_count": 1000}}, "connection_count=1000 does not fit"),
+        ({"guests": {"flow_rules_per_guest": [{"share": 1, "count": 2001}]}}, "<= 2000"),
+    ],
+)
+def test_scenario_past_a_limit_is_refused_before_the_lab_boots(tmp_path, tables, message):
+    path, directory = write_scenario(tmp_path, "smoke", **tables), tmp_path / "lab"
+    result = run_lab_command("up", path, "--directory", directory, expected_code=1)
+    assert message in result.stderr
+    assert not directory.exists()
+
+
 def test_gib_keys_are_converted():
     text = EXAMPLE_PATH.read_text().replace("memory_mib = 512", "memory_gib = 0.5")
     assert convert_scenario(tomllib.loads(text)) == load_scenario(EXAMPLE_PATH)
@@ -58,6 +74,9 @@ def test_gib_keys_are_converted():
         ('release = "old" }', "host = 12 }", "target.host=12"),
         ('action = "sigstop"', 'action = "cut_replication"', "needs a target.database_role"),
         ('release = "old" }', 'database_role = "standbys" }', "selects several"),
+        ("count = 50 }", "count = 2001 }", r"<= 2000 .*flow_rules_per_guest\[1\]"),
+        ("memory_mib = 8, count = 120", "memory_gib = 20000, count = 1", "<= 16777216"),
+        ("[upgrade]", "[upgrade]\nwindow_s = 3e6", r"<= 2592000.*window_s"),
     ],
 )
 def test_invalid_scenario_names_its_cause(original, replacement, message):

@@ -26,7 +26,7 @@ from hitless.orchestrator.calls import run_concurrently
 _CONNECTION_COUNT = 16
 _RETRY_TIMEOUT_S = 60
 _FIRST_FILLER_PORT = 10_000
-_SPARE_CONNECTION_COUNT = 14  # For volume requests, checks and the probes of new connections.
+SPARE_CONNECTION_COUNT = 14  # For volume requests, checks and the probes of new connections.
 _PING_BATCH_SIZE = 100
 
 
@@ -38,7 +38,7 @@ def create_workload(seed: int, plan: PlannedGuest) -> Workload:
         busy_s=plan.busy_s,
         idle_s=plan.idle_s,
         idle_mib_per_s=plan.idle_mib_per_s,
-        connection_limit=plan.connection_count + _SPARE_CONNECTION_COUNT,
+        connection_limit=plan.connection_count + SPARE_CONNECTION_COUNT,
     )
 
 

@@ -9,12 +9,14 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from hitless.cloud.limits import MAX_RULE_COUNT
 from hitless.lab.scenario_faults import Action, Fault, RandomFaults, Target
 from hitless.lab.scenario_values import (
     DEFAULT_POOL,
     MAX_GUEST_COUNT,
     MAX_HOST_COUNT,
     Count,
+    GuestMebibytes,
     Mebibytes,
     NonNegative,
     Positive,
@@ -65,6 +67,7 @@ class Upgrade(Strict, frozen=True):
     def __post_init__(self) -> None:
         if self.releases != tuple(range(self.releases[0], self.releases[0] + len(self.releases))):
             raise ValueError(f"releases={list(self.releases)} must be consecutive and ascending")
+        msgspec.convert(msgspec.to_builtins(self.create_policy()), Policy)  # Checks its limits.
 
     def create_policy(self, *, finalize: bool = False) -> Policy:
         return Policy(
@@ -119,7 +122,7 @@ class Fleet(Strict, frozen=True):
 
 
 class GuestSize(Strict, frozen=True):
-    memory_mib: Mebibytes
+    memory_mib: GuestMebibytes
     count: Count
     pool: Name = DEFAULT_POOL
     migratable: bool = True
@@ -135,7 +138,7 @@ class DirtyRate(Strict, frozen=True):
 class NamedGuest(Strict, frozen=True):
     name: Name
     hosts: Annotated[tuple[Count, ...], Meta(min_length=1)]
-    memory_mib: Mebibytes
+    memory_mib: GuestMebibytes
     count: PositiveCount = 1  # On each host.
     dirty_mib_per_s: NonNegative = 0.05
     working_set_ratio: Ratio = 0.05
@@ -173,7 +176,7 @@ class VolumeSize(Strict, frozen=True):
 
 class FlowRuleCount(Strict, frozen=True):
     share: Ratio
-    count: Annotated[int, Meta(ge=0, le=1000)]
+    count: Annotated[int, Meta(ge=0, le=MAX_RULE_COUNT)]
 
 
 class Guests(Strict, frozen=True):
@@ -230,7 +233,7 @@ class Lifetime(Strict, frozen=True):
 class Churn(Strict, frozen=True):
     creates_per_minute: NonNegative = 0
     initial_guest_deletes_per_minute: NonNegative = 0
-    created_sizes_mib: tuple[Mebibytes, ...] = ()  # Default: see Scenario.get_created_sizes_mib.
+    created_sizes_mib: tuple[GuestMebibytes, ...] = ()  # Default: `get_created_sizes_mib`.
     lifetimes: tuple[Lifetime, ...] = (Lifetime(share=1, range_s=(1, 60)),)
 
     def __post_init__(self) -> None:

@@ -7,6 +7,7 @@ from msgspec import Meta
 from hitless.lab.scenario_values import (
     DEFAULT_POOL,
     Count,
+    GuestMebibytes,
     Mebibytes,
     Network,
     NonNegative,
@@ -125,7 +126,7 @@ class AddedHost(Strict, frozen=True):
 
 class GuestBurst(Strict, frozen=True):
     count: PositiveCount
-    memory_mib: Mebibytes
+    memory_mib: GuestMebibytes
     within_s: NonNegative = 0
     lifetime_s: Positive | None = None
     pool: Name = DEFAULT_POOL

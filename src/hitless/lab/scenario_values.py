@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
+from hitless.cloud.limits import MAX_MEMORY_MIB
+
 MAX_HOST_COUNT = 10_000
 MAX_GUEST_COUNT = 250_000
 DEFAULT_POOL = "general"
@@ -11,6 +13,7 @@ DEFAULT_POOL = "general"
 Count = Annotated[int, Meta(ge=0, le=MAX_GUEST_COUNT)]
 PositiveCount = Annotated[int, Meta(ge=1, le=MAX_GUEST_COUNT)]
 Mebibytes = Annotated[int, Meta(ge=1, le=1 << 26)]
+GuestMebibytes = Annotated[int, Meta(ge=1, le=MAX_MEMORY_MIB)]
 Ratio = Annotated[float, Meta(ge=0, le=1)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
 Positive = Annotated[float, Meta(gt=0, le=1e9)]

@@ -20,8 +20,9 @@ from hitless.rpc.acceptor import Acceptor
 from hitless.rpc.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 16 << 20
+MAX_REPLY_BYTES = 64 << 20  # To an end that serves no requests, and so has chosen its peer.
 MAX_CONCURRENT_REQUESTS = 1024
-MAX_UNREAD_BYTES = 4 * MAX_FRAME_BYTES  # Of replies to a caller that does not read them.
+MAX_UNREAD_BYTES = MAX_REPLY_BYTES  # Of replies to a caller that does not read them.
 HANDSHAKE_TIMEOUT_S = 5.0
 _HEADER_BYTES = 4
 _log = logging.getLogger(__name__)
@@ -124,8 +125,8 @@ class Peer(asyncio.Protocol):
         buffer += data
         while len(buffer) >= _HEADER_BYTES:
             end = _HEADER_BYTES + int.from_bytes(buffer[:_HEADER_BYTES])
-            if end > MAX_FRAME_BYTES:
-                self._reject(f"frame of {end} bytes exceeds {MAX_FRAME_BYTES}")
+            if end > (max_size := MAX_FRAME_BYTES if self._handler else MAX_REPLY_BYTES):
+                self._reject(f"frame of {end} bytes exceeds {max_size}")
                 return
             if len(buffer) < end:
                 return
@@ -184,8 +185,9 @@ class Peer(asyncio.Protocol):
 
     def _send(self, frame: Frame) -> None:
         payload = msgspec.msgpack.encode(frame)
-        if len(payload) + _HEADER_BYTES > MAX_FRAME_BYTES:
-            raise ValueError(f"{frame.method}: {len(payload)} bytes exceed {MAX_FRAME_BYTES}")
+        max_size = MAX_REPLY_BYTES if frame.kind is FrameKind.REPLY else MAX_FRAME_BYTES
+        if len(payload) + _HEADER_BYTES > max_size:
+            raise ValueError(f"{frame.method}: {len(payload)} bytes exceed {max_size}")
         if not self.closed.is_set() and not self._transport.is_closing():
             self._transport.write(len(payload).to_bytes(_HEADER_BYTES) + payload)
 

@@ -89,11 +89,15 @@ class Call:
         return body
 
     async def read_page(self, sql: str) -> str:
-        """Run `sql`, which selects (body, id) for the IDs after $2, in order and limited by $3."""
+        """Run `sql`, which selects (body, id) for the IDs after $2, in order and limited by $3.
+
+        The last bodies may be NULL, which ends the page early.
+        """
         query: PageQuery = self.query
         rows = await self.database.fetch(sql, self.tenant, query.after, query.limit + 1)
-        next_id = f'"{rows[-2][1]}"' if len(rows) > query.limit else "null"
-        items = ",".join([row[0] for row in rows[: query.limit]])
+        page = [row for row in rows[: query.limit] if row[0] is not None]
+        next_id = f'"{page[-1][1]}"' if len(rows) > len(page) else "null"
+        items = ",".join([row[0] for row in page])
         return f'{{"items":[{items}],"next":{next_id}}}'
 
     async def write(self, expressions: str, *arguments: object) -> str:

@@ -18,6 +18,7 @@ from hitless.database.client import Database, add_barrier
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
 _NOTIFY_INTERVAL_S = 0.05
+MAX_PAGE_RULE_COUNT = 100_000  # About 9 MB.
 
 # After a switchover, packets pass the source's rules until every network node has the new route.
 _RULE_COLUMNS = """
@@ -81,10 +82,14 @@ class _Statements:
     def __init__(self, row_format: RowFormat) -> None:
         select_list = f"id, name, revision, {row_format.get_select_list()}"
         assignments = row_format.get_assignments("$4::text", "$5::integer")
-        read = f"SELECT {_SERVER_JSON}, s.id FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
+        read = f"SELECT {{}}, s.id FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
         read += " JOIN guests g USING (id) ORDER BY s.id"
-        self.get = read.format(f"{LIVE_SERVERS} AND id = $2")
-        self.list = read.format(f"{LIVE_SERVERS} AND id > $2 ORDER BY id LIMIT $3")
+        self.get = read.format(_SERVER_JSON, f"{LIVE_SERVERS} AND id = $2")
+        rule_count = "sum(jsonb_array_length(rules)) OVER (ORDER BY s.id)"
+        self.list = read.format(
+            f"CASE WHEN {rule_count} <= {MAX_PAGE_RULE_COUNT} THEN {_SERVER_JSON} END",
+            f"{LIVE_SERVERS} AND id > $2 ORDER BY id LIMIT $3",
+        )
         self.create = _CREATE_SQL.format(
             columns=", ".join(assignments),
             values=", ".join(assignments.values()),

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import weakref
 
 from hitless.cloud import messages
 from hitless.cloud.conductor.revisions import RevisionTracker
-from hitless.cloud.messages import Acknowledgement, HostState, PortState, RouteState
+from hitless.cloud.messages import Acknowledgement, HostState, Port, PortState, RouteState
 from hitless.cloud.store import desired_state
 from hitless.cloud.store.ledger import change_ledger
 from hitless.cloud.store.reports import Report, ReportBatch, is_already_recorded, record_reports
@@ -26,6 +27,7 @@ class AgentRequests:
         self._database = database
         self._tracker = RevisionTracker(database)
         self._open_batch: tuple[ReportBatch, asyncio.Task[None]] | None = None
+        self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
         self._commit_lock = asyncio.Lock()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
@@ -46,7 +48,10 @@ class AgentRequests:
     async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
         host = _authorize_node(peer, "host")
         if await self._wait_for_change(host, request.after_revision):
-            return await desired_state.load_port_state(self._database, host)
+            known_ports = self._sent_ports.get(peer, ())
+            state = await desired_state.load_port_state(self._database, host, known_ports)
+            self._sent_ports[peer] = state.ports
+            return state
         return PortState(request.after_revision, (), ())
 
     async def _watch_routes(self, peer: Peer, request: messages.WatchRoutes) -> RouteState:

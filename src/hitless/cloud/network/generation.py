@@ -25,7 +25,8 @@ from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import NftablesError
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
-_MAX_LOADED_ITEM_COUNT = 200  # Elements or rules in one transaction, which then takes about 1 ms.
+_MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
+_MAX_LOADED_RULE_COUNT = 1000  # For each transaction, libnftables first reads every chain.
 _PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
 
 
@@ -156,8 +157,8 @@ class Generation:
         """The kernel does not preempt a transaction, and one of 18,000 elements takes 130 ms."""
         if not desired.data_type.endswith("verdict"):
             elements = list(desired.elements)
-            for start in range(0, len(elements), _MAX_LOADED_ITEM_COUNT):
-                batch = frozenset(elements[start : start + _MAX_LOADED_ITEM_COUNT])
+            for start in range(0, len(elements), _MAX_LOADED_ELEMENT_COUNT):
+                batch = frozenset(elements[start : start + _MAX_LOADED_ELEMENT_COUNT])
                 self._commit(list(build_element_commands(name, frozenset(), batch)))
             self._loaded.sets[name] = desired
 
@@ -176,7 +177,7 @@ def _plan_additions(loaded: Ruleset, desired: Ruleset) -> list[Ruleset]:
     additions, rule_count = [Ruleset({}, sets)], 0
     for name, chain in desired.chains.items():
         if name not in loaded.chains:
-            if rule_count >= _MAX_LOADED_ITEM_COUNT:
+            if rule_count >= _MAX_LOADED_RULE_COUNT:
                 additions.append(Ruleset())
                 rule_count = 0
             additions[-1].chains[name] = chain

@@ -1,8 +1,11 @@
 """What agents watch. Each statement reads one snapshot, so its content matches its revision."""
 
-import msgspec
+from collections.abc import Collection
 
-from hitless.cloud.messages import HostState, PortState, RouteState
+import msgspec
+from msgspec.structs import replace
+
+from hitless.cloud.messages import HostState, Port, PortState, RouteState
 from hitless.cloud.store.routes import AWAITS_ROUTE_SQL
 from hitless.database.client import Database
 
@@ -50,7 +53,9 @@ SELECT json_build_object(
     'ports', ARRAY(
         SELECT json_build_object(
             'guest_id', g.id, 'address', host(g.address),
-            'rules', g.rules, 'rules_revision', g.rules_revision,
+            'rules', CASE WHEN ($2::jsonb -> g.id::text)::bigint = g.rules_revision
+                          THEN '[]' ELSE g.rules END,
+            'rules_revision', g.rules_revision,
             'deleted', CASE WHEN m.id IS NULL THEN g.deleted
                             ELSE g.host <> $1 AND m.phase IN ('completed', 'aborted') END,
             'incoming', (m.destination = $1 AND m.phase NOT IN ('completed', 'aborted')) IS TRUE)
@@ -86,8 +91,19 @@ async def load_host_state(database: Database, host: str) -> HostState:
     return msgspec.json.decode(await database.fetch_value(_HOST_STATE_SQL, host), type=HostState)
 
 
-async def load_port_state(database: Database, host: str) -> PortState:
-    return msgspec.json.decode(await database.fetch_value(_PORT_STATE_SQL, host), type=PortState)
+async def load_port_state(
+    database: Database, host: str, known_ports: Collection[Port] = ()
+) -> PortState:
+    """The database sends no rules that `known_ports` have at the same revision."""
+    revisions = msgspec.json.encode({port.guest_id: port.rules_revision for port in known_ports})
+    content = await database.fetch_value(_PORT_STATE_SQL, host, revisions.decode())
+    state = msgspec.json.decode(content, type=PortState)
+    known_rules = {(port.guest_id, port.rules_revision): port.rules for port in known_ports}
+    ports = (
+        replace(port, rules=known_rules.get((port.guest_id, port.rules_revision), port.rules))
+        for port in state.ports
+    )
+    return replace(state, ports=tuple(ports))
 
 
 async def load_route_state(database: Database, node: str, after_revision: int) -> RouteState:

@@ -34,6 +34,7 @@ from hitless.lab.launcher.credentials import (
     save_credentials,
 )
 from hitless.lab.launcher.database import seed_databases
+from hitless.lab.launcher.limits import check_limits
 from hitless.lab.launcher.logs import summarize_logs
 from hitless.lab.launcher.network import create_trunk
 from hitless.lab.launcher.preflight import check_machine
@@ -83,6 +84,7 @@ async def open_lab(scenario: Scenario, options: LaunchOptions) -> AsyncIterator[
     Afterwards the lab's processes are gone and its directory remains.
     """
     layout, directory = expand_scenario(scenario), options.directory.resolve()
+    check_limits(scenario, layout)
     credentials = options.credentials or create_credentials()
     description = configuration.describe_lab(
         scenario, layout, directory, credentials, options.machines, options.machine

@@ -23,7 +23,7 @@ from hitless.lab.checker.history import (
 from hitless.lab.checker.limits import FEATURES, MAX_RETRY_DURATION_S
 from hitless.lab.description import LabDescription
 from hitless.lab.guest.protocol import Workload, encode_user_data
-from hitless.lab.guests import build_rules
+from hitless.lab.guests import SPARE_CONNECTION_COUNT, build_rules
 from hitless.lab.load.client import RecordingClient
 from hitless.lab.load.rules import toggle_raw_port
 from hitless.lab.probes.worker import ObserverTasks
@@ -108,7 +108,7 @@ class ApiTraffic:
             seed=self._random.getrandbits(63),
             dirty_mib_per_s=rate.mib_per_s,
             working_set_ratio=rate.working_set_ratio,
-            connection_limit=defaults.connection_count + 14,
+            connection_limit=defaults.connection_count + SPARE_CONNECTION_COUNT,
         )
         label, priority = self._draw_values()
         (rule_count,) = self._random.choices(

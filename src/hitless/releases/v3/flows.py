@@ -1,10 +1,10 @@
 """Flow layout 3: one hash lookup admits open ports, and each direction has a translation chain."""
 
 import socket
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from hitless.cloud.config import NetworkConfig
-from hitless.cloud.messages import Port
+from hitless.cloud.messages import Port, SecurityRule
 from hitless.cloud.network.generation import ENTRY_CHAIN
 from hitless.cloud.network.layout import (
     ANY_SOURCE,
@@ -19,7 +19,11 @@ from hitless.releases.v2.flows import add_policy_chain
 _PROTOCOL_NUMBERS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
 
 
-def build_filter(prefix: str, ports: Collection[Port]) -> Ruleset:
+def build_filter(
+    prefix: str,
+    ports: Collection[Port],
+    add_policy: Callable[[Ruleset, str, list[SecurityRule]], str] = add_policy_chain,
+) -> Ruleset:
     ruleset = build_common_filter(prefix, ports)
     services, targets = [], []
     for port in ports:
@@ -30,7 +34,7 @@ def build_filter(prefix: str, ports: Collection[Port]) -> Ruleset:
                 services.append(f"{port.address} . {number} . {rule.port_min}")
             else:
                 other_rules.append(rule)
-        targets.append(f"{port.address} : goto {add_policy_chain(ruleset, prefix, other_rules)}")
+        targets.append(f"{port.address} : goto {add_policy(ruleset, prefix, other_rules)}")
     ruleset.add_set(f"{prefix}services", "ipv4_addr . inet_proto . inet_service", services)
     ruleset.add_set(f"{prefix}other_rules", "ipv4_addr : verdict", targets)
     ruleset.add_chain(
