@@ -101,8 +101,9 @@ class Defects:
         os.kill(self.get_pid("host-0", "guest", "killed"), signal.SIGKILL)
 
     def restart_hypervisor_without_descriptors(self):
-        """The node agent holds the only other copies, and is restarted with it."""
-        pids = [self.get_pid("host-2", name) for name in ("node_agent", "hypervisor")]
+        """Every process that has copies of them dies at once."""
+        names = ("node_agent", "descriptor_holder", "hypervisor")
+        pids = [self.get_pid("host-2", name) for name in names]
         for number in (signal.SIGSTOP, signal.SIGKILL):
             for pid in pids:
                 os.kill(pid, number)

@@ -14,6 +14,7 @@ _NS_GET_PARENT = 0xB702
 _SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
 _OTHER_COMMANDS = {
     "node_agent": re.compile(rb"\0-m\0hitless\0node\0serve\0"),
+    "descriptor_holder": re.compile(rb"\0-m\0hitless\.node\.holder\0"),
     "server": re.compile(rb"\0-m\0hitless\0server\0"),
     "database_agent": re.compile(rb"\0-m\0hitless\.failover\.service\0"),
     **{
