@@ -31,11 +31,10 @@ METHODS = {"restarted": "restart", "passed": "socket_pass", "handed": "handoff"}
 
 
 class NodeHarness:
-    name = "node-0"
-
-    def __init__(self, directory):
+    def __init__(self, directory, name="node-0", keys=None):
+        self.name = name
         self.directory = directory
-        self.keys = certificates.create_release_keys()
+        self.keys = keys or certificates.create_release_keys()
         self.authority = certificates.create_authority()
         self.process = None
         self.clients = []

@@ -126,6 +126,18 @@ async def test_reboot_is_conditional_on_the_boot_id(node):
     assert marker.read_text() == "reboot\n"
 
 
+async def test_reboot_keeps_the_release_of_a_component_that_has_its_own_step(node):
+    roles = [{"name": "host", "switch_first": ["handed"]}]
+    bundle = node.build_bundle("2", format_version=2, roles=roles, reboot=REBOOT)
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    assert (await node.client.reboot(node.name, "reboot", "2", "boot-1", "1")).state == "running"
+    await wait_until((node.directory / "marker").exists)
+    node.power_off()
+    (node.directory / "boot_id").write_text("boot-2\n")
+    releases = {name: process.release for name, process in (await node.start()).items()}
+    assert releases == {"handed": "2", "passed": "1", "restarted": "1"}
+
+
 async def test_reboot_is_repeated_only_if_its_command_never_started(node):
     await node.client.stage(node.name, node.build_bundle("2", reboot=REBOOT))
     node.kill_agent()

@@ -70,9 +70,10 @@ async def list_pin_holders(cloud):
 def check_rollback(cloud):
     log_phase("upgrading to the end of rollback")
     plan = cloud.query_hitless("plan", "--to", NEW_RELEASE)
-    assert [step["kind"] for step in plan["steps"] if step["ends_rollback"]] == ["last_node"]
+    assert plan["rollback_ends_at"] == "last_node:control/nova-conductor"
     cloud.run_hitless(*APPLY)
     assert get_releases(cloud, CONTROL_NODES, "nova-conductor") == [{NEW_RELEASE}, {OLD_RELEASE}]
+    assert get_releases(cloud, CONTROL_NODES, "nova-scheduler") == [{OLD_RELEASE}] * 2
     log_phase("rolling back")
     cloud.run_hitless("rollback", "--yes")
     assert get_releases(cloud, CONTROL_NODES, "nova-conductor") == [{OLD_RELEASE}] * 2
@@ -93,6 +94,13 @@ def check_killed_orchestrator(cloud):
 
 
 def check_attachments(cloud, volume_tenant):
+    """Release 33's API sends each attachment to any conductor, in a version that 32's refuses."""
+
+    def is_control_plane_new():
+        steps = cloud.query_hitless("status")["steps"]
+        return any((step["name"], step["state"]) == ("role:control", "finished") for step in steps)
+
+    wait_until(is_control_plane_new, 900)
     volume_tenant.stopping.set()
     volume_tenant.join()
     log_phase(f"{len(volume_tenant.volume_ids)} attachments, {len(volume_tenant.errors)} errors")
@@ -101,7 +109,7 @@ def check_attachments(cloud, volume_tenant):
     assert cloud.read_attached_volume_ids() == volume_tenant.volume_ids
 
 
-def check_straggler(cloud, tenant, compute):
+def check_straggler(cloud, tenant, compute, volume_tenant):
     log_phase("stopping a compute service")
     tenant.avoided_host = STRAGGLER
     cloud.run_hitless("host", "cordon", STRAGGLER)
@@ -113,6 +121,7 @@ def check_straggler(cloud, tenant, compute):
     cloud.run_hitless("host", "defer", STRAGGLER)
     log_phase("finalizing, with that service forced down")
     cloud.run_hitless("finalize", "--yes", "--detach")
+    check_attachments(cloud, volume_tenant)
     wait_until(lambda: cloud.query_hitless("status")["completed_host_count"] >= 1, 900)
     assert "cannot roll back" in cloud.run_hitless("rollback", "--yes", expected_code=1)
     status = wait_for_blocker(cloud, STRAGGLER)
@@ -189,8 +198,7 @@ def test_upgrade_loses_no_accepted_request(cloud):
 
     check_rollback(cloud)
     check_killed_orchestrator(cloud)
-    check_attachments(cloud, volume_tenant)
-    check_straggler(cloud, tenant, compute)
+    check_straggler(cloud, tenant, compute, volume_tenant)
     unpinned_at = time.time()
     release_straggler(cloud, tenant, compute)
     tenant.stopping.set()

@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 from hitless.lab.simulator.driver import SimulatedDriver
+from hitless.lab.simulator.node import SimulatedNode
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import RefusedError
@@ -295,6 +296,31 @@ async def test_apply_refuses_a_blocked_or_stale_plan_without_a_record():
         with pytest.raises(RefusedError, match="stale"):
             await cloud.orchestrator.apply("2", Policy(), actor=ACTOR, fingerprint=plan.fingerprint)
         assert cloud.world.journal == []
+
+
+@on_virtual_loop
+async def test_boot_gate_waits_for_the_manifests_start_timeout(monkeypatch):
+    """The node agent answers at once, and its services take 100 of their 120 s."""
+    get_status, boot_times = SimulatedNode.get_status, {}
+
+    def get_slow_status(node):
+        status, now = get_status(node), asyncio.get_running_loop().time()
+        if node.boot_count and now - boot_times.setdefault(node.boot_id, now) < 100:
+            return msgspec.structs.replace(status, processes=())
+        return status
+
+    monkeypatch.setattr(SimulatedNode, "get_status", get_slow_status)
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
+        bundle = cloud.world.bundles["2"]
+        components = tuple(
+            msgspec.structs.replace(item, start_timeout_s=120)
+            for item in bundle.manifest.components
+        )
+        manifest = msgspec.structs.replace(bundle.manifest, components=components)
+        cloud.world.bundles["2"] = dataclasses.replace(bundle, manifest=manifest)
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        assert {cloud.world.nodes[name].boot_count for name in cloud.hosts} == {1}
 
 
 def set_rollback_boundary(cloud, step):

@@ -68,6 +68,15 @@ def test_manifest_saved_on_windows_reads_like_a_clean_one():
     assert decode_toml(content, Manifest, "") == decode_toml(MANIFEST, Manifest, "")
 
 
+def order_components(switch_first, **role):
+    component = {"name": "first", "roles": ["host"], "command": ["true"]}
+    return {
+        "format_version": 2,
+        "roles": [{"name": "host", "switch_first": switch_first, **role}],
+        "components": [component, component | {"name": "second", "after": ["first"]}],
+    }
+
+
 @pytest.mark.parametrize(
     ("change", "expected_message"),
     [
@@ -82,6 +91,12 @@ def test_manifest_saved_on_windows_reads_like_a_clean_one():
         ({"components": [{"name": "agent", "roles": ["host"]}]}, "needs command"),
         ({"schema_steps": [{"name": "step", "phase": "expand"}]}, "either file or command"),
         ({"rollback_ends_at": "never"}, "rollback_ends_at"),
+        ({"rollback_ends_at": "role:host/agent"}, "rollback_ends_at"),
+        ({"roles": [{"name": "host", "switch_first": ["agent"]}]}, "needs format_version = 2"),
+        (order_components(["api"]), "the role has no such component"),
+        (order_components(["first", "first"]), "repeats first"),
+        (order_components(["second"]), "against its `after`"),
+        (order_components(["first"], runs_guests=True), "combined with runs_guests"),
     ],
 )
 def test_invalid_manifest_names_the_cause(change, expected_message):

@@ -14,6 +14,7 @@ from hitless.cli.formatting import (
     style,
     wrap_text,
 )
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import Forecast, Plan, PlanStep, StepKind, Strategy
 from hitless.orchestrator.status import describe_blockers
 
@@ -119,7 +120,7 @@ def _describe_step(plan: Plan, step: PlanStep) -> str:
         return "go on at once (--finalize)"
     if step.kind != "role":
         return _STEP_DESCRIPTIONS[step.kind]
-    nodes = [node for node in plan.nodes if node.role == step.subject]
+    nodes = [node for node in plan.nodes if node.role == get_role_name(step.subject)]
     limit = plan.policy.max_hosts_in_maintenance if nodes and nodes[0].runs_guests else 1
     return f"{format_count(len(nodes), 'node')}, {limit} at a time"
 

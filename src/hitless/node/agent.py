@@ -95,13 +95,24 @@ class NodeAgent:
                 continue
             rebooted = record.boot_id not in ("", self._boot_id)
             if rebooted and record.boot_release in self._releases.staged:
-                self._state.apply(_select_all(self._releases.staged[record.boot_release]))
+                self._state.apply(self._select_for_boot(self._releases.staged[record.boot_release]))
             # A reboot may still be under way; it counts when the boot ID changes.
             if rebooted or not record.boot_id:
                 outcome = StepOutcome("succeeded" if rebooted else "interrupted")
                 self._state.apply(msgspec.structs.replace(record, outcome=outcome))
             elif not self._get_reboot_marker(record.step_id).exists():
                 del self._state.steps[record.step_id]  # It had no effect; the leader repeats it.
+
+    def _select_for_boot(self, release: StagedRelease) -> Selection:
+        """A component in `switch_first` keeps its release, since it has a step of its own."""
+        staged = self._releases.staged
+        kept = {
+            name: selected
+            for name, selected in self._state.selected.items()
+            if selected in staged
+            and name in staged[selected].manifest.get_switch_first(self._config.role)
+        }
+        return Selection(_select_all(release).releases | kept)
 
     def _get_reboot_marker(self, step_id: str) -> Path:
         """Return the file that exists once the step's reboot command has started in this boot."""
@@ -147,10 +158,13 @@ class NodeAgent:
                 async with self._steps.lock:
                     await self._prepare_ahead(method, request)
                 return None
-            case "switch":
+            case "switch" | "switch_except":
                 boost_for_switch()
                 release = self._releases.get_release(request.release)
-                return await self._steps.run(intent, lambda: self._switch(release))
+                excluded: tuple[str, ...] = ()
+                if method == "switch_except":
+                    excluded = msgspec.msgpack.decode(request.content, type=tuple[str, ...])
+                return await self._steps.run(intent, lambda: self._switch(release, excluded))
             case "run_reboot_action" | "run_command":
                 release = self._releases.get_release(request.release)
                 command = self._find_command(method, release, request.name)
@@ -206,11 +220,12 @@ class NodeAgent:
             # In a thread, so that a slow disk does not delay the recovery of a crashed service.
             await asyncio.to_thread(self._releases.stage, request.content, releases_in_use)
 
-    async def _switch(self, release: StagedRelease) -> StepOutcome:
-        unresponsive = await self._services.find_unresponsive(release)
-        return unresponsive or await self._services.switch(
-            release, self._services.list_pending(release)
-        )
+    async def _switch(self, release: StagedRelease, excluded: tuple[str, ...]) -> StepOutcome:
+        def list_pending() -> list[str]:
+            return [name for name in self._services.list_pending(release) if name not in excluded]
+
+        unresponsive = await self._services.find_unresponsive(list_pending())
+        return unresponsive or await self._services.switch(release, list_pending(), excluded)
 
     def _find_command(self, method: str, release: StagedRelease, name: str) -> NamedCommand:
         manifest, commands = release.manifest, list(release.manifest.commands)

@@ -72,8 +72,15 @@ class NodeClient:
     async def discard_successors(self, node: str) -> None:
         await self._call_with_epoch(node, "discard_successors")
 
-    async def switch(self, node: str, step_id: str, release: str) -> StepOutcome:
-        return await self._call_step(node, "switch", step_id=step_id, release=release)
+    async def switch(
+        self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
+    ) -> StepOutcome:
+        # A method of its own, so that an older node agent refuses it and switches nothing.
+        method = "switch_except" if excluded else "switch"
+        content = msgspec.msgpack.encode(excluded) if excluded else b""
+        return await self._call_step(
+            node, method, step_id=step_id, release=release, content=content
+        )
 
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction

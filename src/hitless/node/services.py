@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
@@ -91,8 +91,8 @@ class Services:
     async def discard_successors(self) -> None:
         await asyncio.gather(*(item.discard_successor() for item in self.supervisors.values()))
 
-    async def find_unresponsive(self, release: StagedRelease) -> StepOutcome | None:
-        names = [name for name in self.list_pending(release) if name in self.supervisors]
+    async def find_unresponsive(self, components: Iterable[str]) -> StepOutcome | None:
+        names = [name for name in components if name in self.supervisors]
         pings = (self.supervisors[name].check_responsive() for name in names)
         for name, error in zip(
             names, await asyncio.gather(*pings, return_exceptions=True), strict=True
@@ -101,8 +101,13 @@ class Services:
                 return StepOutcome("unresponsive", name, str(error))
         return None
 
-    async def switch(self, release: StagedRelease, names: Iterable[str]) -> StepOutcome:
-        """Replace each of the components `names` as soon as those before it are done."""
+    async def switch(
+        self, release: StagedRelease, names: Iterable[str], excluded: Collection[str] = ()
+    ) -> StepOutcome:
+        """Replace each of the components `names` as soon as those before it are done.
+
+        Then stop those that `release` does not have, except `excluded`.
+        """
         tasks: dict[str, asyncio.Task[StepOutcome]] = {}
 
         async def switch_in_order(name: str) -> StepOutcome:
@@ -116,7 +121,7 @@ class Services:
         outcomes = await asyncio.gather(*tasks.values())
         if failure := next((item for item in outcomes if item.state != "succeeded"), None):
             return failure
-        for name in self.supervisors.keys() - release.components.keys():
+        for name in self.supervisors.keys() - release.components.keys() - set(excluded):
             await self.supervisors.pop(name).remove()
         pauses = [item.handoff_pause_ms for item in outcomes if item.handoff_pause_ms is not None]
         return StepOutcome("succeeded", handoff_pause_ms=max(pauses, default=None))

@@ -9,6 +9,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.parts import list_excluded_components
 from hitless.protocol.node_api import StepOutcome
 
 T = TypeVar("T")
@@ -24,6 +25,12 @@ class NodeActions:
         self._transition = transition
         self._node = node
         self._maintenance = environment.recorder.state.maintenances[node]
+        # A job is outside the plan, and switches the whole node.
+        self.excluded_components = (
+            ()
+            if self._maintenance.job
+            else list_excluded_components(transition, self._maintenance.start.role)
+        )
         # False for an adopted node with an intent, which an earlier pass may have sent.
         self.is_first_action_unsent = not self._maintenance.has_actions
 
@@ -115,7 +122,9 @@ class NodeActions:
         nodes, node, action = self._nodes, self._node, intent.action
         new_release = self._transition.new.manifest.release
         if action == "switch" or action == "restore":
-            return await self.call(lambda: nodes.switch(node, intent.step_id, intent.release))
+            return await self.call(
+                lambda: nodes.switch(node, intent.step_id, intent.release, self.excluded_components)
+            )
         if action != "reboot":
             return await self.call(
                 lambda: nodes.run_reboot_action(node, intent.step_id, new_release, action)

@@ -12,6 +12,7 @@ from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.health import CHECK_INTERVAL_S, HealthMonitor
 from hitless.orchestrator.maintenance import NodeMaintenance
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import NodePlan, PlanStep
 from hitless.orchestrator.preflight import verify_platforms, wait_for_preconditions
 from hitless.orchestrator.roles import RoleRunner
@@ -20,6 +21,7 @@ from hitless.orchestrator.survey import (
     find_remaining_nodes,
     find_survey_blockers,
     list_hosts,
+    select_part,
     stage_bundle,
     survey_nodes,
 )
@@ -69,7 +71,7 @@ class Executor:
 
     async def _adopt_maintenance(self, node: str) -> None:
         context = self._context
-        role = context.state.maintenances[node].start.role
+        role = get_role_name(context.state.maintenances[node].start.role)
         if any(item.name == role and item.after for item in context.transition.new.manifest.roles):
             await self.health.wait_for_dependencies()
         while True:
@@ -179,9 +181,14 @@ class Executor:
         roles = context.transition.new.manifest.roles
         for role in roles:  # The first roles warm up while the later ones are staged.
             await self._stage_target(self._survey, role.name)
-            runner = self._runners[role.name] = RoleRunner(context, role, self._waves)
-            runner.set_nodes(self._select_ready(role.name, self._survey, self._remaining))
-            runner.prepare_ahead()
+            for part in role.list_parts():
+                self._runners[part] = RoleRunner(context, role, part, self._waves)
+            if not role.switch_first:  # Otherwise each part's step begins with a survey.
+                nodes = [node for node in self._remaining if node.role == role.name]
+                self._runners[role.name].set_nodes(
+                    self._select_ready(role.name, self._survey, nodes)
+                )
+                self._runners[role.name].prepare_ahead()
         guest_roles = {role.name for role in roles if role.runs_guests}
         hosts = {name for name, node in self._survey.nodes.items() if node.role in guest_roles}
         changed = (
@@ -191,23 +198,24 @@ class Executor:
         preferred = sorted(changed) if changed != hosts else []
         await call_with_retry(lambda: context.driver.set_preferred(preferred))
 
-    def _select_ready(self, role: str, survey: Survey, remaining: list[NodePlan]) -> list[NodePlan]:
-        ready = [node for node in remaining if node.role == role and node.name in survey.statuses]
-        return ready[:-1] if self._keeps_last_node(role) else ready
+    def _select_ready(self, part: str, survey: Survey, remaining: list[NodePlan]) -> list[NodePlan]:
+        ready = [node for node in remaining if node.name in survey.statuses]
+        return ready[:-1] if self._keeps_last_node(part) else ready
 
-    def _keeps_last_node(self, role: str) -> bool:
-        name = f"last_node:{role}"
+    def _keeps_last_node(self, part: str) -> bool:
+        name = f"last_node:{part}"
         return name in self._finished and name not in self._operation.started_steps
 
     async def _change_role(self, step: PlanStep) -> None:
         """Repeat until a survey finds nothing to do: hosts can be added or reverted meanwhile."""
-        state, role = self._context.state, step.subject
-        runner = self._runners[role]
+        state, part = self._context.state, step.subject
+        role, runner = get_role_name(part), self._runners[part]
         while True:
             await runner.run()
             survey, remaining = await self._observe(role)
+            remaining = select_part(self._context.transition, survey, remaining, part)
             await self._stage_target(survey, role)
-            if ready := self._select_ready(role, survey, remaining):
+            if ready := self._select_ready(part, survey, remaining):
                 runner.set_nodes(ready)
                 continue
             names = {node.name for node in remaining} | (survey.nodes.keys() & state.maintenances)

@@ -18,6 +18,7 @@ from hitless.orchestrator.drain.ordering import HostQueue, compute_memory_budget
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.maintenance import CORDON_OWNER
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import Forecast, Plan
 from hitless.placement.model import Host
 
@@ -109,6 +110,10 @@ def _add_other_nodes(plan: Plan, hosts_s: float) -> float:
         else:
             reboot_s = plan.reboot_duration_s if node.strategy == "reboot" else 0
             role_durations[node.role] += NODE_SWITCH_S + reboot_s
+    node_counts = collections.Counter(node.role for node in plan.nodes)
+    for step in plan.steps:
+        if (role := get_role_name(step.subject)) != step.subject:
+            role_durations[step.subject] = node_counts[role] * NODE_SWITCH_S
     end_times: dict[str, float] = {}
     for step in plan.steps:
         start_time = max((end_times.get(name, 0) for name in step.after), default=0)

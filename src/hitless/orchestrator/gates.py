@@ -12,9 +12,17 @@ from hitless.orchestrator.survey import is_on_release
 from hitless.protocol.manifest import Manifest
 
 SWITCH_GATE_TIMEOUT_S = 5.0
-BOOT_GATE_TIMEOUT_S = 60.0
+_MIN_BOOT_GATE_TIMEOUT_S = 60.0
+_REGISTRATION_TIMEOUT_S = 30.0  # From a service's readiness until the cloud reports it.
 _RECONNECT_TIMEOUT_S = 10.0  # After an outage of the cloud's database.
 Check = Callable[[], Coroutine[Any, Any, list[Blocker]]]
+
+
+def compute_boot_timeout_s(manifest: Manifest, role: str) -> float:
+    """A node agent answers as soon as it has booted, and its services start only then."""
+    components = manifest.get_components(role)
+    start_timeout_s = max((component.start_timeout_s for component in components), default=0)
+    return max(_MIN_BOOT_GATE_TIMEOUT_S, start_timeout_s + _REGISTRATION_TIMEOUT_S)
 
 
 def is_known_failure(
@@ -35,7 +43,9 @@ def is_known_failure(
     )
 
 
-async def check_versions(environment: Environment, node: str, manifest: Manifest) -> list[Blocker]:
+async def check_versions(
+    environment: Environment, node: str, manifest: Manifest, excluded: Collection[str] = ()
+) -> list[Blocker]:
     status = await environment.nodes.get_status(node)
     serving = {
         process.component
@@ -45,9 +55,9 @@ async def check_versions(environment: Environment, node: str, manifest: Manifest
     blockers = [
         Blocker("step_failed", f"{node}/{item.name}", f"release {manifest.release} is not serving")
         for item in manifest.get_components(status.role)
-        if item.name not in serving
+        if item.name not in serving and item.name not in excluded
     ]
-    if not blockers and not is_on_release(status, manifest):
+    if not blockers and not is_on_release(status, manifest, excluded):
         processes = [f"{p.component} {p.release} ({p.phase})" for p in status.processes]
         detail = (
             f"is not only on release {manifest.release}: it has selected {status.selected},"
@@ -55,6 +65,19 @@ async def check_versions(environment: Environment, node: str, manifest: Manifest
         )
         blockers.append(Blocker("step_failed", node, detail))
     return blockers
+
+
+async def check_serving(
+    environment: Environment, node: str, components: Collection[str]
+) -> list[Blocker]:
+    """Require a serving process, of any release, for those `components` that the node has."""
+    status = await environment.nodes.get_status(node)
+    serving = {process.component for process in status.processes if process.phase == "serving"}
+    return [
+        Blocker("step_failed", f"{node}/{name}", "is not serving")
+        for name in components
+        if name in status.selected and name not in serving
+    ]
 
 
 async def check_members(environment: Environment, node: str) -> list[Blocker]:

@@ -197,8 +197,9 @@ class NodeMaintenance:
     async def _pass_gate(self, bundle: Bundle, *, versions_only: bool = False) -> None:
         context, environment, node = self._context, self._context.environment, self._node
         has_rebooted = self._start.strategy == "reboot"
+        excluded = self.actions.excluded_components
         checks: list[gates.Check] = [
-            lambda: gates.check_versions(environment, node, bundle.manifest)
+            lambda: gates.check_versions(environment, node, bundle.manifest, excluded)
         ]
         if not versions_only:
             checks.append(lambda: context.driver.check_node(node, self._maintenance.baseline))
@@ -207,7 +208,11 @@ class NodeMaintenance:
                 checks.append(lambda: self._run_hooks("check_host", bundle))
             if has_rebooted:
                 checks.append(lambda: gates.check_members(environment, node))
-        timeout_s = gates.BOOT_GATE_TIMEOUT_S if has_rebooted else gates.SWITCH_GATE_TIMEOUT_S
+            if has_rebooted and excluded and not context.operation.is_rollback:
+                checks.append(lambda: gates.check_serving(environment, node, excluded))
+        timeout_s = gates.SWITCH_GATE_TIMEOUT_S
+        if has_rebooted:
+            timeout_s = gates.compute_boot_timeout_s(bundle.manifest, self._start.role)
         known_blockers = self._start.known_blockers if context.operation.is_rollback else ()
         blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
         if known_blockers and not blockers:  # No earlier failure excuses a wrong version.

@@ -61,7 +61,7 @@ def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[Pla
     expanded = _append_chain(steps, "expand", _list_schema_steps(manifest, "expand"), ("stage",))
     for role in manifest.roles:
         after = tuple(f"role:{name}" for name in role.after)
-        steps.append(PlanStep("role", role.name, after or expanded))
+        _append_chain(steps, "role", role.list_parts(), after or expanded)
     # The backfill runs beside the hosts, once the nodes that write rows have been switched.
     writers = tuple(
         f"role:{role.name}" for role in manifest.roles if not (role.after or role.runs_guests)
@@ -90,9 +90,12 @@ def build_rollback_steps(
         PlanStep("deactivate", after=("stage",)),
     ]
     for role in manifest.roles:
-        dependents = [other.name for other in manifest.roles if role.name in other.after]
-        after = tuple(f"role:{name}" for name in (role.after if dependencies_first else dependents))
-        steps.append(PlanStep("role", role.name, after or ("deactivate",)))
+        after = tuple(
+            f"role:{other.list_parts()[0]}"
+            for other in manifest.roles
+            if (other.name in role.after if dependencies_first else role.name in other.after)
+        )
+        _append_chain(steps, "role", role.list_parts()[::-1], after or ("deactivate",))
     steps.append(PlanStep("verify", after=_find_leaves(steps)))
     applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")
     _append_chain(steps, "undo_schema", applied[::-1], ("verify",))

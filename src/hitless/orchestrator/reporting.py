@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker, CloudVersion
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.state import JournalState, Maintenance, Operation
 from hitless.orchestrator.status import (
     BlockerStatus,
@@ -127,7 +128,9 @@ def _describe_steps(
     node_counts = collections.Counter(f"role:{node.role}" for node in operation.plan.nodes)
     steps = []
     for name in (step.name for step in operation.plan.steps):
-        counts = progress.steps.get(name) or records.StepProgress(name, 0, node_counts[name])
+        counts = progress.steps.get(name) or records.StepProgress(
+            name, 0, node_counts[get_role_name(name)]
+        )
         if (started_at := operation.started_steps.get(name)) is None:
             steps.append(StepStatus(name, "pending", 0, counts.total_count))
         elif (finished_at := operation.finished_steps.get(name)) is None:

@@ -1,4 +1,4 @@
-"""Admits the nodes of one role to maintenance, within the limits, the wave and the window."""
+"""Admits the nodes of one role step to maintenance, within the limits, the wave and the window."""
 
 import asyncio
 import collections
@@ -12,6 +12,7 @@ from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.maintenance import DRAIN_SCOPES, NodeMaintenance
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import NodePlan
 from hitless.orchestrator.planner import order_nodes
 from hitless.orchestrator.preparation import Baseline, Preparer
@@ -23,9 +24,10 @@ _REQUEUE_DELAY_S = 0.1
 
 
 class RoleRunner:
-    def __init__(self, context: PassContext, role: Role, waves: Waves) -> None:
+    def __init__(self, context: PassContext, role: Role, part: str, waves: Waves) -> None:
         self._context = context
         self._role = role
+        self._part = part
         self._waves = waves
         self._preparer = Preparer(context, role.name)
         self._queue: collections.deque[NodePlan] = collections.deque()  # Those without a drain.
@@ -54,7 +56,8 @@ class RoleRunner:
             self._publish_progress()
             if not (self._queue or self._drain_nodes or self._running_count):
                 if not any(
-                    item.role == self._role.name for item in self._list_maintenances(active=True)
+                    get_role_name(item.role) == self._role.name
+                    for item in self._list_maintenances(active=True)
                 ):
                     return
             elif (node := await self._select_node()) and await self._admit(node):
@@ -64,7 +67,7 @@ class RoleRunner:
     def _publish_progress(self) -> None:
         remaining_count = len(self._queue) + len(self._drain_nodes) + self._running_count
         progress = records.StepProgress(
-            f"role:{self._role.name}", self._total_count - remaining_count, self._total_count
+            f"role:{self._part}", self._total_count - remaining_count, self._total_count
         )
         self._context.recorder.publish(progress)
 
@@ -81,7 +84,11 @@ class RoleRunner:
         return [
             start
             for start in (maintenance.start for maintenance in state.maintenances.values())
-            if (start.runs_guests if self._role.runs_guests else start.role == self._role.name)
+            if (
+                start.runs_guests
+                if self._role.runs_guests
+                else get_role_name(start.role) == self._role.name
+            )
             and not (active and start.node in state.deferred_hosts)
         ]
 

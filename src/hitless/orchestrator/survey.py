@@ -4,6 +4,8 @@ import collections
 import dataclasses
 from collections.abc import Collection, Mapping
 
+import msgspec
+
 from hitless.orchestrator.calls import (
     NODE_RETRY_S,
     call_with_retry,
@@ -13,6 +15,7 @@ from hitless.orchestrator.calls import (
 )
 from hitless.orchestrator.driver import Blocker, Member, Node
 from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.parts import get_role_name, list_excluded_components
 from hitless.orchestrator.plan import NodePlan, Strategy
 from hitless.orchestrator.records import RebootPending
 from hitless.orchestrator.state import Platform
@@ -65,13 +68,24 @@ async def list_hosts(environment: Environment) -> dict[str, Host]:
         return dict(hosts)
 
 
-def is_on_release(status: NodeStatus, manifest: Manifest) -> bool:
-    """Whether the node runs nothing of another release, idle successors aside."""
-    components = [component.name for component in manifest.get_components(status.role)]
-    return status.selected == dict.fromkeys(components, manifest.release) and all(
+def is_on_release(status: NodeStatus, manifest: Manifest, excluded: Collection[str] = ()) -> bool:
+    """Whether the node runs nothing of another release, idle successors and `excluded` aside."""
+    components = {item.name for item in manifest.get_components(status.role)} - set(excluded)
+    selected = {name: release for name, release in status.selected.items() if name not in excluded}
+    return selected == dict.fromkeys(components, manifest.release) and all(
         process.release == manifest.release or process.phase in ("starting", "idle")
         for process in status.processes
+        if process.component not in excluded
     )
+
+
+def _is_switched(
+    survey: Survey, node: str, target: Manifest, excluded: Collection[str] = ()
+) -> bool:
+    if status := survey.statuses.get(node):
+        return is_on_release(status, target, excluded)
+    members = (item for item in survey.members.get(node, ()) if item.component not in excluded)
+    return all(item.release == target.release for item in members)
 
 
 def is_reboot_postponed(transition: Transition, reboot: RebootPending | None) -> bool:
@@ -93,10 +107,7 @@ def find_remaining_nodes(
     target_platform = "new" if transition.direction == "upgrade" else "old"
     remaining = []
     for name, node in sorted(survey.nodes.items()):
-        if status := survey.statuses.get(name):
-            is_done = is_on_release(status, target)
-        else:
-            is_done = all(item.release == target.release for item in survey.members.get(name, ()))
+        is_done = _is_switched(survey, name, target)
         # A node that joined during the operation has the platform of the release that it runs.
         has_platform = platforms[name] == target_platform if name in platforms else is_done
         guests = hosts[name].guests if name in hosts else ()
@@ -111,6 +122,22 @@ def find_remaining_nodes(
         runs_guests = node.role in guest_roles
         remaining.append(NodePlan(name, node.role, strategy, runs_guests, node.rack, len(guests)))
     return remaining
+
+
+def select_part(
+    transition: Transition, survey: Survey, remaining: list[NodePlan], part: str
+) -> list[NodePlan]:
+    """Return what the step of `part` has to change in the `remaining` nodes."""
+    excluded, target = list_excluded_components(transition, part), transition.target.manifest
+    nodes = []
+    for node in remaining:
+        if node.role != get_role_name(part):
+            continue
+        if part == node.role and (node.strategy == "reboot" or not excluded):
+            nodes.append(node)
+        elif not _is_switched(survey, node.name, target, excluded):
+            nodes.append(msgspec.structs.replace(node, role=part, strategy="switch"))
+    return nodes
 
 
 def find_survey_blockers(transition: Transition, survey: Survey) -> list[Blocker]:

@@ -24,6 +24,12 @@ class Role(Strict, frozen=True):
     name: Name
     runs_guests: bool = False
     after: tuple[Name, ...] = ()  # Roles that are upgraded completely before this one starts.
+    # Components that are each switched on all nodes, in this order, before any other component.
+    switch_first: tuple[Name, ...] = ()
+
+    def list_parts(self) -> list[str]:
+        """Return the subjects of the role's steps, in the order of an upgrade."""
+        return [*(f"{self.name}/{name}" for name in self.switch_first), self.name]
 
 
 class Requirements(Strict, frozen=True):
@@ -102,7 +108,7 @@ class Manifest(Strict, frozen=True):
     commands: tuple[NamedCommand, ...] = ()
     features: tuple[Feature, ...] = ()
     reboot: Reboot | None = None
-    # "contract", or "role:NAME": the switch of that role's last node cannot be undone.
+    # "contract", "role:NAME" or "role:NAME/COMPONENT": that step's last node cannot be undone.
     rollback_ends_at: str = "contract"
     # Of its messages, rows and state. A patch or a kernel-only release keeps its predecessor's.
     cloud_format_version: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
@@ -124,7 +130,10 @@ class Manifest(Strict, frozen=True):
                 raise ValueError(f"schema step {step.name} needs either file or command")
             if step.command and step.role not in role_names:
                 raise ValueError(f"schema step {step.name} names the unknown role {step.role!r}")
-        boundaries = ["contract", *(f"role:{name}" for name in sorted(role_names))]
+        for role in self.roles:
+            self._check_switch_first(role)
+        parts = sorted(part for role in self.roles for part in role.list_parts())
+        boundaries = ["contract", *(f"role:{part}" for part in parts)]
         if self.rollback_ends_at not in boundaries:
             raise ValueError(f"rollback_ends_at={self.rollback_ends_at!r} is not in {boundaries}")
 
@@ -135,9 +144,25 @@ class Manifest(Strict, frozen=True):
     def get_components(self, role: str) -> list[Component]:
         return [component for component in self.components if role in component.roles]
 
+    def get_switch_first(self, role: str) -> tuple[str, ...]:
+        return next((item.switch_first for item in self.roles if item.name == role), ())
+
     def requires_reboot(self, node: str) -> bool:
         patterns = self.reboot.nodes if self.reboot else ()
         return any(fnmatch.fnmatchcase(node, pattern) for pattern in patterns)
+
+    def _check_switch_first(self, role: Role) -> None:
+        prefix = f"switch_first of role {role.name}"
+        if role.switch_first and self.format_version == 1:
+            raise ValueError(f"{prefix} needs format_version = 2")
+        if role.switch_first and role.runs_guests:
+            raise ValueError(f"{prefix} cannot be combined with runs_guests")
+        remaining = {item.name: item for item in self.get_components(role.name)}
+        for name in role.switch_first:
+            if (component := remaining.pop(name, None)) is None:
+                raise ValueError(f"{prefix} repeats {name}, or the role has no such component")
+            if later := sorted(remaining.keys() & component.after):
+                raise ValueError(f"{prefix} puts {name} before {later}, against its `after`")
 
 
 def _check_component(component: Component, role_names: set[str]) -> None:

@@ -74,11 +74,14 @@ class NodeApi(Protocol):
 
     async def discard_successors(self, node: str) -> None: ...
 
-    async def switch(self, node: str, step_id: str, release: str) -> StepOutcome:
+    async def switch(
+        self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
+    ) -> StepOutcome:
         """Make every component run `release`, in the manifest's order, in either direction.
 
-        Components that already run it are left alone. Success means that each one is ready and
-        each predecessor has exited. A component that fails keeps or regains its previous release.
+        Components that already run it, and those in `excluded`, are left alone. Success means that
+        each other one is ready and each predecessor has exited. A component that fails keeps or
+        regains its previous release.
         """
 
     async def run_reboot_action(

@@ -51,7 +51,11 @@ class SimulatedNodeApi:
 
         await self._command(node, "discard_successors", discard)
 
-    async def switch(self, node: str, step_id: str, release: str) -> StepOutcome:
+    async def switch(
+        self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
+    ) -> StepOutcome:
+        if excluded:
+            raise NodeRefusedError(f"a simulated node cannot switch without {list(excluded)}")
         return await self._command(node, "switch", lambda target: target.switch(step_id, release))
 
     async def run_reboot_action(

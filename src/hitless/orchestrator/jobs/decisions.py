@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from hitless.orchestrator.driver import Blocker, Node
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import RebootPending
 from hitless.orchestrator.state import JournalState
@@ -82,7 +83,7 @@ def list_slot_holders(state: JournalState, node: Node, *, runs_guests: bool) -> 
     """Return the other nodes in maintenance if they leave `node` no slot; otherwise nothing."""
     starts = [item.start for name, item in state.maintenances.items() if name != node.name]
     if not runs_guests:
-        return [start.node for start in starts if start.role == node.role]
+        return [start.node for start in starts if get_role_name(start.role) == node.role]
     operation = state.get_unfinished_operation()
     policy = operation.policy if operation else Policy()
     hosts = [start.node for start in starts if start.runs_guests]

@@ -123,7 +123,8 @@ class JobRunner:
             lambda: self._run_hooks("check_host"),
             self._check_registered,
         ]
-        if blockers := await gates.run_gate(environment, node, checks, gates.BOOT_GATE_TIMEOUT_S):
+        timeout_s = gates.compute_boot_timeout_s(self._target.manifest, self._job.role)
+        if blockers := await gates.run_gate(environment, node, checks, timeout_s):
             raise BlockedError(*blockers)
 
     async def _check_registered(self) -> list[Blocker]:

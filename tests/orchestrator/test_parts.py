@@ -1,0 +1,197 @@
+"""A role's `switch_first`, with the production orchestrator and two real node agents."""
+
+import asyncio
+import contextlib
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from hitless.orchestrator import records
+from hitless.orchestrator.clock import SystemClock
+from hitless.orchestrator.core import Orchestrator
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.driver import Blocker, CloudVersion, Guarantees, Node
+from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.policy import Policy
+from tests.node.conftest import NodeHarness
+from tests.support.waiting import wait_until
+
+ACTOR = "alice"
+NODES = ("node-0", "node-1")
+ORDER = ("handed", "passed", "restarted")  # The components of the node harness.
+ROLES = [{"name": "host", "switch_first": list(ORDER[:2])}]
+POLICY = Policy(soak_s=0)
+
+
+class MemoryJournal:
+    epoch = 1
+
+    def __init__(self):
+        self.entries = []
+
+    async def read(self, after_sequence=0):
+        return self.entries[after_sequence:]
+
+    async def append(self, entries):
+        self.entries += (entry for entry in entries if entry.sequence > len(self.entries))
+
+
+class NodeRouter:
+    """Implements NodeApi, and records each change of a component's release."""
+
+    def __init__(self, agents):
+        self.changes = []
+        self.selected = {name: dict.fromkeys(ORDER, "1") for name in agents}
+        self._agents = agents
+
+    def __getattr__(self, method):
+        def call(node, *arguments, **options):
+            return getattr(self._agents[node].client, method)(node, *arguments, **options)
+
+        return call
+
+    async def switch(self, node, *arguments, **options):
+        outcome = await self._agents[node].client.switch(node, *arguments, **options)
+        selected = (await self.get_status(node)).selected
+        self.changes += sorted(selected.items() - self.selected[node].items())
+        self.selected[node] = selected
+        return outcome
+
+
+class StaticDriver:
+    """A cloud with no guests and no registry. `broken` is a component that fails on release 2."""
+
+    guarantees = Guarantees(True, True, True)
+
+    def __init__(self, router):
+        self.broken = None
+        self._router = router
+        self._version = CloudVersion("1", "1", "1")
+
+    def __getattr__(self, method):
+        async def return_nothing(*arguments, **options):
+            return {} if method == "list_hosts" else []
+
+        return return_nothing
+
+    async def list_nodes(self):
+        return [Node(name, "host", "") for name in NODES]
+
+    async def get_version(self):
+        return self._version
+
+    async def set_cap(self, release):
+        self._version = CloudVersion(release, release, "1")
+
+    async def record_baseline(self, node):
+        return b""
+
+    async def check_node(self, node, baseline):
+        is_broken = self._router.selected[node].get(self.broken) == "2"
+        return [Blocker("step_failed", node, "the check fails")] * is_broken
+
+
+class Cloud:
+    def __init__(self, agents, bundles):
+        self.router = NodeRouter(agents)
+        self.driver = StaticDriver(self.router)
+        self.journal = MemoryJournal()
+        self._bundles = bundles
+
+    @contextlib.asynccontextmanager
+    async def run_leader(self):
+        leader = Orchestrator(
+            clock=SystemClock(),
+            journal=self.journal,
+            driver=self.driver,
+            nodes=self.router,
+            bundles=self._bundles,
+            create_drain_planner=create_planner,
+        )
+        task = asyncio.create_task(leader.run())
+        await leader.wait_until_ready()
+        try:
+            yield leader
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+@contextlib.asynccontextmanager
+async def start_cloud(**overrides):
+    with tempfile.TemporaryDirectory(prefix="hitless-") as directory:
+        agents = {}
+        for name in NODES:
+            Path(directory, name).mkdir()
+            keys = agents[NODES[0]].keys if agents else None
+            agents[name] = NodeHarness(Path(directory, name), name, keys)
+        build_bundle = agents[NODES[0]].build_bundle
+        bundles = {
+            "1": build_bundle("1"),
+            "2": build_bundle("2", format_version=2, upgrades_from=["1"], roles=ROLES, **overrides),
+        }
+        await asyncio.gather(*(agent.start(bundles["1"]) for agent in agents.values()))
+        try:
+            yield Cloud(agents, bundles)
+        finally:
+            for agent in agents.values():
+                agent.client.close()
+                agent.power_off()
+
+
+async def wait_for_state(leader, state):
+    await wait_until(lambda: leader.state.operation.state == state, 60)
+
+
+def list_changes(components, release):
+    return [(name, release) for name in components for _ in NODES]
+
+
+async def test_each_component_changes_on_all_nodes_before_the_next():
+    async with start_cloud() as cloud, cloud.run_leader() as leader:
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        await leader.roll_back(POLICY, actor=ACTOR)
+        await wait_for_state(leader, "rolled_back")
+        assert cloud.router.changes == list_changes(ORDER, "2") + list_changes(ORDER[::-1], "1")
+
+
+async def test_rollback_ends_at_the_last_node_of_a_component():
+    async with (
+        start_cloud(rollback_ends_at="role:host/handed") as cloud,
+        cloud.run_leader() as leader,
+    ):
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        assert cloud.router.changes == [("handed", "2")]
+        cloud.driver.broken = "passed"
+        await leader.finalize(actor=ACTOR)
+        await wait_for_state(leader, "paused")
+        assert cloud.router.changes[:3] == [("handed", "2"), ("handed", "2"), ("passed", "2")]
+        with pytest.raises(RefusedError, match="last_node:host/handed"):
+            await leader.roll_back(POLICY, actor=ACTOR)
+
+
+async def test_new_leader_adopts_the_switch_of_one_component():
+    async with start_cloud() as cloud:
+        async with cloud.run_leader() as leader:
+            await leader.apply("2", POLICY, actor=ACTOR)
+            while not any(
+                isinstance(e.record, records.ActionStarted) for e in cloud.journal.entries
+            ):
+                await asyncio.sleep(0)
+        async with cloud.run_leader() as leader:
+            assert leader.state.maintenances
+            await wait_for_state(leader, "ready_to_finalize")
+        assert cloud.router.changes == list_changes(ORDER, "2")
+
+
+async def test_failed_gate_restores_only_the_components_of_its_step():
+    async with start_cloud() as cloud, cloud.run_leader() as leader:
+        cloud.driver.broken = "restarted"
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "paused")
+        await wait_until(lambda: not leader.state.maintenances, 60)
+        restore = [("restarted", "2"), ("restarted", "1")]
+        assert cloud.router.changes == list_changes(ORDER[:2], "2") + restore
