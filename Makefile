@@ -27,14 +27,16 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --requests-per-s 2000
 	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --ansible
 
-# The random-fault check.
+# Random faults for each seed, then every scenario in scenarios/database.
 SEEDS ?= $(shell seq 30)
 CHAOS ?= scenarios/chaos-small.toml
 chaos: setup
 	@failed=; for seed in $(SEEDS); do \
 		echo "== $(CHAOS), seed $$seed"; \
 		$(BIN)/hitless lab run $(CHAOS) --seed $$seed || failed="$$failed $$seed"; \
-	done; echo "Failed seeds:$${failed:- none}"; [ -z "$$failed" ]
+	done; \
+	$(BIN)/pytest -v tests/lab/test_database_faults.py; code=$$?; \
+	echo "Failed seeds:$${failed:- none}"; [ -z "$$failed" ] && [ $$code = 0 ]
 
 lint: setup
 	$(BIN)/ruff check .
@@ -46,7 +48,7 @@ lint: setup
 test: lint
 	@scripts/setup.sh chromium etcd-client etcd-server fonts-dejavu-core prometheus systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
-	$(BIN)/pytest -q -m lab --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
+	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 
 # From the released commit, which it takes from Git history. `make test` includes these tests.
 test-upgrade:

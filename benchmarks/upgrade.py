@@ -197,7 +197,7 @@ async def run_benchmark(arguments):
     interval_ms = arguments.fast_interval_ms or scenario.probes.fast_interval_ms
     probes = msgspec.structs.replace(scenario.probes, fast_interval_ms=interval_ms)
     scenario = msgspec.structs.replace(scenario, upgrade=upgrade, api=api, probes=probes)
-    if arguments.kill_control_node:  # The API refuses during the failover, for at most 25 s.
+    if arguments.kill_control_node:  # The API refuses during the failover, for at most 10 s.
         expected = msgspec.structs.replace(scenario.expected, min_first_attempt_success_ratio=0.5)
         scenario = msgspec.structs.replace(scenario, expected=expected)
     async with open_lab(scenario, LaunchOptions(arguments.directory, print_line)) as description:

@@ -144,6 +144,15 @@ def test_refusal_without_a_quorum_is_prompt_and_names_a_missing_node(attempt, te
     assert has_violation(history, text or "without a quorum") == (text is not None)
 
 
+@pytest.mark.parametrize(("component", "reported"), [("", False), ("database_agent", True)])
+def test_refusal_needs_no_name_if_every_api_process_is_hit(component, reported):
+    stop = Fault("stop", "sigstop", [SECOND], component, 100, 140)
+    history = create_faulty_history(*LOST_MAJORITY, stop)
+    add_attempts(history, create_refusal(120, message="no API process"), kind="get")
+
+    assert has_violation(history, "without a quorum") == reported
+
+
 @pytest.mark.parametrize(("sent", "reported"), [(99, True), (105, False), (112, True)])
 def test_scenario_lowers_the_success_ratio_only_during_a_fault(sent, reported):
     history = create_faulty_history(lose_power(PRIMARY, 100, 101))

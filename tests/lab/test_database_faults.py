@@ -4,12 +4,19 @@ import pytest
 
 from tests.support.lab import SCENARIO_DIRECTORY, run_scenario_file
 
-pytestmark = [pytest.mark.lab, pytest.mark.xfail(reason="Patroni's failover loses writes or hangs")]
-
-
-@pytest.mark.parametrize(
-    "name", ["gap-and-empty-primary", "old-standby-and-lost-primary", "unreachable-primary-port"]
+pytestmark = pytest.mark.lab
+ROUTINE_NAMES = (
+    "gap-and-empty-primary",
+    "old-standby-and-lost-primary",
+    "unreachable-primary-port",
 )
-def test_fault_sequence_keeps_every_promise(name, tmp_path):
-    report = run_scenario_file(SCENARIO_DIRECTORY / "database" / f"{name}.toml", tmp_path)
+SCENARIOS = [
+    pytest.param(path, id=path.stem, marks=() if path.stem in ROUTINE_NAMES else pytest.mark.chaos)
+    for path in sorted((SCENARIO_DIRECTORY / "database").glob("*.toml"))
+]
+
+
+@pytest.mark.parametrize("path", SCENARIOS)
+def test_fault_sequence_keeps_every_promise(path, tmp_path):
+    report = run_scenario_file(path, tmp_path)
     assert report["faults"] and all(fault["fired"] for fault in report["faults"])

@@ -113,8 +113,9 @@ def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             ):
                 continue
             missing_nodes = database.list_missing_nodes(sent)
-            if missing_nodes == database.nodes:  # No API process may be left.
-                continue
+            earlier = (f for f in control_faults if f.started < sent and not f.component)
+            if missing_nodes == database.nodes == sorted({n for f in earlier for n in f.nodes}):
+                continue  # No API process may be left.
             names = database.nodes if overlaps_any(cuts, sent, finished) else missing_nodes
             if not attempt.refused:
                 problem = f"ended with {attempt.status or 'no response'} {attempt.code}"
