@@ -1,0 +1,44 @@
+# One failover protocol instead of Patroni, a fence and a detector
+
+## The problem
+
+With Patroni in quorum mode, one control node with an old disk lost acknowledged writes in most runs, and a replication
+gap of 0.35 s could empty the standby list for good (`database-faults.md` has the reproductions). Three programs each
+decided a part, and `failover.md` records how each earlier hole was patched separately.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Patroni 5 with more hooks | Not built. Its quorum shrinks by design, a returning member votes with whatever disk it has, a running primary retakes the leader key without a hook, and etcd has the same old-disk problem. Each rule would have been a hook that undoes a decision of Patroni. Its minimum lease is 20 s |
+| Patroni only as a process manager, paused | Not built. What is left is starting PostgreSQL and writing a file |
+| An agent with Viewstamped Replication's recovery rule | Chosen. About 1,200 lines, no other service, and an argument that fits a page |
+
+## Decisions
+
+- **The timeline ID is the epoch.** The first idea was an epoch record in the WAL. But PostgreSQL gives two primaries that
+  promote from one timeline the same next ID, and then its own divergence checks are wrong. Empty history files make the
+  promotion take a chosen ID, so (timeline, LSN) identifies a log, and nothing has to parse WAL.
+- **Members exchange only their status.** An epoch's number names its owner, so there is no vote request and no
+  appointment. Members stop their logs before anyone stands, so the best one usually stands first.
+- **Slots, not application names, bind a connection to an epoch.** With names alone, a standby whose agent is paused would
+  reconnect to its old primary's host and stream from whatever runs there later.
+- **No pg_rewind.** It runs crash recovery on the old timeline, destroys the log before the new one is complete, and leaves
+  garbage if interrupted. A clone beside the data is always safe. The cost is a full copy after each unplanned failover.
+  A planned switchover needs none.
+- **A voter stays one while its agent or its postmaster lives.** A marker in /run alone would survive an operator who
+  stops the services and restores the disk.
+- **The standbys probe by committing.** A heartbeat between agents misses a slow disk, a full disk and a blocked port.
+- **The wait reason travels as a PostgreSQL setting.** The API of a frozen release has only database addresses in its
+  configuration, and standbys accept connections.
+- **Leaving Patroni is a rendezvous.** Agents that follow a Patroni primary would acknowledge outside the protocol. Pausing
+  Patroni first leaves steps in which nothing fails over.
+
+## What failed
+
+- The second seed of the fault test stuck for good. A standby's disk filled between fetching a new timeline's history
+  and writing its first segment. The agent removes such an unreached timeline, as planned, but `pg_waldump` takes the
+  segment size from whichever file it lists first, and fails if that one is blank. It now gets the segments by name.
+- The model did not find the removal of "start as a standby": records carry only their epoch, so the rewritten record
+  equalled the lost one. It gained the invariant that a primary which can be acknowledged has every commit.
+- Two existing client tests used two addresses and no standby, which clients now refuse. They have a real standby.
