@@ -33,17 +33,17 @@ async def test_guest_lifecycle_releases_everything(cloud):
     [guest] = (await watch).guests
     assert (guest.state, guest.user_data, guest.volume.size_gb) == ("starting", "seed=1", 7)
     path = f"/v1/servers/{server['id']}"
-    for state in ("running", "exited"):
+    for state, claimed_mib in (("running", 10), ("exited", 0)):
         await report_guest(host, server["id"], state)
         assert (await cloud.client.get(path)).json()["status"] == state
         assert (await get_guests(host))[server["id"]].state == "running"  # Never relaunched.
+        assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == claimed_mib
 
     await report_guest(host, server["id"], "deleted")  # Only the tenant can start a deletion.
     await cloud.client.delete(path)
     assert (await get_guests(host))[server["id"]].state == "deleted"
-    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 10
     await report_guest(host, server["id"], "deleted")
-    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 0
+    assert await get_guests(host) == {}
     [route] = (await network.call(WatchRoutes(routes.revision))).routes
     assert route.tunnel_address == ""
 
@@ -151,6 +151,15 @@ async def test_network_node_is_drained_once_it_confirms(cloud):
 
     await cloud.run_operation(operations.remove_host, "network-0", powered_off=False)
     assert (await host.call(WatchPorts(ports.revision))).gateways == ()
+
+
+async def test_deleted_guest_claims_its_memory_until_its_host_reports(cloud):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host)
+    await cloud.client.delete(f"/v1/servers/{guest_id}")
+    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 10
+    await report_guest(host, guest_id, "deleted")
+    assert (await cloud.run_operation(operations.get_host, "host-0")).claimed_mib == 0
 
 
 async def test_list_hosts_returns_only_changes(cloud):

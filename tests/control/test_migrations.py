@@ -70,6 +70,21 @@ async def fleet(cloud):
     return fleet
 
 
+async def test_administrator_pins_and_unpins_a_guest(cloud, fleet):
+    path = f"/admin/guests/{fleet.guest_id}"
+    revision = (await cloud.run_operation(operations.get_host, "source")).revision
+    assert (await cloud.client.patch(path, json={"migratable": False})).status_code == 403
+    response = await cloud.admin.patch(path, json={"migratable": False})
+    assert response.json() == {"id": fleet.guest_id, "migratable": False, "handoff": True}
+    host = await cloud.run_operation(operations.get_host, "source")
+    assert (host.revision > revision, host.guests[0].migratable) == (True, False)
+    await cloud.run_operation(operations.start_migration, "move", 100, 0)
+    assert await fleet.get_state() == "aborted"
+
+    await cloud.admin.patch(path, json={"migratable": True})
+    assert await fleet.reserve([Move("again", fleet.guest_id, "source", "destination")])
+
+
 async def test_migration_completes_after_every_route_is_confirmed(cloud, fleet):
     assert await fleet.reserve([fleet.move], cordon="source")  # A repeated request.
     assert await get_guests(fleet.destination) == {}

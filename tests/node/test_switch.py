@@ -25,6 +25,14 @@ async def test_switch_keeps_state_in_both_directions(node):
     assert await node.increment_counters() == [3, 3, 3]
 
 
+async def test_switch_that_skips_a_format_recovers_the_state_from_the_store(node):
+    assert await node.increment_counters() == [1, 1, 1]
+    outcome = await node.switch_to(node.build_bundle("3", upgrades_from=["2"]), "up")
+    assert (outcome.state, outcome.handoff_pause_ms) == ("succeeded", None)
+    assert set(get_releases(await node.wait_until_settled()).values()) == {"3"}
+    assert await node.increment_counters() == [2, 2, 2]
+
+
 async def test_switch_follows_method_and_dependency_order(node):
     predecessor = (await node.wait_until_settled())["passed"]
     await node.switch_to(node.build_bundle("2"), "up")

@@ -10,7 +10,7 @@ from hitless.server.client import OperatorClient
 
 @click.group()
 def host() -> None:
-    """List, cordon, drain, defer and remove hosts."""
+    """List, cordon, drain, defer, reboot and remove hosts."""
 
 
 @host.command("list")
@@ -28,7 +28,9 @@ async def list_hosts(client: OperatorClient, as_json: bool) -> None:
             item.name,
             item.rack,
             item.pool,
-            item.state if item.reachable else f"{item.state},unreachable",
+            item.state
+            + ("" if item.reachable else ",unreachable")
+            + (",reboot_pending" if item.pending_reboot else ""),
             ",".join(item.releases),
             item.guest_count,
             f"{item.claimed_mib / max(item.memory_mib, 1):.0%}",
@@ -75,9 +77,29 @@ async def defer_host(client: OperatorClient, name: str, undo: bool) -> None:
     """Skip a host for now. It still blocks activation."""
     await client.run_host_action(name, "undefer" if undo else "defer")
     if undo:
-        click.echo(f"{name} is back in the plan.")
+        status = await client.get_status()
+        is_planned = status.started_at is not None and status.finished_at is None
+        click.echo(f"{name} is back in the plan." if is_planned else f"{name} is up to date.")
     else:
         click.echo(f"{name} is deferred. Activation needs: hitless host defer --undo {name}")
+
+
+@host.command("postpone-reboot")
+@click.argument("name")
+@pass_client
+async def postpone_reboot(client: OperatorClient, name: str) -> None:
+    """Have the operation switch a host in place, and leave its reboot pending."""
+    await client.run_host_action(name, "postpone-reboot")
+    click.echo(f"{name} will be switched in place. Later: hitless host reboot {name}")
+
+
+@host.command("reboot")
+@click.argument("name")
+@pass_client
+async def reboot_host(client: OperatorClient, name: str) -> None:
+    """Drain a host, and perform its pending reboot."""
+    await client.run_host_action(name, "reboot")
+    click.echo(f"{name} has no pending reboot.")
 
 
 @host.command("remove")

@@ -61,8 +61,17 @@ def stage_node(name: str, release: str, as_json: bool) -> None:
 @json_option
 @config_option
 def switch_node(name: str, release: str, as_json: bool) -> None:
-    """Switch a node to a staged release, with no cordon and no gate."""
+    """Switch a node to a staged release, under a cordon and with no gate."""
     _print_node_status(lambda client: client.switch_node(name, release), as_json)
+
+
+@node.command("update")
+@click.argument("name")
+@json_option
+@config_option
+def update_node(name: str, as_json: bool) -> None:
+    """Bring an outdated node to the cloud's release, also after a failed attempt."""
+    _print_node_status(lambda client: client.update_node(name), as_json)
 
 
 @node.command("check")

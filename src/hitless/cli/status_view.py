@@ -91,6 +91,7 @@ def _list_facts(status: Status) -> list[tuple[str, str]]:
         *itertools.zip_longest(["Maintenance"], nodes, fillvalue=""),
         ("Upcoming", format_names(status.upcoming_nodes[:5]) if is_active else ""),
         ("Deferred", format_names(status.deferred_hosts)),
+        ("Reboot due", format_names(status.pending_reboots)),
         ("Migrations", _format_migrations(status)),
         ("Time", _format_elapsed(status)),
         ("Window", _format_window(status) if is_active else ""),

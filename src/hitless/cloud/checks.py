@@ -1,6 +1,7 @@
 """Queries that agents answer through the node agent. The same in every release; MessagePack."""
 
 import asyncio
+import re
 import time
 from collections.abc import Awaitable, Callable
 
@@ -13,8 +14,11 @@ ATTACHMENTS_QUERY = "attachments"  # storage_agent: its attachments are adopted 
 # compute_agent: each guest that should run here does, and has its attachment and its port.
 # hypervisor: no guest depends on a process of another release.
 GUESTS_QUERY = "guests"
+# Every member: apply the VersionState in the argument, and reply with a Heartbeat.
+VERSION_QUERY = "version"
 CONVERGENCE_TIMEOUT_S = 2.0
 _MAX_PROBLEM_COUNT = 20
+_STOPPED_GUEST = re.compile(r"guest \S+ is (exited|absent) in the hypervisor")
 
 
 class CheckReply(Strict, frozen=True):
@@ -22,9 +26,16 @@ class CheckReply(Strict, frozen=True):
 
 
 async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> bytes:
-    """Return an encoded CheckReply, after waiting briefly for changes that are in progress."""
+    """Return an encoded CheckReply, after waiting briefly for changes that are in progress.
+
+    Stopped guests cause no wait and displace no other problem. The driver knows which are new.
+    """
     deadline, delay_s = time.monotonic() + CONVERGENCE_TIMEOUT_S, 0.002
-    while (problems := await find_problems()) and time.monotonic() < deadline:
+    while True:
+        found = await find_problems()
+        problems = [item for item in found if not _STOPPED_GUEST.fullmatch(item)]
+        if not problems or time.monotonic() >= deadline:
+            stopped = filter(_STOPPED_GUEST.fullmatch, found)
+            return msgspec.msgpack.encode(CheckReply((*problems[:_MAX_PROBLEM_COUNT], *stopped)))
         await asyncio.sleep(delay_s)
         delay_s = min(delay_s * 2, 0.2)
-    return msgspec.msgpack.encode(CheckReply(tuple(problems[:_MAX_PROBLEM_COUNT])))

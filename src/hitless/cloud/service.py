@@ -6,11 +6,14 @@ import os
 import socket
 from collections.abc import Mapping
 
+import msgspec
+
+from hitless.cloud.checks import VERSION_QUERY
 from hitless.cloud.config import CloudConfig
 from hitless.compat.codec import Codec
 from hitless.compat.link import ConductorLink
 from hitless.compat.member import Member, retry_until_answered
-from hitless.compat.membership import Registration
+from hitless.compat.membership import Registration, VersionState
 from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.service import ServiceContext, StoredEntry
@@ -65,7 +68,10 @@ class _ServiceBase:
         await self.membership.retire_peer(incarnation)
 
     async def answer_query(self, name: str, argument: bytes) -> bytes:
-        raise ValueError(f"{self.context.component} has no query {name!r}")
+        if name != VERSION_QUERY:
+            raise ValueError(f"{self.context.component} has no query {name!r}")
+        state = msgspec.msgpack.decode(argument, type=VersionState)
+        return msgspec.msgpack.encode(await self.membership.acknowledge_state(state))
 
 
 class AgentBase(_ServiceBase):
@@ -81,6 +87,7 @@ class AgentBase(_ServiceBase):
         tls_context = create_context(self.config.tls, server_side=False)
         self.link = ConductorLink(addresses, tls_context, self._registration, codec)
         self.membership = self.link
+        self._may_have_stale_peer = False
 
     async def prepare(self) -> None:
         self.link.start()
@@ -95,6 +102,15 @@ class AgentBase(_ServiceBase):
             await asyncio.wait([registration], timeout=self.conductor_wait_s)
         else:
             await self.link.register(sole=False)
+            self._may_have_stale_peer = self.link.state.floor == self._registration.release
+
+    async def retire_peer(self, incarnation: str) -> None:
+        await super().retire_peer(incarnation)
+        # A predecessor below the floor was refused, so it never replaced the member that the
+        # component had before the node's power loss. Nothing else knows that incarnation.
+        if self._may_have_stale_peer:
+            await self.link.register(sole=True)
+            self._may_have_stale_peer = False
 
 
 class ControlBase(_ServiceBase):

@@ -100,6 +100,13 @@ class Member:
         retirement = Retirement(self.registration.node.name, incarnation)
         await retry_until_answered(lambda: self._registry.retire(retirement))
 
+    async def acknowledge_state(self, state: VersionState) -> Heartbeat:
+        """Apply a `state` that has bypassed the registry, and return the acknowledgement."""
+        self._apply_state(state)
+        if self._get_acknowledged_epoch() < state.epoch:
+            await self._unpinned.wait(HEARTBEAT_INTERVAL_S)
+        return self._build_heartbeat()
+
     def _apply_state(self, state: VersionState) -> None:
         if state.epoch > self._state.epoch:  # Another conductor may know an older state.
             self._state = state

@@ -35,6 +35,14 @@ _REPLY_SLOT_S = 0.02  # Heartbeats that are due in one slot share a timer and a 
 
 _REGISTER_SQL = f"""
 SELECT *, {BARRIER_CALL} FROM register_member({REGISTRY_LOCK}, $1, $2::text::jsonb, $3, $4, $5)"""
+# A removed node takes no guest and holds no cap, but the orchestrator can find it and update it.
+_RECORD_REFUSED_NODE_SQL = f"""
+WITH recorded AS (
+    INSERT INTO nodes
+    SELECT * FROM jsonb_populate_record(NULL::nodes, $1::text::jsonb || '{{"removed": true}}')
+    ON CONFLICT (name) DO UPDATE SET agent_address = excluded.agent_address
+    WHERE nodes.agent_address <> excluded.agent_address
+) SELECT {BARRIER_CALL}"""
 _RETIRE_SQL = f"SELECT retire_member($1, $2), {BARRIER_CALL}"
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
 _FLUSH_SQL = """
@@ -107,7 +115,12 @@ class Registry:
         await self._tasks.cancel()
 
     async def register(self, registration: Registration) -> VersionState:
-        state = await _run_registration(self._database.execute_with_barrier, registration)
+        try:
+            state = await _run_registration(self._database.execute_with_barrier, registration)
+        except RegistrationRefusedError:
+            node = msgspec.json.encode(registration.node).decode()
+            await self._database.execute_with_barrier(_RECORD_REFUSED_NODE_SQL, node)
+            raise
         self._unregistered.discard(registration.incarnation)
         return state
 

@@ -14,7 +14,7 @@ from hitless.node.process import ServiceError, ServiceProcess
 from hitless.node.releases import StagedRelease
 from hitless.node.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
-from hitless.protocol.manifest import Component
+from hitless.protocol.manifest import Component, Manifest
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
@@ -74,6 +74,17 @@ async def run_pre_stop_command(release: StagedRelease, name: str) -> None:
         outcome = await run_command(command, component.stop_timeout_s, environment)
         if outcome.state != "succeeded":
             raise ServiceError(f"pre_stop_command of {name}: {outcome.detail}")
+
+
+def _skips_format(first: Manifest, second: Manifest) -> bool:
+    """Whether the releases share no handoff format, as on a node that has missed two upgrades.
+
+    The successor then recovers from the descriptor store, whose format they do share.
+    """
+    if first.release in second.upgrades_from or second.release in first.upgrades_from:
+        return False
+    formats = first.get_cloud_format(), second.get_cloud_format()
+    return all(map(str.isdecimal, formats)) and abs(int(formats[0]) - int(formats[1])) > 1
 
 
 class ProcessSupervisor:
@@ -198,6 +209,7 @@ class ProcessSupervisor:
             predecessor is None
             or successor is None
             or predecessor.record.component.switch != method
+            or (method == "handoff" and _skips_format(self.release.manifest, release.manifest))
         ):
             method = "restart"
         if predecessor is None or successor is None or method == "restart":

@@ -174,6 +174,9 @@ class OperatorClient:
         path = _format_path("nodes", node, "switch")
         return await self.request("POST", path, NodeStatus, ReleaseRequest(release))
 
+    async def update_node(self, node: str) -> NodeStatus:
+        return await self.request("POST", _format_path("nodes", node, "update"), NodeStatus)
+
     async def check_node(self, node: str) -> CheckReply:
         return await self.request("POST", _format_path("nodes", node, "check"), CheckReply)
 

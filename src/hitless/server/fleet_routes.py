@@ -41,9 +41,19 @@ async def defer_host(call: Call) -> None:
 
 
 async def undefer_host(call: Call) -> None:
-    """Return a deferred host to the plan."""
+    """Return a deferred host to the plan, or update it if no plan will. It has to answer."""
     host = call.get_path_parameter("host")
     await call.term.manual.defer_host(host, deferred=False, actor=call.actor)
+
+
+async def postpone_reboot(call: Call) -> None:
+    """Have the operation switch the host in place, and record its reboot as pending."""
+    await call.term.manual.postpone_reboot(call.get_path_parameter("host"), actor=call.actor)
+
+
+async def reboot_host(call: Call) -> None:
+    """Drain the host, and reply once its pending reboot is done."""
+    await call.term.manual.reboot_host(call.get_path_parameter("host"), actor=call.actor)
 
 
 async def remove_host(call: Call) -> RemoveHostReply:
@@ -77,9 +87,14 @@ async def stage_node(call: Call) -> NodeStatus:
 
 
 async def switch_node(call: Call) -> NodeStatus:
-    """Switch the node's components, with no cordon and no gate."""
+    """Switch the node's components, under a cordon and with no gate."""
     node = call.get_path_parameter("node")
     return await call.term.manual.switch_node(node, call.body.release, actor=call.actor)
+
+
+async def update_node(call: Call) -> NodeStatus:
+    """Bring an outdated node to the cloud's release, also after a failed attempt."""
+    return await call.term.manual.update_node(call.get_path_parameter("node"), actor=call.actor)
 
 
 async def check_node(call: Call) -> CheckReply:
@@ -95,6 +110,8 @@ ENDPOINTS = (
     Endpoint("POST", "/v1/hosts/{host}/drain", "operator", drain_host),
     Endpoint("POST", "/v1/hosts/{host}/defer", "operator", defer_host),
     Endpoint("POST", "/v1/hosts/{host}/undefer", "operator", undefer_host),
+    Endpoint("POST", "/v1/hosts/{host}/postpone-reboot", "operator", postpone_reboot),
+    Endpoint("POST", "/v1/hosts/{host}/reboot", "operator", reboot_host),
     Endpoint(
         "POST",
         "/v1/hosts/{host}/remove",
@@ -110,5 +127,6 @@ ENDPOINTS = (
     Endpoint(
         "POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest
     ),
+    Endpoint("POST", "/v1/nodes/{node}/update", "operator", update_node, NodeStatus),
     Endpoint("POST", "/v1/nodes/{node}/check", "operator", check_node, CheckReply),
 )

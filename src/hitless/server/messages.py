@@ -21,7 +21,7 @@ ErrorCode = Literal[
     "not_leader",
     "unavailable",
 ]
-HostAction = Literal["cordon", "uncordon", "drain", "defer", "undefer"]
+HostAction = Literal["cordon", "uncordon", "drain", "defer", "undefer", "postpone-reboot", "reboot"]
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

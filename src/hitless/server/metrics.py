@@ -66,6 +66,7 @@ def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
             "Registered members that send no heartbeat.",
             sum(not member.reachable for member in fleet.members),
         ),
+        "reboots_pending": ("Nodes switched without their reboot.", len(status.pending_reboots)),
         "migrations_running": ("Migrations in progress.", status.running_migration_count),
         "upgrade_paused_seconds": ("Time that the operation has spent paused.", status.paused_s),
         "expected_finish_timestamp_seconds": ("The forecast.", status.expected_finish),

@@ -1,13 +1,16 @@
 """Health checks, tenants, and the administrator's view of guests."""
 
 import asyncpg
+import msgspec
 
 from hitless.cloud.api.access import hash_token
 from hitless.cloud.api.draining import DrainMonitor
 from hitless.cloud.api.operation import ApiError, Call, Operation, render_json
 from hitless.cloud.api.resources import (
+    GuestMobility,
     GuestPlacement,
     Health,
+    MobilityUpdate,
     Page,
     PageQuery,
     Tenant,
@@ -23,6 +26,15 @@ _GUEST_JSON = render_json("""
     id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
     host(address) AS address, host(floating_address) AS floating_address""")
 _GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
+_UPDATE_MOBILITY_SQL = f"""
+g AS (
+    UPDATE guests SET migratable = coalesce($3, migratable), handoff = coalesce($4, handoff)
+    WHERE $1 IN ('', tenant) AND id = $2 AND NOT deleted RETURNING *
+), result AS (
+    SELECT {render_json("id, migratable, handoff")} AS body,
+           advance_revisions(NULL, ARRAY[host, spare_host])
+    FROM g
+)"""
 
 
 async def get_database_health(call: Call) -> str:
@@ -45,6 +57,13 @@ async def put_tenant(call: Call) -> str:
 async def get_guest(call: Call) -> str:
     """Get the host of a guest."""
     return await call.read(f"{_GUESTS_SQL} AND id = $2", call.resource_id)
+
+
+async def update_guest(call: Call) -> str:
+    """Pin or unpin a guest, or allow or forbid its handoff. A move that has started goes on."""
+    fields = (call.body.migratable, call.body.handoff)
+    values = [None if value is msgspec.UNSET else value for value in fields]
+    return await call.write(_UPDATE_MOBILITY_SQL, call.resource_id, *values)
 
 
 async def list_guests(call: Call) -> str:
@@ -81,4 +100,13 @@ def list_operations(drain: DrainMonitor) -> list[Operation]:
             access="admin",
         ),
         Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
+        Operation(
+            "PATCH",
+            "/admin/guests/{id}",
+            update_guest,
+            GuestMobility,
+            200,
+            MobilityUpdate,
+            access="admin",
+        ),
     ]

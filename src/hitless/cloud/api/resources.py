@@ -136,6 +136,17 @@ class GuestPlacement(Strict, frozen=True):
     floating_address: str
 
 
+class MobilityUpdate(Strict, frozen=True):
+    migratable: bool | UnsetType = UNSET
+    handoff: bool | UnsetType = UNSET
+
+
+class GuestMobility(Strict, frozen=True):
+    id: UUID
+    migratable: bool
+    handoff: bool
+
+
 class Health(Strict, frozen=True):
     status: Literal["ok"]
 

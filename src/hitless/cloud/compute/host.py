@@ -65,6 +65,7 @@ class HostServices:
             state = reports[guest_id].state if guest_id in reports else "absent"
             if state != "running":
                 problems.append(f"guest {guest_id} is {state} in the hypervisor")
+                continue
             if attachments.get(volume.volume_id) != Attachment(guest_id, volume, "writer"):
                 problems.append(f"guest {guest_id} is not the writer of volume {volume.volume_id}")
             if guest_id not in ports.guest_ids:

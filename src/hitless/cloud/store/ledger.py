@@ -20,7 +20,10 @@ DESIRED_STATE_CHANNEL = "desired_state_changed"
 SCHEDULER_CHANNEL = "scheduler_work"
 LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
 
-# The fields of Guest, from "guests g". An exited guest blocks a drain until its tenant deletes it.
+# An exited guest has no process and no memory, and never runs again. Its row stays with its host,
+# which cleans up once the tenant deletes it, but it claims nothing and no drain has to move it.
+HOLDS_CLAIM = "(g.state <> 'exited' OR g.migration_id IS NOT NULL)"
+# The fields of Guest, from "guests g".
 GUEST_JSON = """json_build_object(
     'guest_id', g.id, 'memory_mib', g.memory_mib, 'pool', g.pool,
     'group_id', coalesce(g.group_id::text, ''),
@@ -33,7 +36,8 @@ GUEST_JSON = """json_build_object(
 HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
-    'claimed_mib', (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE host = n.name)
+    'claimed_mib', (
+        SELECT coalesce(sum(memory_mib), 0) FROM guests g WHERE host = n.name AND {HOLDS_CLAIM})
         + (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE spare_host = n.name),
     'cordons', cordons, 'preferred', preferred, 'revision', ledger_revision,
     'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
@@ -46,7 +50,7 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
                (SELECT destination FROM migrations WHERE id = g.migration_id)
         FROM guests g
         WHERE cardinality($2::uuid[]) IS DISTINCT FROM 0 AND ($2 IS NULL OR g.group_id = ANY ($2))
-          AND (g.host = n.name OR g.spare_host = n.name)
+          AND (g.host = n.name OR g.spare_host = n.name) AND {HOLDS_CLAIM}
         ORDER BY g.key
     ) listed
 ) lists

@@ -44,9 +44,10 @@ _INSERT_MIGRATION_SQL = """
 WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $2)
 INSERT INTO migrations (id, guest_id, source, destination) VALUES ($1, $2, $3, $4)"""
 
-_IS_DRAINED_SQL = """
-SELECT cordons <> '{}' AND applied_route_revision >= coalesce(drain_route_revision, -1)
-       AND NOT EXISTS (SELECT FROM guests WHERE host = $1 OR spare_host = $1)
+_IS_DRAINED_SQL = f"""
+SELECT cordons <> '{{}}' AND applied_route_revision >= coalesce(drain_route_revision, -1)
+       AND NOT EXISTS (
+           SELECT FROM guests g WHERE (host = $1 OR spare_host = $1) AND {ledger.HOLDS_CLAIM})
 FROM node_state WHERE name = $1"""
 
 # A guest that never ran is scheduled again. The volume of one that did outlives its server.
@@ -133,9 +134,12 @@ async def start_migration(
     async with change_ledger(connection) as change, edit_migration(change, migration_id) as row:
         if row is None:
             return
-        sql = "SELECT deleted OR state <> 'running' FROM guests WHERE id = $1 FOR NO KEY UPDATE"
+        sql = (
+            "SELECT deleted OR state <> 'running' OR NOT migratable FROM guests WHERE id = $1"
+            " FOR NO KEY UPDATE"
+        )
         if row.phase == "reserved" and await connection.fetchval(sql, row.guest_id):
-            row.request_abort("cancelled", "the guest was deleted or has exited")
+            row.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
         row.start(link_mib_per_s, max_throttle_ratio)
 
 

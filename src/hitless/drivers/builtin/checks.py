@@ -45,19 +45,23 @@ class Checks:
     async def record_baseline(self, node: str, role: str) -> bytes:
         if role == "host":
             guests = await probes.list_guests(self._database, node)
+            stopped = await probes.list_stopped_guests(self._database, node)
         else:
-            guests = await probes.sample_guests(self._database, SAMPLE_SIZE)
+            guests, stopped = await probes.sample_guests(self._database, SAMPLE_SIZE), []
         silent = await find_silent([guest.address for guest in guests], 1, _BASELINE_TIMEOUT_S)
         silent = await find_silent(silent, 1, _BASELINE_TIMEOUT_S)
-        return msgspec.json.encode([guest for guest in guests if guest.address not in silent])
+        answering = [guest for guest in guests if guest.address not in silent]
+        return msgspec.json.encode(answering + stopped)
 
     async def check_node(self, node: str, role: str, baseline: bytes) -> list[Blocker]:
         queries = _QUERIES_BY_ROLE.get(role, {}).items()
+        entries = msgspec.json.decode(baseline or b"[]", type=list[probes.ProbedGuest])
+        guests = [item for item in entries if item.rules_revision != probes.STOPPED_REVISION]
+        stopped = [item for item in entries if item.rules_revision == probes.STOPPED_REVISION]
+        exited_ids = await probes.filter_exited(self._database, [item.guest_id for item in stopped])
         results = await asyncio.gather(
-            self._probe_guests(
-                node, msgspec.json.decode(baseline or b"[]", type=list[probes.ProbedGuest])
-            ),
-            *(self._ask_agent(node, component, name) for component, name in queries),
+            self._probe_guests(node, guests),
+            *(self._ask_agent(node, component, name, exited_ids) for component, name in queries),
         )
         return [blocker for blockers in results for blocker in blockers]
 
@@ -83,13 +87,20 @@ class Checks:
             return repr(error)
         return "" if response.is_success else f"HTTP {response.status_code}"
 
-    async def _ask_agent(self, node: str, component: str, name: str) -> list[Blocker]:
+    async def _ask_agent(
+        self, node: str, component: str, name: str, exited_ids: set[str]
+    ) -> list[Blocker]:
+        """`exited_ids` are guests that had exited before the maintenance, and are not its fault."""
         subject = f"{node}/{component}"
         try:
             reply = await self._nodes.query(node, component, name)
         except (NodeUnreachableError, NodeRefusedError) as error:
             return [Blocker("member_unreachable", subject, f"no result of check {name}: {error}")]
-        problems = msgspec.msgpack.decode(reply, type=CheckReply).problems
+        problems = [
+            problem
+            for problem in msgspec.msgpack.decode(reply, type=CheckReply).problems
+            if exited_ids.isdisjoint(problem.split())
+        ]
         return [Blocker("step_failed", subject, f"check {name}: {item}") for item in problems[:5]]
 
     async def _probe_guests(self, node: str, guests: list[probes.ProbedGuest]) -> list[Blocker]:

@@ -13,6 +13,7 @@ import msgspec
 from hitless.cloud.store import ledger, operations
 from hitless.compat import cap, release_names
 from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.drivers.builtin.acknowledgements import wait_for_acknowledgements
 from hitless.drivers.builtin.bundle_checks import find_bundle_problems
 from hitless.drivers.builtin.checks import Checks
 from hitless.drivers.builtin.config import BuiltinConfig
@@ -34,21 +35,19 @@ from hitless.orchestrator.driver import (
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
-from hitless.protocol.node_api import NodeApi, NodeUnreachableError, StaleEpochError
+from hitless.protocol.node_api import NodeApi, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 
-ACKNOWLEDGEMENT_TIMEOUT_S = 8.0
 DRAIN_TIMEOUT_S = 20.0
 _TRANSACTION_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.02
-_EXIT_CHECK_INTERVAL_S = 1.0
 _FENCE_LOCK = 0x6665_6E63
 _REMOVED_NODES_SQL = f"""
 SELECT json_build_object(
     'name', name, 'role', role, 'agent_address', agent_address, 'rack', rack,
     'guests', ARRAY(
-        SELECT {ledger.GUEST_JSON} FROM guests g WHERE host = name AND state <> 'exited'))
+        SELECT {ledger.GUEST_JSON} FROM guests g WHERE host = name AND {ledger.HOLDS_CLAIM}))
 FROM nodes WHERE removed ORDER BY name
 """
 _OTHER_GATEWAYS_SQL = """
@@ -127,7 +126,7 @@ class BuiltinDriver:
         with _convert_refusal("member_version_mismatch"):
             async with self._change() as connection:
                 await release_names.move_cap(connection, release)
-        await self._wait_for_acknowledgements()
+        await wait_for_acknowledgements(self._database, self._nodes, self._change)
         with _convert_refusal("member_unreachable"):
             async with self._change() as connection:
                 await release_names.lower_floor(connection)
@@ -259,27 +258,6 @@ class BuiltinDriver:
                 return None
         reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
         return Blocker(reason, node, f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s")
-
-    async def _wait_for_acknowledgements(self) -> None:
-        """A confirmed exit counts, so a crashing release cannot block its own rollback."""
-        started_at = exits_checked_at = time.monotonic()
-        while rows := await self._database.fetch(cap.UNACKNOWLEDGED_SQL):
-            if time.monotonic() - started_at > ACKNOWLEDGEMENT_TIMEOUT_S:
-                detail = f"has not acknowledged the cap in {ACKNOWLEDGEMENT_TIMEOUT_S:g} s"
-                raise BlockedError(
-                    *(Blocker("member_unreachable", f"{row[0]}/{row[1]}", detail) for row in rows)
-                )
-            if time.monotonic() - exits_checked_at > _EXIT_CHECK_INTERVAL_S:
-                await asyncio.gather(*(self._confirm_exit(row[0], row[2]) for row in rows))
-                exits_checked_at = time.monotonic()
-            await asyncio.sleep(_POLL_INTERVAL_S)
-
-    async def _confirm_exit(self, node: str, incarnation: str) -> None:
-        with contextlib.suppress(NodeUnreachableError):
-            status = await self._nodes.get_status(node)
-            if all(process.incarnation != incarnation for process in status.processes):
-                async with self._change() as connection:
-                    await cap.mark_exited(connection, [incarnation])
 
     async def _get_role(self, node: str) -> str:
         if node not in self._roles:
