@@ -169,3 +169,13 @@ def test_server_starts_without_importing_rich(tmp_path):
     assert "has no [server] table" in errors
     assert "structlog.dev" in errors
     assert "rich.style" not in errors
+
+
+async def test_lease_from_a_backup_soon_passes_the_epoch_of_the_cloud(
+    predecessor, standby, cloud_config
+):
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((cloud := Database(cloud_config)).close)
+        await cloud.execute("UPDATE leader_fence SET epoch = 100000")
+    predecessor.renewal.cancel()
+    assert (await wait_until(standby.get_term)).epoch >= 100_000

@@ -191,3 +191,11 @@ async def test_server_that_saw_an_outage_waits_for_the_lease(database, leader_so
     candidate = election.Candidate(database, "b")
     candidate.record_outage(ConnectionError("no primary"))
     await assert_lease_is_kept(candidate)
+
+
+async def test_leader_cannot_leave_a_gap_after_a_restore(store, database):
+    journal = PostgresJournal(store, await win_election(store, "a"))
+    await journal.append(create_entries(1, 2))
+    await database.execute("DELETE FROM journal WHERE sequence = 2")
+    with pytest.raises(StaleEpochError, match="restore"):
+        await journal.append(create_entries(3))

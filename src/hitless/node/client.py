@@ -59,7 +59,14 @@ class NodeClient:
             reply = await self._call(node, "check_readiness", NodeRequest(content=content))
         except _StaleSessionError:  # An agent without this method expects a session first.
             _log.warning("the node agent of %s is too old to check certificates and disks", node)
-            return ReadinessReport()
+            return ReadinessReport(
+                tuple(
+                    f"its node agent cannot read the manifest of release {bundle.release}"
+                    f" (format_version={bundle.manifest_version}); upgrade hitless on this node"
+                    for bundle in request.bundles
+                    if bundle.manifest_version > 1
+                )
+            )
         return msgspec.msgpack.decode(reply, type=ReadinessReport)
 
     async def stage(self, node: str, bundle: Bundle) -> None:

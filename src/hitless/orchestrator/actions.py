@@ -10,6 +10,7 @@ from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.parts import list_excluded_components
+from hitless.orchestrator.preflight import check_nodes
 from hitless.protocol.node_api import StepOutcome
 
 T = TypeVar("T")
@@ -140,6 +141,9 @@ class NodeActions:
         return outcome
 
     async def prepare_reboot(self) -> None:
+        # Hours may have passed since the preflight, and a node cannot rejoin without these.
+        if blockers := await check_nodes(self._nodes, [self._node]):
+            raise BlockedError(*blockers)
         loop = asyncio.get_running_loop()
         deadline = loop.time() + _PREPARE_REBOOT_TIMEOUT_S
         while True:

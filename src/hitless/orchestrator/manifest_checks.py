@@ -7,8 +7,13 @@ from hitless.orchestrator.driver import Blocker, Node
 from hitless.protocol.manifest import Manifest
 
 
-def find_component_blockers(old: Manifest, new: Manifest, nodes: Collection[Node]) -> list[Blocker]:
-    """Return the ways in which a switch from `old` to `new` would stop what `nodes` depend on."""
+def find_component_blockers(
+    old: Manifest, new: Manifest, nodes: Collection[Node], *, is_in_place: bool = False
+) -> list[Blocker]:
+    """Return the ways in which a switch from `old` to `new` would stop what `nodes` depend on.
+
+    With `is_in_place`, the nodes keep their guests even if `new` asks for their reboot.
+    """
     guest_roles = {role.name for role in new.roles if role.runs_guests}
     new_roles = {role.name for role in new.roles}
     problems = []
@@ -18,7 +23,8 @@ def find_component_blockers(old: Manifest, new: Manifest, nodes: Collection[Node
             continue
         if role.runs_guests and role.name not in guest_roles:
             problems.append((role.name, "lacks runs_guests = true, which the running release has"))
-        keeps_guests = role.runs_guests and not all(map(new.requires_reboot, names))
+        is_drained = not is_in_place and all(map(new.requires_reboot, names))
+        keeps_guests = role.runs_guests and not is_drained
         problems += _list_component_problems(old, new, role.name, keeps_guests=keeps_guests)
     return [
         Blocker("precondition_failed", subject, f"release {new.release} {problem}")

@@ -9,6 +9,7 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
 from hitless.orchestrator.gates import check_members
 from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
+from hitless.orchestrator.manifest_checks import find_component_blockers
 from hitless.orchestrator.status import HostState, HostStatus
 from hitless.orchestrator.survey import list_hosts
 from hitless.protocol.node_api import NodeStatus
@@ -73,6 +74,8 @@ class ManualOperations:
         release, is_undo = operation.newer_release, operation.is_rollback
         if not self._environment.get_bundle(release).manifest.requires_reboot(host):
             raise RefusedError(f"release {release} does not reboot {host}")
+        if not is_undo:
+            await self._require_components(host, operation.plan.source_release, release)
         reboot = records.RebootPending(host, release, is_undo)
         if state.pending_reboots.get(host) != reboot:
             maintenance = state.maintenances.get(host)
@@ -148,6 +151,8 @@ class ManualOperations:
             raise RefusedError(f"release {release} cannot run in a cloud whose floor is {floor}")
         if release not in (await self.get_node_status(node)).staged:
             raise RefusedError(f"release {release} is not staged; run `hitless node stage` first")
+        if floor != release:
+            await self._require_components(node, floor, release)
         if node not in self._baselines:
             self._baselines[node] = await self._driver.record_baseline(node)
         await self._jobs.switch_node(node, release, actor=actor)
@@ -162,6 +167,13 @@ class ManualOperations:
         if not node_blockers:
             self._baselines.pop(node, None)
         return node_blockers + cloud_blockers
+
+    async def _require_components(self, name: str, old_release: str, new_release: str) -> None:
+        """The preflight does not cover a switch in place that the operator asks for."""
+        node, _ = await self._jobs.find_node(name)
+        old, new = (self._environment.get_bundle(r).manifest for r in (old_release, new_release))
+        if blockers := find_component_blockers(old, new, [node], is_in_place=True):
+            raise BlockedError(*blockers)
 
     async def _set_deferred(self, host: str, deferred: bool, actor: str) -> None:
         if deferred != (host in self._recorder.state.deferred_hosts):

@@ -15,6 +15,7 @@ from hitless.orchestrator.manifest_checks import (
 )
 from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
 from hitless.protocol.bundle import Bundle, open_bundle
+from hitless.protocol.node_api import NodeApi
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
 
 _RECHECK_INTERVAL_S = 5.0
@@ -33,14 +34,14 @@ async def find_unmet_preconditions(
         *find_unmatched_reboot_patterns(new.manifest, names),
         *_find_replaced_bundles(transition, survey),
         *(await environment.check_servers(valid_for_s) if environment.check_servers else ()),
-        *await check_nodes(environment, survey.statuses, (old, new), valid_for_s),
+        *await check_nodes(environment.nodes, survey.statuses, (old, new), valid_for_s),
     ]
 
 
 async def check_nodes(
-    environment: Environment,
+    nodes: NodeApi,
     names: Collection[str],
-    bundles: Sequence[Bundle],
+    bundles: Sequence[Bundle] = (),
     valid_for_s: float = 0,
 ) -> list[Blocker]:
     """Whether the nodes can stage and run `bundles`, and have certificates for `valid_for_s`."""
@@ -59,9 +60,7 @@ async def check_nodes(
         return problems
 
     async def check_node(node: str) -> None:
-        report = await call_with_retry(
-            lambda: environment.nodes.check_readiness(node, request), node
-        )
+        report = await call_with_retry(lambda: nodes.check_readiness(node, request), node)
         if problems := [*report.problems, *verify_signatures(report.release_key)]:
             raise BlockedError(Blocker("precondition_failed", node, "; ".join(problems)))
 

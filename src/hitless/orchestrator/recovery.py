@@ -111,9 +111,13 @@ class UpgradeRecovery:
     def _submit_operation(self, plan: Plan, survey: Survey, rebooting: list[str]) -> None:
         submit = self._recorder.submit
         submit(records.OperationStarted(plan, self._environment.clock.get_time()))
-        for name in rebooting:  # Its install may have run, so either direction reboots it.
-            node = survey.nodes[name]
+        # No cordon shows which node without guests was in maintenance, but they go in plan order.
+        next_nodes = {node.role: node for node in reversed(plan.nodes) if not node.runs_guests}
+        doubtful = [node.name for node in next_nodes.values() if node.strategy == "reboot"]
+        for name in (*rebooting, *doubtful):  # Its install may have run: both directions reboot it.
             submit(records.PlatformObserved(name, "changing"))
+        for name in rebooting:
+            node = survey.nodes[name]
             if name not in self._state.maintenances:
                 submit(records.MaintenanceStarted(name, node.role, "reboot", b"", True, node.rack))
         for step in plan.steps:

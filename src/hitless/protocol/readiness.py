@@ -15,6 +15,7 @@ class BundleSummary(msgspec.Struct, frozen=True):
 
     release: str
     digest: str
+    manifest_version: int
     manifest: bytes  # TOML, which the node decodes as it would from the bundle.
     packed_bytes: int
     extracted_bytes: int
@@ -34,6 +35,7 @@ def summarize_bundle(bundle: Bundle) -> BundleSummary:
     return BundleSummary(
         bundle.manifest.release,
         bundle.digest,
+        bundle.manifest.format_version,
         bundle.files.get(MANIFEST_PATH, b""),
         len(bundle.content),
         sum(len(content) + _BLOCK_BYTES for content in bundle.files.values()),

@@ -1,0 +1,85 @@
+"""Which bundle a leader uses, with the journal's database and its own files."""
+
+import pytest
+
+from hitless.database.client import Database
+from hitless.node.certificates import create_release_keys
+from hitless.orchestrator import records
+from hitless.orchestrator.bundles import BundleCatalog
+from hitless.orchestrator.clock import SystemClock
+from hitless.orchestrator.driver import Guarantees
+from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.planner import build_plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.recorder import Recorder
+from hitless.protocol.bundle import open_bundle, pack_bundle
+from hitless.protocol.node_api import StaleEpochError
+from hitless.server.bundle_store import RETAINED_BUNDLE_COUNT, PostgresBundleStore
+from hitless.server.election import Candidate
+from hitless.server.store import JournalStore, PostgresJournal
+
+KEYS = create_release_keys()
+
+
+def build_bundle(release, content=b""):
+    manifest = f'format_version = 1\nrelease = "{release}"\nroles = []\ncomponents = []\n'
+    files = {"manifest.toml": manifest.encode(), "content": content}
+    return open_bundle(pack_bundle(files, KEYS.private), KEYS.public)
+
+
+OLD, NEW = build_bundle("1"), build_bundle("2")
+REBUILT = {release: build_bundle(release, b"rebuilt") for release in ("1", "2")}
+
+
+class Servers:
+    def __init__(self, database, key_path, recorder):
+        self.recorder = recorder
+        self.create_store = lambda: PostgresBundleStore(database, key_path)
+
+    async def load_catalog(self, files):
+        """That of a server that has just been elected."""
+        catalog = BundleCatalog(files, self.create_store(), self.recorder)
+        await catalog.load()
+        return catalog
+
+    def start_operation(self, direction):
+        transition = Transition(direction, OLD, NEW)
+        plan = build_plan(transition, [], Policy(), Guarantees(True, True, True))
+        self.recorder.submit(records.OperationStarted(plan, 0))
+
+
+@pytest.fixture
+async def servers(database_config, tmp_path):
+    (key_path := tmp_path / "release.pub").write_bytes(KEYS.public)
+    await (store := JournalStore(database := Database(database_config))).create_tables()
+    journal = PostgresJournal(store, await Candidate(database, "leader").win_election())
+    yield Servers(database, key_path, Recorder(journal, SystemClock()))
+    await database.close()
+
+
+async def test_stored_bundles_outrank_files_until_a_rollback_ends(servers):
+    await (await servers.load_catalog({})).save_transition(Transition("upgrade", OLD, NEW))
+    servers.start_operation("upgrade")
+    assert dict(catalog := await servers.load_catalog(REBUILT)) == {"1": OLD, "2": NEW}
+    servers.start_operation("rollback")
+    assert dict(catalog) == {"1": OLD, "2": NEW}
+    servers.recorder.submit(records.OperationFinished("rolled_back"))
+    assert dict(catalog) == {"1": OLD, "2": REBUILT["2"]}
+
+
+async def test_leader_stores_the_bundles_of_an_operation_that_lacks_them(servers):
+    servers.start_operation("upgrade")
+    await servers.load_catalog({"2": REBUILT["2"]})  # Not the one that the operation started with.
+    assert dict(await servers.load_catalog({})) == {}
+    await servers.load_catalog({"1": OLD, "2": NEW})
+    assert dict(await servers.load_catalog({})) == {"1": OLD, "2": NEW}
+
+
+async def test_only_the_leader_stores_and_only_recent_bundles_stay(servers):
+    store, epoch = servers.create_store(), servers.recorder.epoch
+    with pytest.raises(StaleEpochError):
+        await store.save([OLD], epoch - 1)
+    for number in range(1, RETAINED_BUNDLE_COUNT + 2):
+        await store.save([build_bundle(number)], epoch)
+    await store.refresh()
+    assert set(store.bundles) == {str(number + 2) for number in range(RETAINED_BUNDLE_COUNT)}
