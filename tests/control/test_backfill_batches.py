@@ -30,10 +30,10 @@ async def test_round_trips_do_not_shrink_the_batches():
         return 0.0
 
     connection = DistantConnection()
-    runner = SchemaRunner(lambda: contextlib.nullcontext(connection), measure_api_latency)
+    runner = SchemaRunner(None, lambda _: contextlib.nullcontext(connection), measure_api_latency)
     step = types.SimpleNamespace(phase="migrate", name="step", file="file")
     bundle = types.SimpleNamespace(
-        manifest=types.SimpleNamespace(release="2"),
+        manifest=types.SimpleNamespace(get_cloud_format=lambda: "2"),
         files={"file": f"last{BATCH_SEPARATOR}convert".encode()},
     )
     while len(connection.batch_sizes) < 10:

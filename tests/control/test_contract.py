@@ -124,6 +124,18 @@ async def test_lock_timeout_names_the_holder_and_leaves_rollback_possible(
     await assert_rollback_works(cloud, driver)
 
 
+async def test_backfill_names_the_holder_of_a_row(driver, session, monkeypatch):
+    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 2)
+    await driver.advance_schema_step(BUNDLE, EXPAND)
+
+    async with session.transaction():
+        await session.execute("SELECT FROM servers FOR UPDATE")
+        with pytest.raises(BlockedError, match=f"locked by PID {session.get_server_pid()},"):
+            await driver.advance_schema_step(BUNDLE, MIGRATE)
+
+    assert (await driver.advance_schema_step(BUNDLE, MIGRATE)).done
+
+
 @contextlib.asynccontextmanager
 async def run_slow_autovacuum(postgres_server, session):
     """The worker sleeps for 100 ms or more after each of over 1,000 pages."""

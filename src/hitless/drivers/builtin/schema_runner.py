@@ -1,11 +1,11 @@
 """Paces schema steps so that tenants do not notice them."""
 
 import asyncio
-import contextlib
 import functools
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
+from typing import TypeVar
 
 import asyncpg
 
@@ -28,6 +28,7 @@ _TRANSACTION_TIMEOUT_S = 3 * schema.STATEMENT_TIMEOUT_S
 _VALIDATION_TIMEOUT_S = 3600.0
 _COMMIT_STEP = "commit_contract"
 
+T = TypeVar("T")
 Transaction = Callable[[float], AbstractAsyncContextManager[Connection]]  # Takes a timeout.
 
 
@@ -44,8 +45,11 @@ class SchemaRunner:
         self._batch_size = _MIN_BATCH_SIZE
 
     async def advance(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        sql = _read_files(bundle, step.file)
         if step.phase == "migrate":
-            return await self._migrate_slice(bundle, step)
+            return await self._run_with_lock_retries(
+                step.name, sql, lambda: self._migrate_slice(bundle, step)
+            )
 
         async def apply_step() -> None:
             async with self._transaction() as connection:
@@ -54,7 +58,7 @@ class SchemaRunner:
             async with self._database.transaction(_VALIDATION_TIMEOUT_S) as connection:
                 await schema.validate_constraints(connection, bundle, step)
 
-        await self._run_with_lock_retries(step.name, _read_files(bundle, step.file), apply_step)
+        await self._run_with_lock_retries(step.name, sql, apply_step)
         return SchemaProgress(done=True)
 
     async def undo(self, bundle: Bundle, step: SchemaStep) -> None:
@@ -81,8 +85,9 @@ class SchemaRunner:
                     await schema.apply_step(connection, bundle, step)
 
         if steps:
-            with _report_failure(_COMMIT_STEP):
-                await self._verify_conversion(bundle, contracted + 1)
+            await self._run_with_lock_retries(
+                _COMMIT_STEP, sql, lambda: self._verify_conversion(bundle, contracted + 1)
+            )
         await self._run_with_lock_retries(_COMMIT_STEP, sql, commit_steps)
 
     async def _verify_conversion(self, bundle: Bundle, version: int) -> None:
@@ -101,16 +106,21 @@ class SchemaRunner:
                 )
 
     async def _run_with_lock_retries(
-        self, subject: str, sql: str, attempt: Callable[[], Awaitable[None]]
-    ) -> None:
+        self, subject: str, sql: str, attempt: Callable[[], Awaitable[T]]
+    ) -> T:
         """`sql` names the tables that `attempt` locks."""
         deadline = time.monotonic() + LOCK_RETRY_DURATION_S
         holders: dict[str, str] = {}
         while True:
-            with _report_failure(subject), contextlib.suppress(LockTimeoutError):
+            try:
                 return await attempt()
-            async with self._database.transaction() as connection:
-                previous, holders = holders, await table_locks.list_lock_holders(connection, sql)
+            except (asyncpg.PostgresError, schema.SchemaStepError) as error:
+                raise BlockedError(Blocker("step_failed", subject, str(error))) from None
+            except LockTimeoutError:
+                previous, holders = (
+                    holders,
+                    await table_locks.list_lock_holders(self._database, sql),
+                )
             if time.monotonic() > deadline:
                 break
             await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
@@ -126,11 +136,10 @@ class SchemaRunner:
         deadline = time.monotonic() + _SLICE_DURATION_S
         while True:
             started_at = time.monotonic()
-            with _report_failure(step.name):
-                async with self._transaction() as connection:
-                    position, conversion_s = await schema.migrate_batch(
-                        connection, bundle, step, self._batch_size
-                    )
+            async with self._transaction() as connection:
+                position, conversion_s = await schema.migrate_batch(
+                    connection, bundle, step, self._batch_size
+                )
             # Round trips do not count, or a distant database would get only the smallest batches.
             ratio = _BATCH_DURATION_S / max(conversion_s, _BATCH_DURATION_S / 2)
             batch_size = int(self._batch_size * ratio)
@@ -144,11 +153,3 @@ class SchemaRunner:
 
 def _read_files(bundle: Bundle, *paths: str) -> str:
     return "\n".join(bundle.files.get(path, b"").decode(errors="replace") for path in paths)
-
-
-@contextlib.contextmanager
-def _report_failure(subject: str) -> Iterator[None]:
-    try:
-        yield
-    except (asyncpg.PostgresError, schema.SchemaStepError) as error:
-        raise BlockedError(Blocker("step_failed", subject, str(error))) from None
