@@ -128,7 +128,7 @@ class LabDescription(msgspec.Struct, frozen=True):
     operator_token: str
     operator_config: str  # Path for HITLESS_CONFIG.
     database: DatabaseConfig  # The cloud's.
-    bundle_directory: str  # Has N.bundle for each release.
+    bundle_directory: str  # Has NAME.bundle for each release.
     release_key: str  # Path of the public key.
     machines: tuple[str, ...] = ()  # Addresses; empty when the whole lab is on this machine.
     machine: int = 0

@@ -19,7 +19,7 @@ class ProcessEntry(msgspec.Struct, frozen=True):
     component: str
     node: str
     pid: int
-    release: int | None
+    release: int | str | None  # As the scenario spells it.
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -34,6 +34,7 @@ def get_inventory(description: LabDescription) -> Inventory:
     for process in processes:
         if process.guest_id:
             guests.setdefault(process.guest_id, process)
+    upgrade = description.scenario.upgrade
     order = {node.name: index for index, node in enumerate(description.nodes)}
     return Inventory(
         [
@@ -41,7 +42,12 @@ def get_inventory(description: LabDescription) -> Inventory:
             for guest in sorted(guests.values(), key=lambda guest: order[guest.node])
         ],
         [
-            ProcessEntry(process.component, process.node, process.pid, process.release)
+            ProcessEntry(
+                process.component,
+                process.node,
+                process.pid,
+                process.release and upgrade.get_release(process.release),
+            )
             for process in sorted(processes, key=lambda item: (order[item.node], item.component))
             if process.component not in ("", "guest")
         ],

@@ -36,7 +36,7 @@ from hitless.lab.probes.shard import ProbeSetting, ProbeShard
 from hitless.lab.probes.watcher import ProcessWatcher
 from hitless.lab.probes.worker import ObserverTasks, Worker
 from hitless.lab.report import FaultOutcome, Report
-from hitless.lab.scenario_values import DEFAULT_POOL
+from hitless.lab.scenario_values import DEFAULT_POOL, Release
 from hitless.linux.scheduling import set_real_time_priority
 from hitless.orchestrator.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
@@ -141,7 +141,7 @@ class Observation:
         ):
             self._tasks.spawn(loop())
 
-    def record_operation(self, kind: Literal["upgrade", "rollback"], release: int) -> None:
+    def record_operation(self, kind: Literal["upgrade", "rollback"], release: Release) -> None:
         """Call just before the command that moves the cloud to `release`."""
         self._cpu_meter = self._cpu_meter or CpuMeter()
         self._history.requests.append(OperationRequest(kind, release, time.time()))

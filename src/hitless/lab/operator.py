@@ -9,6 +9,7 @@ from hitless.lab.faults.schedule import FaultSchedule
 from hitless.lab.launcher.units import count_cpus
 from hitless.lab.observation import Observation
 from hitless.lab.scenario import Scenario
+from hitless.lab.scenario_values import Release
 from hitless.orchestrator.status import Status
 from hitless.server.client import ApiError, OperatorClient
 from hitless.server.messages import ApplyRequest, RollbackRequest
@@ -40,10 +41,12 @@ class ScenarioOperator:
         self._release = scenario.upgrade.releases[0]  # Of the last upgrade that was requested.
         self._resumed_change_count = 0
 
-    async def start_upgrade(self, release: int | None = None) -> None:
+    async def start_upgrade(self, release: Release | None = None) -> None:
         """By default, repeat the upgrade that was rolled back, or start the next one."""
         status = await self.client.get_status()
-        release = release or self._release + (status.state in ("idle", "finalized"))
+        if release is None and status.state in ("idle", "finalized"):
+            release = self._scenario.upgrade.get_neighbor(self._release, 1)
+        release = release or self._release
         if not self.last_refusal:
             self._observation.record_operation("upgrade", release)
         await self.client.apply(ApplyRequest(str(release), self._policy))
@@ -51,7 +54,8 @@ class ScenarioOperator:
 
     async def request_rollback(self) -> None:
         """A refusal is an outcome, not an error: after the contract commit it is the right one."""
-        self._observation.record_operation("rollback", self._release - 1)
+        release = self._scenario.upgrade.get_neighbor(self._release, -1)
+        self._observation.record_operation("rollback", release)
         try:
             await self.client.roll_back(RollbackRequest(self._policy))
         except ApiError as error:

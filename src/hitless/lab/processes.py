@@ -11,7 +11,9 @@ import msgspec
 from hitless.lab.description import LabDescription, LabNode
 
 _NS_GET_PARENT = 0xB702
-_SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v(\d+)\.(\w+)\0")
+_SERVICE_COMMAND = re.compile(rb"\0-m\0hitless\.releases\.v\d+\.(\w+)\0")
+# The extracted bundle that a service imports from, in a directory named RELEASE-DIGEST.
+_BUNDLE_PATH = re.compile(rb"(?:\A|\0)PYTHONPATH=[^\0:]*/([^\0/]+)-[0-9a-f]{16}/python\.zip")
 _OTHER_COMMANDS = {
     "node_agent": re.compile(rb"\0-m\0hitless\0node\0serve\0"),
     "descriptor_holder": re.compile(rb"\0-m\0hitless\.node\.holder\0"),
@@ -30,7 +32,7 @@ class LabProcess(msgspec.Struct, frozen=True):
     start_ticks: int  # With `pid`, identifies the process.
     # A release's component, "guest", a key of _OTHER_COMMANDS, or "" for any other process.
     component: str
-    release: int | None = None
+    release: str | None = None  # Its name.
     guest_id: str = ""
     guest_address: str = ""  # Private.
 
@@ -112,7 +114,9 @@ def _identify_process(
     command = (directory / "cmdline").read_bytes()
     # A launcher's child leads a session. A service's own child has its command line until its exec.
     if (has_called_exec or int(fields[3]) == pid) and (match := _SERVICE_COMMAND.search(command)):
-        return LabProcess(node, pid, start_ticks, match[2].decode(), int(match[1]))
+        if bundle := _BUNDLE_PATH.search((directory / "environ").read_bytes()):
+            return LabProcess(node, pid, start_ticks, match[1].decode(), bundle[1].decode())
+        return LabProcess(node, pid, start_ticks, "")  # Inside its exec or its exit.
     if not has_called_exec:
         return LabProcess(node, pid, start_ticks, "")
     for component, pattern in _OTHER_COMMANDS.items():
@@ -122,6 +126,6 @@ def _identify_process(
     environment = dict(entry.partition("=")[::2] for entry in entries)
     if guest_id := environment.get("HITLESS_GUEST_ID"):
         address = environment.get("HITLESS_GUEST_ADDRESS", "")
-        release = int(environment.get("HITLESS_RELEASE", 0)) or None  # That launched a QEMU.
+        release = environment.get("HITLESS_RELEASE")  # That launched a QEMU.
         return LabProcess(node, pid, start_ticks, "guest", release, guest_id, address)
     return LabProcess(node, pid, start_ticks, "")

@@ -72,7 +72,7 @@ class Operation(msgspec.Struct, frozen=True):
     """One upgrade or rollback, from its command to the last state that it reached."""
 
     kind: Literal["upgrade", "rollback"]
-    release: int  # The release that it moves the cloud to.
+    release: int | str  # The release that it moves the cloud to.
     duration_s: float
 
 

@@ -176,7 +176,7 @@ class _ScenarioRun:
         match record:
             case records.ActionStarted(node, "switch", step_id, release):
                 if schedule.is_waiting_for("step_effect_observed"):
-                    sensor = sensors.watch_switch(schedule, get_node(node), int(release))
+                    sensor = sensors.watch_switch(schedule, get_node(node), release)
                     self._sensors[step_id] = self._tasks.spawn(sensor)
             case records.MigrationStarted(move) if move.migration_id not in self._sensors:
                 if schedule.is_waiting_for("migration_copied_ratio"):

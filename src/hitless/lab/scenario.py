@@ -11,10 +11,12 @@ from msgspec import Meta
 
 from hitless.cloud.limits import MAX_RULE_COUNT
 from hitless.lab.scenario_faults import Action, Fault, RandomFaults, Target
+from hitless.lab.scenario_releases import ReleaseChain
 from hitless.lab.scenario_values import (
     DEFAULT_POOL,
     MAX_GUEST_COUNT,
     MAX_HOST_COUNT,
+    RELEASE_NUMBERS,
     Count,
     GuestMebibytes,
     Mebibytes,
@@ -22,7 +24,6 @@ from hitless.lab.scenario_values import (
     Positive,
     PositiveCount,
     Ratio,
-    Release,
 )
 from hitless.orchestrator.driver import PauseReason
 from hitless.orchestrator.policy import Policy
@@ -51,8 +52,7 @@ def _check_unique(key: str, values: Sequence[str]) -> None:
         seen.add(value)
 
 
-class Upgrade(Strict, frozen=True):
-    releases: Annotated[tuple[Release, ...], Meta(min_length=2)] = (1, 2)
+class Upgrade(ReleaseChain, frozen=True):
     soak_s: NonNegative = 0
     max_hosts_in_maintenance: PositiveCount = 1
     max_hosts_in_maintenance_per_rack: PositiveCount | None = None
@@ -65,8 +65,7 @@ class Upgrade(Strict, frozen=True):
     released_commit: Name | None = None
 
     def __post_init__(self) -> None:
-        if self.releases != tuple(range(self.releases[0], self.releases[0] + len(self.releases))):
-            raise ValueError(f"releases={list(self.releases)} must be consecutive and ascending")
+        super().__post_init__()
         msgspec.convert(msgspec.to_builtins(self.create_policy()), Policy)  # Checks its limits.
 
     def create_policy(self, *, finalize: bool = False) -> Policy:
@@ -351,6 +350,10 @@ def _check_references(scenario: Scenario, fault: Fault) -> None:
     ):
         if index is not None and index >= count:
             raise ValueError(f"fault {fault.id}: {key}={index} is not in [0, {count - 1}]")
+    releases = ("old", "new", *scenario.upgrade.releases, *RELEASE_NUMBERS)
+    for release in (fault.release, fault.host and fault.host.release):
+        if release not in (None, *releases):
+            raise ValueError(f"fault {fault.id}: release={release!r} is not among {releases}")
     if fault.when.fault not in (None, *(item.id for item in scenario.faults)):
         raise ValueError(f"fault {fault.id}: when.fault={fault.when.fault!r} is not a fault id")
     if target.guest not in (None, *(guest.name for guest in scenario.guests.named_guests)):

@@ -121,7 +121,7 @@ class AddedHost(Strict, frozen=True):
     memory_mib: Mebibytes
     rack: Count = 0
     pool: Name = DEFAULT_POOL
-    release: Release | Literal["old", "new"] = "old"
+    release: Release = "old"  # As in Fault.
 
 
 class GuestBurst(Strict, frozen=True):
@@ -146,7 +146,7 @@ class Fault(Strict, frozen=True):
     requests_per_s: NonNegative | None = None
     syncs_per_s: Annotated[float, Meta(ge=0.001, le=1e9)] | None = None
     direction: Literal["both", "control_to_host", "host_to_control", "inbound", "outbound"] = "both"
-    release: Release | Literal["old", "new"] | None = None
+    release: Release | None = None  # Also "old" or "new".
     host: AddedHost | None = None
     guests: GuestBurst | None = None
     network: Network | None = None

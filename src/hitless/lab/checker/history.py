@@ -206,7 +206,7 @@ class Process(msgspec.Struct, gc=False):
     component: str  # One of a release, or "guest".
     pid: int
     started: float
-    release: int = 0  # Of the code that it runs.
+    release: int | str = 0  # Of the code that it runs.
     guest_id: str = ""
     exited: float | None = None
     resident_mib: float | None = None  # Of a guest, at the end of the run.
@@ -266,9 +266,9 @@ class CapturedMessage(msgspec.Struct, frozen=True, array_like=True):
     method: str
     version: int
     sender: str  # "NODE/COMPONENT"
-    sender_release: int  # 0 for a sender on another machine.
+    sender_release: int | str  # 0 for a sender on another machine.
     receiver: str
-    receiver_release: int
+    receiver_release: int | str
     error: str = ""  # From the receiver's own decoder, or the refusal that the message carries.
 
     @property
@@ -290,7 +290,7 @@ class Fault(msgspec.Struct):
 
 class OperationRequest(msgspec.Struct, frozen=True):
     kind: Literal["upgrade", "rollback"]
-    release: int
+    release: int | str
     time: float
 
 

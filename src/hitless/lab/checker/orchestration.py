@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from hitless.lab.checker.faults import FaultModel
 from hitless.lab.checker.findings import Finding
+from hitless.lab.checker.history import Process
 from hitless.lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S, MAX_WRITE_OUTAGE_S
 from hitless.lab.checker.timeline import (
     RESTART_TIMEOUT_S,
@@ -61,12 +62,17 @@ def _is_injected(timeline: Timeline, switch: Succession) -> bool:
     )
 
 
+def _is_older(timeline: Timeline, process: Process, other: Process) -> bool:
+    get_rank = timeline.run.scenario.upgrade.get_rank
+    return get_rank(process.release) < get_rank(other.release)
+
+
 def _list_reverts(timeline: Timeline) -> list[Succession]:
     """Return the changes of release that the lab caused, by a switch or by an old or empty disk."""
     faults = [fault for fault in timeline.history.faults if fault.disk != "intact"]
 
     def is_from_disk(item: Succession) -> bool:
-        return item.successor.release < item.predecessor.release and any(
+        return _is_older(timeline, item.successor, item.predecessor) and any(
             item.successor.node in fault.nodes
             and item.predecessor.started < fault.started < item.successor.started
             for fault in faults
@@ -233,7 +239,7 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if not overlaps_any(intervals, switch.overlap.end, switch.time):
             detail = f"{new.node}/{new.component} switched to release {new.release}"
             yield Finding("O2", switch.time, f"{detail} outside maintenance")
-        key = (_get_operation_index(timeline, switch.time), new.release > old.release)
+        key = (_get_operation_index(timeline, switch.time), _is_older(timeline, old, new))
         if (
             _is_being_restored(timeline, new.node, switch.time)
             or timeline.find_process_fault(old.node, old.component, switch.time)

@@ -100,7 +100,7 @@ class PausePeriod:
 @dataclasses.dataclass
 class OperationPeriod:
     direction: Direction
-    release: int  # That it moves to.
+    release: int | str  # That it moves to.
     start: float
     end: float
     finished: bool = False
@@ -302,9 +302,8 @@ class Timeline:
                 r.time for r in self.history.requests if previous_start < r.time < entry.time
             ]
             plan, start = record.plan, max(requests, default=entry.time)
-            self.operations.append(
-                OperationPeriod(plan.direction, int(plan.target_release), start, end)
-            )
+            release = self.run.scenario.upgrade.get_release(plan.target_release)
+            self.operations.append(OperationPeriod(plan.direction, release, start, end))
         elif self.operations and isinstance(
             record, records.ReadyToFinalize | records.OperationFinished
         ):

@@ -23,7 +23,7 @@ def _is_injected_below_cap(timeline: Timeline, process: Process) -> bool:
         .contains(process.started)
         for fault in timeline.history.faults
     ) and any(
-        sample.cap > process.release
+        sample.cap > timeline.run.scenario.upgrade.get_format_version(process.release)
         and sample.first_seen <= registered_by
         and sample.last_seen >= process.started
         for sample in timeline.history.schema_samples
@@ -31,13 +31,13 @@ def _is_injected_below_cap(timeline: Timeline, process: Process) -> bool:
 
 
 class ServingIndex:
-    """Finds a member of some releases that served throughout an interval.
+    """Finds a member of some format versions that served throughout an interval.
 
     A member counts until its successor takes over, even while it is stopped or dead.
     """
 
-    def __init__(self, timeline: Timeline, releases: range, role: str | None = None) -> None:
-        entries = []
+    def __init__(self, timeline: Timeline, versions: range, role: str | None = None) -> None:
+        entries, upgrade = [], timeline.run.scenario.upgrade
         for (node, component), chain in timeline.service_chains.items():
             if role not in (None, timeline.run.roles.get(node)):
                 continue
@@ -48,7 +48,7 @@ class ServingIndex:
             ):
                 is_restart = index > 0 and process.release == chain[index - 1].release
                 refused = (refused and is_restart) or _is_injected_below_cap(timeline, process)
-                if process.release in releases and not refused:
+                if upgrade.get_format_version(process.release) in versions and not refused:
                     name = f"{node}/{component} of release {process.release}"
                     entries.append((start, min(end, removed) - timeline.tolerance_s, name))
         entries.sort()

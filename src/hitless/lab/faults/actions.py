@@ -283,9 +283,10 @@ class FaultInjector:
         )
         nodes = self._description.nodes[-1:]
         self._record_start(fault, nodes)
-        # A release below the floor is refused, which a scenario may be testing.
+        # A format below the floor is refused, which a scenario may be testing.
         status = await self._operator.client.get_status()
-        if status.version is None or release >= int(status.version.floor):
+        get_version = self._description.scenario.upgrade.get_format_version
+        if status.version is None or get_version(release) >= get_version(status.version.floor):
             await readiness.wait_for_members(self._description, nodes, _RECOVERY_TIMEOUT_S)
         return self._finish_now(fault, nodes)
 

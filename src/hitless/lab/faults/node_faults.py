@@ -18,6 +18,7 @@ from hitless.lab.launcher.commands import run_program
 from hitless.lab.launcher.control import ControlRequest, send_request
 from hitless.lab.launcher.node_init import HOLD_FILE_PREFIX
 from hitless.lab.processes import LabProcess, list_node_processes
+from hitless.lab.scenario_values import Release
 from hitless.node.client import NodeClient
 from hitless.protocol.bundle import load_bundle
 from hitless.rpc.tls import TlsConfig, create_context
@@ -88,8 +89,8 @@ def _parse_endpoint(field: str) -> str:
 
 
 async def switch_release(
-    description: LabDescription, node: LabNode, release: int, epoch: int
-) -> int:
+    description: LabDescription, node: LabNode, release: Release, epoch: int
+) -> Release:
     """Switch `node` behind the orchestrator's back, and return the release that it had selected."""
     directory = description.get_local_nodes("control")[0].config_directory
     tls = TlsConfig(
@@ -102,13 +103,13 @@ async def switch_release(
         lambda: asyncio.sleep(0, epoch),
     )
     try:
-        previous = max((await client.get_status(node.name)).selected.values())
+        previous = (await client.get_status(node.name)).selected.values()
         bundle = load_bundle(get_bundle_path(description, release), description.release_key)
         await client.stage(node.name, bundle)
         await client.switch(node.name, f"fault-{uuid.uuid4()}", str(release))
     finally:
         client.close()
-    return int(previous)
+    return max(previous, key=description.scenario.upgrade.get_rank)
 
 
 @contextlib.asynccontextmanager

@@ -13,7 +13,7 @@ from hitless.orchestrator.records import ActionObserved, MigrationStarted
 _POLL_INTERVAL_S = 0.002
 
 
-async def watch_switch(schedule: FaultSchedule, node: LabNode, release: int) -> None:
+async def watch_switch(schedule: FaultSchedule, node: LabNode, release: str) -> None:
     """Report a switch's effect at the first exit of a process that it replaces.
 
     The feed's own notice arrives after the record was sent to the journal.

@@ -21,6 +21,7 @@ from hitless.lab.faults.events import (
 )
 from hitless.lab.processes import LabProcess, list_node_processes
 from hitless.lab.scenario_faults import Fault, Target
+from hitless.lab.scenario_values import Release
 from hitless.server.client import OperatorClient
 
 WHOLE_NODE = "node"  # As a component: every process of the node but its guests.
@@ -80,14 +81,8 @@ class TargetResolver:
         self._leader_lock = asyncio.Lock()
         self._generator = random.Random(f"targets-{description.scenario.seed}")
 
-    def get_release(self, release: int | str) -> int:
-        """Resolve "old" and "new", which keep their meaning in a rollback."""
-        if isinstance(release, int):
-            return release
-        plan, releases = self._translator.plan, self.description.scenario.upgrade.releases[:2]
-        if plan:
-            releases = (int(plan.source_release), int(plan.target_release))
-        return min(releases) if release == "old" else max(releases)
+    def get_release(self, release: Release) -> Release:
+        return self.description.scenario.upgrade.resolve_release(release, self._translator.plan)
 
     async def find_nodes(self, fault: Fault, event: LabEvent) -> list[LabNode]:
         """Return at most one node, unless the target is the standbys, or names only a rack."""
@@ -100,7 +95,7 @@ class TargetResolver:
 
     async def find_victim(self, fault: Fault, event: LabEvent) -> Victim | None:
         target = fault.target or Target()
-        release = self.get_release(target.release) if target.release else None
+        release = str(self.get_release(target.release)) if target.release else None
         component = _get_component(target, event)
         for node in await self._list_candidates(fault, event):
             processes = [item for item in list_node_processes(node) if item.component != "guest"]

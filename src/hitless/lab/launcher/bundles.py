@@ -7,14 +7,15 @@ import msgspec
 from hitless.lab.description import LabDescription
 from hitless.lab.launcher.node_init import NODE_MOUNT
 from hitless.lab.launcher.released import build_released_bundles
+from hitless.lab.scenario_values import RELEASE_NUMBERS, Release
 from hitless.protocol.bundle import MANIFEST_PATH, pack_bundle
 from hitless.protocol.manifest import Reboot
-from hitless.releases.build import collect_bundle_files, list_release_numbers
+from hitless.releases.build import collect_bundle_files
 
 KERNEL_TOOL_VARIABLE = "kernel_tool"
 KERNEL_TOOL_PATH = f"{NODE_MOUNT}/config/kernel-tool"
 KERNEL_TOOL = f"""#!/bin/sh
-# A node's kernel is a version number: installed on its disk, and loaded when it boots.
+# A node's kernel is a release's name: installed on its disk, and loaded when it boots.
 set -e
 installed={NODE_MOUNT}/disk/kernel
 case $1 in
@@ -38,24 +39,38 @@ _BOOT_ALLOWANCE_S = 2  # Between the end of reboot_duration_s and the services b
 _REBOOT_TIMEOUT_MARGIN_S = 60
 
 
-def get_bundle_path(description: LabDescription, release: int) -> Path:
+def get_bundle_path(description: LabDescription, release: Release) -> Path:
     return Path(description.bundle_directory, f"{release}.bundle")
 
 
 def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
+    """Build the scenario's releases, and each numbered one whose name is free."""
     Path(description.bundle_directory).mkdir()
     upgrade = description.scenario.upgrade
-    reboots = {number: _plan_reboot(description, number) for number in list_release_numbers()}
-    bundles = {}
+    releases = {upgrade.get_release(str(item)) for item in (*upgrade.releases, *RELEASE_NUMBERS)}
+    released = {}
     if upgrade.released_commit:
-        bundles = build_released_bundles(upgrade.released_commit, reboots, private_key_pem)
-    for release, reboot in reboots.items():
-        if release not in bundles:
-            files = collect_bundle_files(release, reboot)
-            if upgrade.defect and release == upgrade.releases[1]:
-                _add_defect(files, *_DEFECTS[upgrade.defect])
-            bundles[release] = pack_bundle(files, private_key_pem)
-        get_bundle_path(description, release).write_bytes(bundles[release])
+        numbers = [item for item in RELEASE_NUMBERS if upgrade.get_format_version(item) == item]
+        reboots = {number: _plan_reboot(description, number) for number in numbers}
+        released = build_released_bundles(upgrade.released_commit, reboots, private_key_pem)
+    for release in releases:
+        content = released.get(release) if isinstance(release, int) else None
+        content = content or pack_bundle(_collect_files(description, release), private_key_pem)
+        get_bundle_path(description, release).write_bytes(content)
+
+
+def _collect_files(description: LabDescription, release: Release) -> dict[str, bytes]:
+    upgrade = description.scenario.upgrade
+    sources = [str(upgrade.get_neighbor(release, -1))] if release in upgrade.releases[1:] else []
+    files = collect_bundle_files(
+        upgrade.get_format_version(release),
+        _plan_reboot(description, release),
+        name=str(release),
+        upgrades_from=sources,
+    )
+    if upgrade.defect and release == upgrade.releases[1]:
+        _add_defect(files, *_DEFECTS[upgrade.defect])
+    return files
 
 
 def _add_defect(files: dict[str, bytes], component_name: str, source: str) -> None:
@@ -68,24 +83,27 @@ def _add_defect(files: dict[str, bytes], component_name: str, source: str) -> No
     files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
 
 
-def _plan_reboot(description: LabDescription, release: int) -> Reboot | None:
-    fleet = description.scenario.fleet
+def _plan_reboot(description: LabDescription, release: Release) -> Reboot | None:
+    fleet, upgrade = description.scenario.fleet, description.scenario.upgrade
     nodes = [
         node
         for node in description.nodes
         if node.role in fleet.reboot_required_roles or (node.host and node.host.reboot_required)
     ]
-    if not nodes or release <= description.scenario.upgrade.releases[0]:
+    if not nodes or upgrade.get_rank(release) <= upgrade.get_rank(upgrade.releases[0]):
+        return None
+    kernel, previous_kernel = map(upgrade.get_kernel, (release, upgrade.get_neighbor(release, -1)))
+    if kernel == previous_kernel:
         return None
     durations_s = [(node.host or fleet).reboot_duration_s for node in nodes]
     tool = f"{{{KERNEL_TOOL_VARIABLE}}}"
     return Reboot(
         nodes=tuple(node.name for node in nodes),
-        install=(tool, "install", str(release)),
+        install=(tool, "install", kernel),
         reboot=(tool, "reboot"),
-        verify=(tool, "verify", str(release)),
-        undo=(tool, "install", str(release - 1)),
-        verify_undo=(tool, "verify", str(release - 1)),
+        verify=(tool, "verify", kernel),
+        undo=(tool, "install", previous_kernel),
+        verify_undo=(tool, "verify", previous_kernel),
         expected_duration_s=min(86400, sum(durations_s) / len(nodes) + _BOOT_ALLOWANCE_S),
         timeout_s=min(86400, 2 * max(durations_s) + _REBOOT_TIMEOUT_MARGIN_S),
     )

@@ -25,6 +25,7 @@ from hitless.lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
 from hitless.lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
 from hitless.lab.layout import Layout
 from hitless.lab.scenario import Scenario
+from hitless.lab.scenario_values import Release
 from hitless.linux.files import write_file
 from hitless.node.certificates import issue_certificate, write_credential
 from hitless.protocol.configuration import NodeConfig
@@ -114,7 +115,7 @@ def configure_clients(description: LabDescription, credentials: LabCredentials) 
 
 
 def configure_node(
-    description: LabDescription, credentials: LabCredentials, node: LabNode, release: int
+    description: LabDescription, credentials: LabCredentials, node: LabNode, release: Release
 ) -> None:
     """Write everything that `node` needs to boot on `release`."""
     for directory in (node.config_directory, node.disk_directory, node.log_directory):
@@ -135,7 +136,9 @@ def configure_node(
         commands.append(storage.BOOT_COMMAND)
         units = storage.configure_nbd_servers(description, node)
     else:
-        commands.append((bundles.KERNEL_TOOL_PATH, "load", str(release)))
+        commands.append(
+            (bundles.KERNEL_TOOL_PATH, "load", description.scenario.upgrade.get_kernel(release))
+        )
         tls = _issue_node_certificate(credentials, node, "node", node.role)
         units = [_configure_node_agent(description, node, tls, release)]
         if node.role == "control":
@@ -172,7 +175,7 @@ def _issue_node_certificate(
 
 
 def _configure_node_agent(
-    description: LabDescription, node: LabNode, tls: TlsConfig, release: int
+    description: LabDescription, node: LabNode, tls: TlsConfig, release: Release
 ) -> Unit:
     directory = node.config_directory
     os.link(bundles.get_bundle_path(description, release), directory / "initial.bundle")

@@ -89,7 +89,8 @@ def _list_seed_statements(
         setup.append(f"CREATE ROLE {name} LOGIN PASSWORD '{credentials.derive_token(name)}'")
         setup.append(f"CREATE DATABASE {name} OWNER {name} STRATEGY FILE_COPY")
     scenario = description.scenario
-    schema = get_initial_schema(scenario.upgrade.releases[0])
+    release = scenario.upgrade.releases[0]
+    schema = get_initial_schema(scenario.upgrade.get_format_version(release), str(release))
     # The rows have release 1's columns, so they go in before the later releases' statements.
     first_schema = get_initial_schema(1).rpartition("\n;\n")[2]
     rows = _SOFT_DELETED_ROWS.format(row_count=scenario.api.soft_deleted_row_count)

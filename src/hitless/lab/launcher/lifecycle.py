@@ -42,6 +42,7 @@ from hitless.lab.launcher.topology import create_node
 from hitless.lab.layout import Layout, expand_scenario, plan_added_host
 from hitless.lab.scenario import Scenario
 from hitless.lab.scenario_faults import AddedHost
+from hitless.lab.scenario_values import Release
 from hitless.linux import libc
 from hitless.rpc.tasks import wait_for_descriptor
 
@@ -233,7 +234,7 @@ async def _populate_cloud(
     return description
 
 
-async def add_host(directory: Path, host: AddedHost, release: int) -> LabDescription:
+async def add_host(directory: Path, host: AddedHost, release: Release) -> LabDescription:
     """Boot one more host on this machine. It is the last node of the returned description."""
     description = load_description(directory)
     index = len(description.get_nodes("host"))

@@ -73,10 +73,9 @@ class ApiTraffic:
         self._rate_changed = asyncio.Event()
         self._generators: list[asyncio.Task[None]] = []
         self._outstanding: set[asyncio.Task[None]] = set()
-        first_release, *_, last_release = self._scenario.upgrade.releases
-        self._features = [
-            name for name, item in FEATURES.items() if first_release < item.release <= last_release
-        ]
+        upgrade = self._scenario.upgrade
+        first, *_, last = map(upgrade.get_format_version, upgrade.releases)
+        self._features = [name for name, item in FEATURES.items() if first < item.release <= last]
 
     async def start(self) -> None:
         for tenant in self._tenants:

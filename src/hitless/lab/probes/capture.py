@@ -44,7 +44,7 @@ class _Side:
     endpoint: Endpoint
     sent: Stream = dataclasses.field(default_factory=Stream)
     component: str = ""
-    release: int = 0
+    release: int | str = 0
 
 
 @dataclasses.dataclass
@@ -98,12 +98,12 @@ class MessageCapture:
         self._sockets: dict[str, tuple[str, socket.socket]] = {}  # With the init process's path.
         self._connections: dict[tuple[Endpoint, Endpoint], _Connection] = {}
         self._unresolved: list[_Connection] = []
-        self._archives: dict[int, bytes] = {}
+        self._archives: dict[int | str, bytes] = {}
         self._endpoints_by_link: dict[str, tuple[Endpoint, Endpoint] | None] = {}
         self._captured_size = 0
 
     def decode_messages(self) -> Iterator[CapturedMessage]:
-        by_release: dict[int, list[tuple[Frame, CapturedMessage]]] = defaultdict(list)
+        by_release: dict[int | str, list[tuple[Frame, CapturedMessage]]] = defaultdict(list)
         for connection in self._connections.values():
             for frame, message in self._decrypt_connection(connection):
                 if frame.kind is FrameKind.ERROR:
@@ -115,7 +115,8 @@ class MessageCapture:
         for release, items in by_release.items():
             path = Path(self._description.directory, f"release-{release}.zip")
             path.write_bytes(self._archives[release])
-            errors = decode_frames(path, release, [frame for frame, _ in items])
+            version = self._description.scenario.upgrade.get_format_version(release)
+            errors = decode_frames(path, version, [frame for frame, _ in items])
             for (_, message), error in zip(items, errors, strict=True):
                 yield msgspec.structs.replace(message, error=error)
 
@@ -201,7 +202,7 @@ class MessageCapture:
                     self._save_code(process.release, process.pid)
                     side.component, side.release = process.component, process.release
 
-    def _save_code(self, release: int, pid: int) -> None:
+    def _save_code(self, release: int | str, pid: int) -> None:
         """Keep the archive that the process imports from, as its node may discard it."""
         if release not in self._archives:
             if not (match := _PYTHON_PATH.search(Path(f"/proc/{pid}/environ").read_bytes())):
@@ -232,11 +233,11 @@ class MessageCapture:
                 yield frame, message
 
 
-def decode_frames(code_path: Path, release: int, frames: Sequence[Frame]) -> list[str]:
+def decode_frames(code_path: Path, version: int, frames: Sequence[Frame]) -> list[str]:
     """Return each frame's error from the decoder in the archive `code_path`, or ""."""
     entries = [(f.method, f.kind is FrameKind.REPLY, f.version, f.body) for f in frames]
     result = subprocess.run(
-        [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(release)],
+        [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(version)],
         input=msgspec.msgpack.encode(entries),
         env=os.environ | {"PYTHONPATH": str(code_path)},
         stdout=subprocess.PIPE,

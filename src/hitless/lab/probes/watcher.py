@@ -130,9 +130,9 @@ class ProcessWatcher:
         if (key := (found.pid, found.start_ticks)) in self._running:
             return
         started = self._boot_time + found.start_ticks / _TICKS_PER_S
-        process = Process(
-            found.node, found.component, found.pid, started, found.release or 0, found.guest_id
-        )
+        upgrade = self._description.scenario.upgrade
+        release = upgrade.get_release(found.release) if found.release else 0
+        process = Process(found.node, found.component, found.pid, started, release, found.guest_id)
         self._history.processes.append(process)
         if process.guest_id:
             self._guest_hosts.setdefault(process.guest_id, []).append(process.node)

@@ -4,6 +4,7 @@ It keeps its own books and shares no rule with the planner, the executor or `hit
 """
 
 import collections
+import functools
 from collections.abc import Iterable
 
 from hitless.lab.layout import PlannedGuest, PlannedHost
@@ -117,15 +118,16 @@ class OrderChecker:
         self._in_maintenance: dict[str, tuple[str, str]] = {}  # Node to (role, rack).
         self._changing_nodes: dict[str, str] = {}  # By role; hosts have their own limit.
         self._roles: dict[str, str] = {}
-        self._releases: dict[str, int] = {}
-        self._release_counts: collections.Counter[tuple[str, int]] = collections.Counter()
-        self._removed_releases: dict[str, int] = {}
-        self._effects: set[tuple[str, str, int]] = set()
-        self._pending_schema_steps: dict[tuple[int, str], set[str]] = {}
-        self._cap = self._contracted = scenario.upgrade.releases[0]
+        self._releases: dict[str, str] = {}
+        self._release_counts: collections.Counter[tuple[str, str]] = collections.Counter()
+        self._removed_releases: dict[str, str] = {}
+        self._effects: set[tuple[str, str, str]] = set()
+        self._pending_schema_steps: dict[tuple[str, str], set[str]] = {}
+        self._cap = self._contracted = str(scenario.upgrade.releases[0])
+        self._get_rank = functools.cache(scenario.upgrade.get_rank)
         self.peak_host_count = 0
 
-    def add_node(self, name: str, role: str, release: int) -> None:
+    def add_node(self, name: str, role: str, release: str) -> None:
         self._roles[name], self._releases[name] = role, release
         self._release_counts[role, release] += 1
 
@@ -136,7 +138,7 @@ class OrderChecker:
             release = self._removed_releases[name] = self._releases.pop(name)
             self._release_counts[self._roles[name], release] -= 1
 
-    def add_schema_step(self, release: int, phase: str, name: str) -> None:
+    def add_schema_step(self, release: str, phase: str, name: str) -> None:
         self._pending_schema_steps.setdefault((release, phase), set()).add(name)
 
     def allow_repetition(self, node: str | None = None) -> None:
@@ -162,7 +164,7 @@ class OrderChecker:
         if owner in _MAINTENANCE_OWNERS:
             self._in_maintenance.pop(node, None)
 
-    def observe_node_effect(self, node: str, effect: str, release: int) -> None:
+    def observe_node_effect(self, node: str, effect: str, release: str) -> None:
         """`effect` is "switch", "reboot", "install" or "undo", at its start."""
         self._require(
             (node, effect, release) not in self._effects, "O1", f"second {effect}: {node}"
@@ -179,54 +181,65 @@ class OrderChecker:
         for guest in (item for item in guests if effect != "switch" or not item.handoff):
             self._require(False, "G1", f"{guest.name} is on {node} during its {effect}")
 
-    def observe_release(self, node: str, release: int) -> None:
+    def observe_release(self, node: str, release: str) -> None:
         if node in self._removed_releases:
             self.add_node(node, self._roles[node], self._removed_releases.pop(node))
         role, previous = self._roles[node], self._releases[node]
         self._changing_nodes.pop(role, None)
-        self._require(release >= self._cap, "V1", f"{node} runs {release} at cap {self._cap}")
-        if release > previous:
+        self._require(
+            not self._is_older(release, self._cap),
+            "V1",
+            f"{node} runs {release} at cap {self._cap}",
+        )
+        if self._is_older(previous, release):
             self._require_schema(release, "expand", f"{node} runs release {release}")
             has_old_control = role != "control" and self._release_counts["control", previous]
             self._require(not has_old_control, "O2", f"{node} is newer than a control node")
-        elif release < previous and role == "control":
+        elif self._is_older(release, previous) and role == "control":
             count = sum(self._release_counts[other, previous] for other in ("host", "network"))
             self._require(not count, "O2", f"{node} is older than {count} other nodes")
         self._release_counts[role, previous] -= 1
         self.add_node(node, role, release)
 
-    def observe_schema_step(self, release: int, phase: str, name: str) -> None:
+    def observe_schema_step(self, release: str, phase: str, name: str) -> None:
         if phase == "migrate":
             self._require_schema(release, "expand", f"{name} ran")
         if phase == "contract":
-            self._require(self._contracted >= release, "V2", f"{name} ran before the commit")
+            self._require(
+                not self._is_older(self._contracted, release), "V2", f"{name} ran before the commit"
+            )
         self._pending_schema_steps[release, phase].discard(name)
 
-    def observe_schema_undo(self, release: int, phase: str, name: str) -> None:
+    def observe_schema_undo(self, release: str, phase: str, name: str) -> None:
         self._require(release not in self._releases.values(), "V2", f"{name} was undone too early")
         self.add_schema_step(release, phase, name)
 
-    def observe_cap(self, release: int) -> None:
-        self._require(min(self._releases.values()) >= release, "V3", "the cap rose too early")
-        self._require(release >= self._contracted, "O3", "the cap fell after the contract")
-        if release > self._cap:
+    def observe_cap(self, release: str) -> None:
+        oldest = min(self._releases.values(), key=self._get_rank)
+        self._require(not self._is_older(oldest, release), "V3", "the cap rose too early")
+        has_fallen = self._is_older(release, self._contracted)
+        self._require(not has_fallen, "O3", "the cap fell after the contract")
+        if self._is_older(self._cap, release):
             self._require_schema(release, "migrate", "the cap rose")
         self._cap = release
 
-    def observe_contract(self, release: int) -> None:
+    def observe_contract(self, release: str) -> None:
         self._require(self._cap == release, "V2", f"contract committed at cap {self._cap}")
         self._contracted = release
 
-    def check_end(self, release: int, unbooted_nodes: Iterable[str], is_final: bool) -> None:
+    def check_end(self, release: str, unbooted_nodes: Iterable[str], is_final: bool) -> None:
         """`unbooted_nodes` require a reboot, and do not run the system software of `release`."""
         for node, running in self._releases.items():
             self._require(running == release, "S1", f"{node} runs {running}, expected {release}")
         for node in unbooted_nodes:
             self._require(False, "S1", f"{node} has not booted release {release}")
         self._require(self._cap == release, "V3", f"the cap is {self._cap}, expected {release}")
-        if is_final and release > self._upgrade.releases[0]:
+        if is_final:
             self._require_schema(release, "contract", "the operation ended")
 
-    def _require_schema(self, release: int, phase: str, event: str) -> None:
+    def _is_older(self, release: str, other: str) -> bool:
+        return self._get_rank(release) < self._get_rank(other)
+
+    def _require_schema(self, release: str, phase: str, event: str) -> None:
         pending = sorted(self._pending_schema_steps.get((release, phase), ()))
         self._require(not pending, "V2", f"{event} before {pending}")

@@ -68,17 +68,18 @@ class SimulatedDriver:
         return await self._read(lambda: self._world.version)
 
     async def set_cap(self, release: str) -> None:
-        world = self._world
+        world, get_rank = self._world, self._world.get_rank
 
         def change_cap() -> None:
-            if int(release) < int(world.version.contracted):
+            if get_rank(release) < get_rank(world.version.contracted):
                 raise BlockedError(Blocker("step_failed", "cap", "the contract is committed"))
-            if old := [item for item in world.list_members() if int(item.release) < int(release)]:
+            rank = get_rank(release)
+            if old := [item for item in world.list_members() if get_rank(item.release) < rank]:
                 subject = f"{old[0].node}/{old[0].component}"
                 raise BlockedError(Blocker("member_version_mismatch", subject, "it is older"))
-            world.order_checker.observe_cap(int(release))
+            world.order_checker.observe_cap(release)
             if release != world.version.cap:
-                floor = max(world.version.floor, release, key=int)
+                floor = max(world.version.floor, release, key=get_rank)
                 world.change_cap(replace(world.version, cap=release, floor=floor))
 
         def lower_floor() -> None:
@@ -100,7 +101,12 @@ class SimulatedDriver:
         release = bundle.manifest.release
 
         def commit() -> None:
-            self._world.order_checker.observe_contract(int(release))
+            has_steps = (release, "expand_servers") in self._world.converted_row_counts
+            if has_steps and self._world.schema_lock_count:
+                raise BlockedError(
+                    Blocker("schema_lock_timeout", "commit_contract", "it is locked")
+                )
+            self._world.order_checker.observe_contract(release)
             self._world.version = replace(self._world.version, contracted=release)
 
         await self._write("commit_contract", commit)
@@ -116,7 +122,7 @@ class SimulatedDriver:
             count = world.converted_row_counts.get(key, 0) + timings.BACKFILL_BATCH_ROW_COUNT
             count = world.converted_row_counts[key] = min(count, total)
             if count == total:
-                world.order_checker.observe_schema_step(int(key[0]), step.phase, step.name)
+                world.order_checker.observe_schema_step(key[0], step.phase, step.name)
             return SchemaProgress(count == total, count, total)
 
         duration_s = timings.BACKFILL_BATCH_S if total else timings.SCHEMA_STATEMENT_S
@@ -130,7 +136,7 @@ class SimulatedDriver:
             for other in bundle.manifest.schema_steps:
                 if other is step or other.phase == "migrate":
                     self._world.converted_row_counts.pop((release, other.name), None)
-                    checker.observe_schema_undo(int(release), other.phase, other.name)
+                    checker.observe_schema_undo(release, other.phase, other.name)
 
         await self._write(f"undo {step.name}", undo, timings.SCHEMA_STATEMENT_S)
 

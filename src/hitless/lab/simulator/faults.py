@@ -10,6 +10,7 @@ from hitless.lab.faults.events import DATABASE, ORCHESTRATOR, EventTranslator, L
 from hitless.lab.faults.schedule import FaultSchedule, Injection
 from hitless.lab.layout import plan_added_host
 from hitless.lab.scenario_faults import Fault, Target
+from hitless.lab.scenario_values import Release
 from hitless.lab.simulator import timings
 from hitless.lab.simulator.leaders import Leaders
 from hitless.lab.simulator.node import SimulatedNode
@@ -78,11 +79,8 @@ class Faults:
     def _release_schema_lock(self) -> None:
         self._world.schema_lock_count -= 1
 
-    def _get_release(self, release: int | str) -> str:
-        old, new = self._world.scenario.upgrade.releases[:2]
-        if plan := self._translator.plan:
-            old, new = sorted(map(int, (plan.source_release, plan.target_release)))
-        return str({"old": old, "new": new}.get(str(release), release))
+    def _get_release(self, release: Release) -> str:
+        return str(self._world.scenario.upgrade.resolve_release(release, self._translator.plan))
 
     def _find_node(self, target: Target, event: LabEvent, component: str) -> SimulatedNode | None:
         """Prefer the event's own node among those that match."""

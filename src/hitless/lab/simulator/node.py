@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from hitless.lab.scenario import Upgrade
 from hitless.lab.simulator import timings
 from hitless.lab.simulator.checker import OrderChecker
 from hitless.orchestrator.driver import Member
@@ -25,13 +26,15 @@ class SimulatedNode:
         name: str,
         role: str,
         manifest: Manifest,
+        upgrade: Upgrade,
         checker: OrderChecker,
         report_members: Callable[["SimulatedNode"], None],
     ) -> None:
         self.name, self.role, self.rack = name, role, ""
         self.reboot_duration_s = 0.0
         self.components = [component.name for component in manifest.get_components(role)]
-        self.release = self.installed_release = self.booted_release = manifest.release
+        self.release = manifest.release
+        self.installed_release = self.booted_release = upgrade.get_kernel(manifest.release)
         self.successor_release = ""
         self.staged = {manifest.release: f"digest-{manifest.release}"}
         self.epoch = 0
@@ -40,13 +43,14 @@ class SimulatedNode:
         self.stopped_components: list[str] = []  # "node_agent" too; once for each fault.
         self.unacknowledged_components: set[str] = set()
         self.unstartable_release = self.defective_release = ""
+        self._upgrade = upgrade
         self._checker = checker
         self._report_members = report_members
         self._lock = asyncio.Lock()
         self._outcomes: dict[str, StepOutcome] = {}
         self._tasks: dict[str, asyncio.Task[StepOutcome]] = {}
         self._reboot_task: asyncio.Task[None] | None = None
-        checker.add_node(name, role, int(self.release))
+        checker.add_node(name, role, self.release)
 
     @property
     def boot_id(self) -> str:
@@ -123,7 +127,7 @@ class SimulatedNode:
             await self._start_successors(release)
             if release == self.unstartable_release:
                 return StepOutcome("failed", self.components[0], "it exited at its start")
-            self._checker.observe_node_effect(self.name, "switch", int(release))
+            self._checker.observe_node_effect(self.name, "switch", release)
             is_control = self.role == "control"
             await asyncio.sleep(timings.CONTROL_SWITCH_S if is_control else timings.SWITCH_S)
             self._run_release(release)
@@ -133,12 +137,15 @@ class SimulatedNode:
         return await self._run_step(step_id, switch_services)
 
     async def run_action(self, step_id: str, release: str, action: RebootAction) -> StepOutcome:
-        target = release if action in ("install", "verify") else str(int(release) - 1)
+        is_undo = action in ("undo", "verify_undo")
+        target = self._upgrade.get_kernel(
+            self._upgrade.get_neighbor(release, -1) if is_undo else release
+        )
 
         async def run_command() -> StepOutcome:
             await asyncio.sleep(timings.COMMAND_S)
             if action in ("install", "undo"):
-                self._checker.observe_node_effect(self.name, action, int(target))
+                self._checker.observe_node_effect(self.name, action, target)
                 self.installed_release = target
             elif self.booted_release != target:
                 return StepOutcome("failed", detail=f"booted {self.booted_release}", exit_code=1)
@@ -149,7 +156,7 @@ class SimulatedNode:
 
     async def reboot(self, step_id: str, boot_id: str, boot_release: str) -> StepOutcome:
         async def start_reboot() -> StepOutcome:
-            self._checker.observe_node_effect(self.name, "reboot", int(boot_release))
+            self._checker.observe_node_effect(self.name, "reboot", boot_release)
             self._reboot_task = asyncio.create_task(self._reboot(step_id, boot_release))
             return RUNNING
 
@@ -174,7 +181,7 @@ class SimulatedNode:
         self._run_release(boot_release)
 
     def _run_release(self, release: str) -> None:
-        self._checker.observe_release(self.name, int(release))
+        self._checker.observe_release(self.name, release)
         self.release, self.successor_release = release, ""
         self.start_count += 1
         self._report_members(self)

@@ -50,7 +50,7 @@ class Operator:
             await asyncio.sleep(0)  # Faults that the last event triggered come first.
             operation, state = self.state.operation, self.get_state()
             needs_resume = bool(operation and operation.pause and operation.pause.needs_resume)
-            is_last = int(self._world.version.contracted) == scenario.upgrade.releases[-1]
+            is_last = self._world.version.contracted == str(scenario.upgrade.releases[-1])
             if self._requests:
                 is_rollback = self._requests.pop(0) == "request_rollback"
                 await (self._roll_back() if is_rollback else self._apply())
@@ -74,11 +74,11 @@ class Operator:
 
     def _should_finalize(self) -> bool:
         scenario = self._world.scenario
-        is_last = int(self._world.version.cap) == scenario.upgrade.releases[-1]
+        is_last = self._world.version.cap == str(scenario.upgrade.releases[-1])
         return not is_last or scenario.expected.final_state != "ready_to_finalize"
 
     async def _apply(self) -> None:
-        release = str(int(self._world.version.contracted) + 1)
+        release = str(self._world.scenario.upgrade.get_neighbor(self._world.version.contracted, 1))
         previous = self.state.operation
         while self.state.operation is previous:  # An answer can be lost with its leader.
             try:
@@ -120,9 +120,8 @@ class Operator:
     def _observe_record(self, record: records.Record) -> None:
         if isinstance(record, records.OperationStarted):
             self._start_time = get_time()
-            self.operations.append(
-                Operation(record.plan.direction, int(record.plan.target_release), 0)
-            )
+            release = self._world.scenario.upgrade.get_release(record.plan.target_release)
+            self.operations.append(Operation(record.plan.direction, release, 0))
             self._world.order_checker.allow_repetition()
         elif isinstance(record, records.NodeFailed):
             self._world.order_checker.allow_repetition(record.node)

@@ -88,13 +88,14 @@ class Simulation:
         if state not in ("finalized", "rolled_back", "ready_to_finalize"):
             return
         release = str(self.operator.operations[-1].release)
+        kernel = self.scenario.upgrade.get_kernel(release)
         unbooted_nodes = [
             node.name
             for node in map(world.nodes.__getitem__, sorted(world.reboot_nodes))
-            if (node.booted_release, node.installed_release) != (release, release)
+            if (node.booted_release, node.installed_release) != (kernel, kernel)
         ]
         world.capacity_checker.check_end()
-        world.order_checker.check_end(int(release), unbooted_nodes, state == "finalized")
+        world.order_checker.check_end(release, unbooted_nodes, state == "finalized")
         unfinished = [*self.operator.state.maintenances, *self.operator.state.migrations]
         world.findings.require(not unfinished, "O1", f"the journal leaves {unfinished} unfinished")
 

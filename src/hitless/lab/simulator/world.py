@@ -1,5 +1,6 @@
 """Everything that outlives an orchestrator: the cloud, its nodes and the stored journal."""
 
+import functools
 import importlib.resources
 import itertools
 import math
@@ -33,6 +34,7 @@ _SCHEMA_STEPS = (
 class World:
     def __init__(self, scenario: Scenario, layout: Layout) -> None:
         self.scenario, self.layout = scenario, layout
+        self.get_rank = functools.cache(scenario.upgrade.get_rank)
         self.findings = Findings()
         self.capacity_checker = CapacityChecker(scenario, self.findings)
         self.order_checker = OrderChecker(scenario, self.findings, self.capacity_checker)
@@ -101,7 +103,7 @@ class World:
         roles = {f"{role}-{i}": role for role, count in counts.items() for i in range(count)}
         self.reboot_nodes |= {name for name in roles if roles[name] in fleet.reboot_required_roles}
         self.bundles = {
-            str(number): self._create_bundle(number) for number in self.scenario.upgrade.releases
+            name: self._create_bundle(name) for name in map(str, self.scenario.upgrade.releases)
         }
         for name, role in roles.items():
             self._add_node(name, role, release).reboot_duration_s = fleet.reboot_duration_s
@@ -114,29 +116,35 @@ class World:
 
     def _add_node(self, name: str, role: str, release: str) -> SimulatedNode:
         manifest = self.bundles[release].manifest
-        node = SimulatedNode(name, role, manifest, self.order_checker, self.update_members)
+        node = SimulatedNode(
+            name, role, manifest, self.scenario.upgrade, self.order_checker, self.update_members
+        )
         self.nodes[name] = node
         self.update_members(node)
         return node
 
-    def _create_bundle(self, number: int) -> Bundle:
+    def _create_bundle(self, release: str) -> Bundle:
         """The built-in cloud's roles and components, with commands that are never run."""
         components = importlib.resources.files("hitless.releases") / "components.toml"
         document = tomllib.loads(components.read_text())
-        document["release"] = str(number)
+        upgrade = self.scenario.upgrade
+        version = upgrade.get_format_version(release)
+        document |= {"release": release, "cloud_format_version": version}
         for component in document["components"]:
             component["command"] = ["true"]
-        if number > self.scenario.upgrade.releases[0]:
-            document["upgrades_from"] = [str(number - 1)]
+        if release != str(upgrade.releases[0]):
+            previous = upgrade.get_neighbor(release, -1)
+            document["upgrades_from"] = [str(previous)]
             document["schema_steps"] = [
                 {"name": name, "phase": name.split("_")[0], "file": name, "undo_file": name}
                 for name in _SCHEMA_STEPS
             ]
-            for name in _SCHEMA_STEPS:
-                self.order_checker.add_schema_step(number, name.split("_")[0], name)
-            if self.reboot_nodes:
+            if version > upgrade.get_format_version(previous):
+                for name in _SCHEMA_STEPS:
+                    self.order_checker.add_schema_step(release, name.split("_")[0], name)
+            if self.reboot_nodes and upgrade.get_kernel(release) == release:
                 document["reboot"] = self._describe_reboot()
-        return Bundle(msgspec.convert(document, Manifest), f"digest-{number}")
+        return Bundle(msgspec.convert(document, Manifest), f"digest-{release}")
 
     def _describe_reboot(self) -> dict[str, object]:
         durations_s = [host.reboot_duration_s for host in self.layout.hosts if host.reboot_required]
