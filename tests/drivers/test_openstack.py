@@ -3,13 +3,16 @@
 import asyncio
 import json
 import types
+import uuid
 
 import pytest
 
 from hitless.drivers.openstack import cordons
 from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
 from hitless.drivers.openstack.driver import OpenStackDriver
+from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
+from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepOutcome
 from tests.drivers.nova_mock import CAPACITY, SHUTDOWN, NovaMock
 
@@ -277,6 +280,61 @@ async def test_refusal_names_only_the_guests_that_no_longer_fit(nova, driver):
     [refusal] = await list_refusals(driver, (first, "b"), (second, "b"))
     assert refusal.guest_id == second.id
     assert {"b"} <= refusal.hosts <= {"a", "b"}
+
+
+def create_drain_planner(driver):
+    context = types.SimpleNamespace(
+        driver=driver,
+        policy=Policy(create_reserve_ratio=0),
+        owner="operator",
+        unfinished_migrations={},
+        reboot_duration_s=0,
+        create_migration_id=lambda: str(uuid.uuid4()),
+    )
+    return create_planner(context)
+
+
+async def list_destinations(driver):
+    return {item.move.guest_id: item.move.destination for item in await driver.list_migrations()}
+
+
+async def test_planner_passes_over_the_best_fits_that_have_no_free_vcpus(nova, driver):
+    server = nova.add_server("a")
+    for host in ("b", "c"):
+        nova.add_server(host, {"VCPU": CAPACITY["VCPU"]})
+    assert await create_drain_planner(driver).reserve("a", "all_guests")
+    assert await list_destinations(driver) == {server.id: "d"}
+    assert nova.requests.count("POST /allocations") == 2
+
+
+async def test_planner_leaves_a_destination_to_the_guest_that_has_no_other(nova, driver):
+    small = nova.add_server("a", {"VCPU": 2, "MEMORY_MB": 1024})
+    large = nova.add_server("a", {"VCPU": 4})
+    for host, vcpu_count, memory_mib in (("b", 4, 2048), ("c", 6, 512), ("d", 8, 512)):
+        nova.add_server(host, {"VCPU": vcpu_count, "MEMORY_MB": memory_mib})
+    assert await create_drain_planner(driver).reserve("a", "all_guests")
+    assert await list_destinations(driver) == {small.id: "c", large.id: "b"}
+
+
+async def test_planner_stops_with_the_resource_that_every_host_lacks(nova, driver):
+    nova.add_server("a")
+    for host in ("b", "c", "d"):
+        nova.add_server(host, {"DISK_GB": CAPACITY["DISK_GB"]})
+    with pytest.raises(BlockedError, match="no capacity for DISK_GB=1") as error:
+        await create_drain_planner(driver).drain("a", "all_guests")
+    assert [blocker.reason for blocker in error.value.blockers] == ["insufficient_capacity"]
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 5])
+async def test_planner_spreads_a_soft_anti_affinity_group_as_far_as_it_can(
+    nova, driver, member_count
+):
+    members = [nova.add_server("a").id for _ in range(member_count)]
+    nova.groups.append({"id": "group", "policy": "soft-anti-affinity", "members": members})
+    assert await create_drain_planner(driver).reserve("a", "all_guests")
+    destinations = await list_destinations(driver)
+    assert destinations.keys() == set(members)
+    assert len(set(destinations.values())) == min(member_count, 3)
 
 
 async def test_concurrent_update_in_placement_is_no_refusal(nova, driver):

@@ -90,18 +90,21 @@ class Reservations:
         """Placement refuses all claims together, so find those that do not fit."""
         refusals = []
         free: dict[str, collections.Counter[str]] = {}  # By destination.
-        for move, resources in demands.items():
-            host = move.destination
+        full_hosts = {move: await self._find_full_hosts(item) for move, item in demands.items()}
+        # The guests with the fewest other hosts keep their destination.
+        for move in sorted(demands, key=lambda item: -len(full_hosts[item])):
+            host, resources = move.destination, demands[move]
             if host not in free:
                 provider_id = await self._providers.get_id(host)
                 free[host] = collections.Counter(await self._nova.get_capacities(provider_id))
                 free[host].subtract(await self._nova.get_usages(provider_id))
             missing = {name: count for name, count in resources.items() if count > free[host][name]}
-            full_hosts = await self._find_full_hosts(resources)
-            if missing or host in full_hosts:  # The latter also for an inventory's `max_unit`.
+            if missing or host in full_hosts[move]:  # The latter also covers `max_unit`.
                 amounts = ", ".join(f"{k}={v}" for k, v in (missing or resources).items())
                 detail = f"Placement has no capacity for {amounts} on {host}"
-                refusals.append(DestinationRefusal(move.guest_id, full_hosts | {host}, detail))
+                refusals.append(
+                    DestinationRefusal(move.guest_id, full_hosts[move] | {host}, detail)
+                )
             else:
                 free[host].subtract(resources)
         return refusals
