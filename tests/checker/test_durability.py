@@ -2,7 +2,7 @@
 
 import pytest
 
-from hitless.lab.checker.history import ApiCall, Attempt, DatabasePeriod, Fault
+from hitless.lab.checker.history import ApiCall, Attempt, DatabasePeriod, Fault, Process
 from hitless.lab.checker.verdict import build_report
 from hitless.lab.scenario import convert_scenario
 from tests.checker.histories import SCENARIO, create_history
@@ -151,6 +151,15 @@ def test_refusal_needs_no_name_if_every_api_process_is_hit(component, reported):
     add_attempts(history, create_refusal(120, message="no API process"), kind="get")
 
     assert has_violation(history, "without a quorum") == reported
+
+
+@pytest.mark.parametrize(("started", "reported"), [(101, False), (60, True)])
+def test_only_a_service_that_starts_without_a_quorum_may_restart(started, reported):
+    history = create_faulty_history(*LOST_MAJORITY)
+    history.processes.append(Process(SECOND, "api", 1, started, 2, exited=131))
+    history.processes.append(Process(SECOND, "api", 2, 132, 2))
+
+    assert has_violation(history, "restarted without a fault") == reported
 
 
 @pytest.mark.parametrize(("sent", "reported"), [(99, True), (105, False), (112, True)])

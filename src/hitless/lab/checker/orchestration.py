@@ -15,6 +15,7 @@ from hitless.lab.checker.timeline import (
     Succession,
     Timeline,
     get_fault_end,
+    get_lifetime,
     overlaps_any,
 )
 
@@ -50,6 +51,16 @@ def _is_being_restored(timeline: Timeline, node: str, time: float) -> bool:
         )
         for index, failed in enumerate(maintenances)
         if failed.failure_times
+    )
+
+
+def _is_start_without_database(timeline: Timeline, faults: FaultModel, process: Process) -> bool:
+    """Whether `process` could not register for lack of a quorum, so that its start timed out."""
+    lifetime = get_lifetime(process)
+    follows_fault = timeline.find_process_fault(process.node, process.component, lifetime.start)
+    return any(
+        item.contains(lifetime.end) and (item.contains(lifetime.start) or follows_fault)
+        for item in faults.database.suspensions
     )
 
 
@@ -129,6 +140,7 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if old.release == item.successor.release and not (
             timeline.find_process_fault(old.node, old.component, exited)
             or _is_being_restored(timeline, old.node, exited)
+            or _is_start_without_database(timeline, faults, old)
             or any(old.started < time < item.successor.started for time in offs)
         ):
             detail = (

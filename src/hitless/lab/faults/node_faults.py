@@ -12,6 +12,7 @@ from pathlib import Path
 from hitless.database.config import DatabaseConfig
 from hitless.lab.clients import connect_to_database_server
 from hitless.lab.description import NODE_AGENT_PORT, LabDescription, LabError, LabNode
+from hitless.lab.faults.events import DATABASE_AGENT
 from hitless.lab.faults.targets import ProcessHandles, Victim
 from hitless.lab.launcher.bundles import get_bundle_path
 from hitless.lab.launcher.commands import run_program
@@ -23,8 +24,7 @@ from hitless.node.client import NodeClient
 from hitless.protocol.bundle import load_bundle
 from hitless.rpc.tls import TlsConfig, create_context
 
-_DATABASE_UNITS = frozenset(("database_agent", "patroni"))
-_UNITS = _DATABASE_UNITS | {"node_agent", "server", "etcd", "haproxy", "nbdkit"}
+_UNITS = frozenset(("node_agent", "server", DATABASE_AGENT, "haproxy", "nbdkit"))
 _TCP_ESTABLISHED = "01"
 
 
@@ -37,7 +37,7 @@ def prevent_restart(victim: Victim) -> Iterator[None]:
     names = {process.component for process in victim.processes}
     root = victim.node.init_directory / "root"
     hold_paths = [Path(f"{root}{HOLD_FILE_PREFIX}{name}") for name in names & _UNITS]
-    supervisor_names = set(_DATABASE_UNITS if "postgres" in names else ())
+    supervisor_names = {DATABASE_AGENT} if "postgres" in names else set()
     if any(process.release for process in victim.processes):
         supervisor_names.add("node_agent")
     processes = list_node_processes(victim.node)

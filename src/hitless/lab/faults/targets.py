@@ -25,7 +25,6 @@ from hitless.lab.scenario_values import Release
 from hitless.server.client import OperatorClient
 
 WHOLE_NODE = "node"  # As a component: every process of the node but its guests.
-_ALIASES = {"patroni": DATABASE_AGENT}
 _COMPONENT_ROLES = {
     **dict.fromkeys(("compute_agent", "storage_agent", "hypervisor"), ("host",)),
     **dict.fromkeys(("storage", "nbdkit"), ("storage",)),
@@ -106,7 +105,7 @@ class TargetResolver:
                 process
                 for process in processes
                 if process.component
-                and name in ("", _ALIASES.get(process.component, process.component))
+                and name in ("", process.component)
                 and release in (None, process.release)
             ]
             if matches:
@@ -129,9 +128,7 @@ class TargetResolver:
             item.component == name and item.start_ticks < chosen.start_ticks for item in processes
         ):
             name = "successor"
-        return Victim(
-            node, ORCHESTRATOR if name == "server" else _ALIASES.get(name, name), [chosen]
-        )
+        return Victim(node, ORCHESTRATOR if name == "server" else name, [chosen])
 
     async def _list_candidates(self, fault: Fault, event: LabEvent) -> list[LabNode]:
         """Return the matching nodes in the order in which to try them."""
@@ -200,4 +197,4 @@ class TargetResolver:
 
 def _get_component(target: Target, event: LabEvent) -> str:
     component = event.component if target == Target() else target.component or ""
-    return _ALIASES.get(component, component)
+    return DATABASE_AGENT if component == "patroni" else component  # Its former name.
