@@ -75,7 +75,10 @@ class MigrationRow:
                 self.request_abort(report.reason or "failed", detail)
                 if is_source and self.phase == "aborting":
                     self.phase = "aborted"
-            case "finished" if self.phase in _FINAL_PHASES:
+            # In "switched", the source has finished an abort that the destination overruled.
+            case "finished" if self.phase in _FINAL_PHASES or (
+                is_source and self.phase == "switched"
+            ):
                 self.source_finished |= is_source
                 self.destination_finished |= not is_source
 
@@ -90,9 +93,9 @@ class MigrationRow:
                 self.phase = "aborted"
 
     def _can_switch(self, is_source: bool) -> bool:
-        # A source that lost power may have sent its decision, which only the destination knows.
-        source_is_gone = self.phase == "aborted" and self.source_finished and not is_source
-        return self.phase in ("copying", "aborting") or source_is_gone
+        # A source that lost power reports an abort even if it had sent its decision. The
+        # destination runs the guest only on that decision, so its report outranks the source's.
+        return self.phase in ("copying", "aborting") or (self.phase == "aborted" and not is_source)
 
 
 _FIELD_NAMES = [field.name for field in dataclasses.fields(MigrationRow)]

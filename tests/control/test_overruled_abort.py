@@ -1,0 +1,18 @@
+"""A source loses power after it has sent its decision, and reports an abort after its reboot."""
+
+import pytest
+
+from hitless.cloud.messages import MigrationReport
+from hitless.cloud.store.migrations import MigrationRow
+
+
+@pytest.mark.parametrize("source_finishes_first", [True, False])
+def test_migration_ends_on_the_destination_with_each_report_sent_once(source_finishes_first):
+    migration = MigrationRow("migration", "guest", "source", "destination", "copying")
+    reports = [("destination", "switched"), ("source", "finished")]
+    for host, status in [("source", "aborted"), *reports[:: -1 if source_finishes_first else 1]]:
+        migration.apply_report(host, MigrationReport("migration", status))
+    assert (migration.phase, migration.reason) == ("switched", "")
+    migration.phase = "completed"
+    migration.apply_report("destination", MigrationReport("migration", "finished"))
+    assert migration.finished
