@@ -211,3 +211,29 @@ async def test_silent_connections_do_not_exclude_the_source(cluster):
         stream.connect(address, migration.destination.name, create_context(tls, server_side=False))
         stream.call(Hello(spec.guest_id, migration.row.migration_id, "copy"))
         assert (await migration.destination.get_report(spec)).state == "incoming"
+
+
+# From the checkpoint on, each write to the state directory or to the log takes two seconds.
+STALLED_DISK_PATCH = """
+import logging, time
+stalled = []
+intercept(sockets, 'read_sockets', lambda: stalled.append(True))
+def delay(original, is_on_disk):
+    def call(*arguments, **keywords):
+        if stalled and is_on_disk(*arguments):
+            time.sleep(2)
+        return original(*arguments, **keywords)
+    return call
+os.open = delay(os.open, lambda path, *_: '/state/' in str(path))
+logging.StreamHandler.flush = delay(logging.StreamHandler.flush, lambda _: True)
+"""
+
+
+async def test_stalled_system_disk_of_the_source_does_not_lengthen_the_pause(guest_path):
+    async with run_cluster(guest_path, patches=(STALLED_DISK_PATCH, "")) as cluster:
+        spec = await cluster.start_guest(4)
+        cluster.hosts[0].arm_patch()
+        async with Load(spec.address, bulk=False) as load:
+            assert (await cluster.migrate(spec)).status == "switched"
+        assert not cluster.hosts[0].is_patch_armed()
+        assert max(load.round_trips_s.values()) < 0.5

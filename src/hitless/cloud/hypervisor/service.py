@@ -15,6 +15,7 @@ import msgspec
 from hitless.cloud.checks import GUESTS_QUERY, CheckReply
 from hitless.cloud.hypervisor import transfer
 from hitless.cloud.hypervisor.local_runtime import create_process_runtime
+from hitless.cloud.hypervisor.logs import move_logging_to_thread
 from hitless.cloud.hypervisor.messages import (
     SOCKET_NAME,
     AdvanceMigration,
@@ -53,6 +54,7 @@ class HypervisorService(AgentBase):
         self._changed = Signal()
         self._revision = 0
         _reserve_descriptor_table()
+        move_logging_to_thread()
         self._runtime = self._create_runtime()
         self._socket: socket.socket | None = None
         self._listener: Listener | None = None

@@ -77,7 +77,7 @@ class Forwarder:
 
     async def _forward_packets(self, stream: Stream) -> None:
         try:
-            if stream.carries_udp_flows():
+            if stream.is_extended():
                 await stream.run(lambda: udp_flows.mark_departed(self._guest.spec.address))
             while True:
                 self._pending.clear()

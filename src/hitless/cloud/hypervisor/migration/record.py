@@ -1,9 +1,10 @@
 """What each end remembers of a migration.
 
 The `Record` is saved with the guest, so it survives a handoff and the hypervisor's death. The
-source's `Decision` also survives a power loss.
+source's `Decision` also survives a power loss, once it has reached the disk.
 """
 
+import contextlib
 import os
 from pathlib import Path
 from typing import Literal
@@ -50,28 +51,44 @@ def save_stage(
 
 
 class Decision:
-    """A file for each migration. Its methods block."""
+    """Two files for each migration. Its methods block.
+
+    The one in the runtime directory keeps a guest from running twice, and waits for no disk. A
+    reboot ends the source's copy of the guest, so the one in the state directory may lag: it only
+    lets a destination that the decision has not reached yet continue the guest.
+    """
 
     def __init__(self, table: GuestTable, migration_id: str) -> None:
-        directory = Path(table.context.service.state_directory)
-        self._path = directory / f"migration-{migration_id.encode().hex()}"
+        service, name = table.context.service, f"migration-{migration_id.encode().hex()}"
+        self._runtime_path = Path(service.runtime_directory, name)
+        self._durable_path = Path(service.state_directory, name)
 
     def create(self) -> None:
-        """Allocate the file ahead, so that a full disk aborts the migration before the pause."""
-        write_file(self._path, _UNDECIDED)
+        """Allocate the files ahead, so that a full disk aborts the migration before the pause."""
+        write_file(self._durable_path, _UNDECIDED)
+        write_file(self._runtime_path, _UNDECIDED, sync=False)
 
     def record_switch(self) -> None:
-        descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-        try:
-            os.write(descriptor, _SWITCHED)
-        finally:
-            os.close(descriptor)
+        _overwrite_file(self._runtime_path, 0)
+
+    def persist_switch(self) -> None:
+        with contextlib.suppress(FileNotFoundError):  # The migration has finished meanwhile.
+            _overwrite_file(self._durable_path, os.O_DSYNC)
 
     def is_switched(self) -> bool:
-        try:
-            return self._path.read_bytes() == _SWITCHED
-        except FileNotFoundError:
-            return False
+        for path in (self._runtime_path, self._durable_path):
+            with contextlib.suppress(FileNotFoundError):
+                return path.read_bytes() == _SWITCHED
+        return False
 
     def delete(self) -> None:
-        self._path.unlink(missing_ok=True)
+        for path in (self._durable_path, self._runtime_path):
+            path.unlink(missing_ok=True)
+
+
+def _overwrite_file(path: Path, flags: int) -> None:
+    descriptor = os.open(path, os.O_WRONLY | flags)
+    try:
+        os.write(descriptor, _SWITCHED)
+    finally:
+        os.close(descriptor)

@@ -101,13 +101,13 @@ class Source:
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
-        if stream.carries_udp_flows():
+        if stream.is_extended():
             await self._send_udp_flows(stream, pause_start_time + _FLOWS_TIMEOUT_S)
         ready_time = time.monotonic()
         try:
             await stream.run(self.decision.record_switch)
         except OSError as error:
-            _log.error("cannot sync the decision of %s: %s", self._record.migration_id, error)
+            _log.error("cannot record the decision of %s: %s", self._record.migration_id, error)
         finally:
             # Even after an error or a cancellation the file may say "switched", and so the guest
             # must never run here again.
@@ -142,6 +142,7 @@ class Source:
         migration_id = self._record.migration_id
         guest.migration_report = MigrationReport(migration_id, "switched", self.copied_mib)
         save_stage(self._table, guest, "switched")
+        self._table.tasks.spawn(asyncio.to_thread(self.decision.persist_switch))
 
     def report_progress(self, copied_mib: float) -> None:
         self.copied_mib = copied_mib

@@ -86,7 +86,8 @@ class Stream:
         self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
         return get_identity(self._tls)
 
-    def carries_udp_flows(self) -> bool:
+    def is_extended(self) -> bool:
+        """Return whether both ends know the extensions that `messages.py` describes."""
         return self._get_tls().selected_alpn_protocol() == UDP_FLOWS_PROTOCOL
 
     def disable_timeout(self) -> None:
