@@ -126,6 +126,8 @@ def test_packets_of_a_guest():
     sample = sample[:9] + bytes([socket.IPPROTO_TCP]) + sample[10:]
     results = set()
     for packet in generate_mutations([sample], 5000):
-        segment = packets.parse_tcp_segment(packet, source, destination)
-        results.add((packets.is_connection_request(packet), segment is None))
+        if (addresses := packets.get_tcp_addresses(packet)) is not None:
+            packets.parse_tcp_segment(packet)
+            assert len(packets.remove_timestamp_option(packet)) == len(packet)
+        results.add((packets.is_connection_request(packet), addresses == (source, destination)))
     assert len(results) == 4

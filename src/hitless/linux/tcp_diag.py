@@ -1,22 +1,26 @@
-"""Describes TCP sockets that have no descriptor, from /proc and sock_diag."""
+"""Describes TCP sockets through sock_diag, which needs no descriptor of theirs."""
 
 import socket
 import struct
-from pathlib import Path
 from typing import NamedTuple
 
 from hitless.linux import netlink
+from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.packets import Address
 from hitless.linux.tcp_repair import TcpState
 
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _INET_DIAG_INFO = 2
-# nlmsghdr, then inet_diag_req_v2 without its ports and addresses.
-_REQUEST_HEADER = struct.Struct("=IHHII BBBxI")
+_MESSAGE_HEADER = struct.Struct("=IH H8x")  # nlmsghdr: size, type, flags.
+_QUERY = struct.Struct("=BBBxI")  # inet_diag_req_v2: family, protocol, extensions, states.
 _SOCKET_ID = struct.Struct("!HH4s12x4s12x4xq")  # Ports, addresses, any interface, any cookie.
-_REPLY = struct.Struct("=4xH10x xB2x48x8xI4xI")  # Message type; state, send queue size, inode.
-_UNSENT_SIZE = struct.Struct("=144xI")  # In tcp_info.
+_REPLY = struct.Struct("=xBxB48s4xII4xI")  # State, retries, socket ID, both queues' sizes, inode.
+_SEND_STATE = struct.Struct("=144xI80xI")  # In tcp_info: unsent bytes, send window.
+_CONNECTION_STATES = sum(
+    1 << state for state in {*TcpState} - {TcpState.LISTEN, TcpState.TIME_WAIT}
+)
+CLOSING_STATES = (TcpState.FIN_WAIT1, TcpState.CLOSING, TcpState.LAST_ACK)
 
 
 class TableEntry(NamedTuple):
@@ -31,44 +35,43 @@ class TableEntry(NamedTuple):
 class SendQueue(NamedTuple):
     size: int  # Both sizes count a FIN.
     unsent_size: int
+    window: int
     information: bytes  # struct tcp_info.
 
 
 def list_sockets(pid: int) -> list[TableEntry]:
-    """Return the IPv4 TCP sockets of the namespace of `pid`. Walks the whole machine's table."""
+    """Return the IPv4 connections in the namespace of `pid`, except those in TIME_WAIT.
+
+    The kernel walks the whole machine's table.
+    """
+    query = _QUERY.pack(socket.AF_INET, socket.IPPROTO_TCP, 0, _CONNECTION_STATES)
+    with open(f"/proc/{pid}/ns/net") as namespace, enter_network_namespace(namespace.fileno()):
+        connection = netlink.Netlink(_NETLINK_SOCK_DIAG)
+    with connection:
+        replies = connection.dump(_SOCK_DIAG_BY_FAMILY, query + bytes(_SOCKET_ID.size))
     entries = []
-    for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]:
-        _, local, peer, state, queues, _, retries, _, _, inode, *_ = line.split()
-        queued_size = sum(int(size, 16) for size in queues.split(":"))
-        details = (TcpState(int(state, 16)), queued_size, int(retries, 16), inode != "0")
-        entries.append(TableEntry(_parse_address(local), _parse_address(peer), *details))
+    for reply in replies:
+        state, retry_count, socket_id, *sizes, inode = _REPLY.unpack_from(reply)
+        local_port, peer_port, local, peer, _ = _SOCKET_ID.unpack(socket_id)
+        addresses = (socket.inet_ntoa(local), local_port), (socket.inet_ntoa(peer), peer_port)
+        entries.append(TableEntry(*addresses, TcpState(state), sum(sizes), retry_count, inode != 0))
     return entries
-
-
-def count_sockets(pid: int) -> int:
-    """Return the number of listeners and connections, without the half-open and TIME_WAIT ones."""
-    statistics = Path(f"/proc/{pid}/net/sockstat").read_text()
-    return int(statistics.partition("TCP: inuse")[2].split()[0])
 
 
 def get_orphan_queue(local: Address, peer: Address) -> SendQueue | None:
     """Return the send queue of a closed connection in the caller's namespace, if it exists."""
     addresses = (socket.inet_aton(local[0]), socket.inet_aton(peer[0]))
-    request_size = _REQUEST_HEADER.size + _SOCKET_ID.size
-    header = (request_size, _SOCK_DIAG_BY_FAMILY, netlink.NLM_F_REQUEST, 0, 0)
-    query = (socket.AF_INET, socket.IPPROTO_TCP, 1 << _INET_DIAG_INFO - 1, 2**32 - 1)
+    query = _QUERY.pack(socket.AF_INET, socket.IPPROTO_TCP, 1 << _INET_DIAG_INFO - 1, 2**32 - 1)
+    query += _SOCKET_ID.pack(local[1], peer[1], *addresses, -1)
+    header = (_MESSAGE_HEADER.size + len(query), _SOCK_DIAG_BY_FAMILY, netlink.NLM_F_REQUEST)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as connection:
-        socket_id = _SOCKET_ID.pack(local[1], peer[1], *addresses, -1)
-        connection.send(_REQUEST_HEADER.pack(*header, *query) + socket_id)
+        connection.send(_MESSAGE_HEADER.pack(*header) + query)
         reply = connection.recv(1 << 16)
-    kind, state, size, inode = _REPLY.unpack_from(reply)
-    closed_states = (TcpState.FIN_WAIT1, TcpState.CLOSING, TcpState.LAST_ACK)
-    if kind != _SOCK_DIAG_BY_FAMILY or inode or state not in closed_states:
+    if _MESSAGE_HEADER.unpack_from(reply)[1] != _SOCK_DIAG_BY_FAMILY:
         return None
-    information = netlink.parse_attributes(reply, _REPLY.size)[_INET_DIAG_INFO]
-    return SendQueue(size, _UNSENT_SIZE.unpack_from(information)[0], information)
-
-
-def _parse_address(text: str) -> Address:
-    host, _, port = text.partition(":")
-    return socket.inet_ntoa(struct.pack("=I", int(host, 16))), int(port, 16)
+    state, _, _, _, size, inode = _REPLY.unpack_from(reply, _MESSAGE_HEADER.size)
+    if inode or state not in CLOSING_STATES:
+        return None
+    attributes = netlink.parse_attributes(reply, _MESSAGE_HEADER.size + _REPLY.size)
+    unsent_size, window = _SEND_STATE.unpack_from(attributes[_INET_DIAG_INFO])
+    return SendQueue(size, unsent_size, window, attributes[_INET_DIAG_INFO])

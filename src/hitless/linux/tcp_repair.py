@@ -92,6 +92,16 @@ def get_backlog(listener: socket.socket) -> int:
     return int(_U32.unpack_from(listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32), 28)[0])
 
 
+def get_accept_queue_length(listener: socket.socket) -> int:
+    return int(_U32.unpack_from(listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32), 24)[0])
+
+
+def close_silently(connection: socket.socket) -> None:
+    """Discard a connection that has no other descriptor, and send nothing to its peer."""
+    _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
+    connection.close()
+
+
 def read_connection(connection: socket.socket) -> Connection:
     """Return the state of a socket that is or was connected, and leave it unchanged."""
     with _enter_repair_mode(connection):

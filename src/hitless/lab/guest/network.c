@@ -140,10 +140,12 @@ static void serve_datagrams(struct listener *listener) {
 static void accept_connections(struct listener *listener) {
     uint64_t index = 0;
     for (int step = 0; step < MAX_STEPS_PER_EVENT; step++) {
+        while (index < state->connection_limit && state->connections[index].phase != UNUSED) index++;
+        /* The listener stays readable, so the guest is busy meanwhile, like an overloaded server. */
+        if (index == state->connection_limit && get_option("queues_connections", 0)) return;
         int descriptor = accept4(listener->descriptor, NULL, NULL, SOCK_NONBLOCK);
         if (descriptor < 0) return;
         state->status.denied_count += listener->port == DENIED_PORT;
-        while (index < state->connection_limit && state->connections[index].phase != UNUSED) index++;
         if (index == state->connection_limit) {
             close(descriptor);
             continue;

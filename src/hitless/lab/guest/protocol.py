@@ -86,6 +86,7 @@ class Workload:
     idle_mib_per_s: float = 0
     connection_limit: int = 16  # Further connections are closed. Each takes 4.2 KiB of the RAM.
     socket_buffer_kib: int = 128  # Of each TCP connection; 0 lets the kernel tune it.
+    queues_connections: bool = False  # Those beyond the limit wait to be accepted instead.
 
 
 def encode_user_data(workload: Workload) -> str:
@@ -98,6 +99,7 @@ def encode_user_data(workload: Workload) -> str:
         "idle_kib_per_s": round(workload.idle_mib_per_s * 1024),
         "connection_limit": workload.connection_limit,
         "socket_buffer_kib": workload.socket_buffer_kib,
+        "queues_connections": int(workload.queues_connections),
     }
     return ",".join(f"{name}={value}" for name, value in options.items())
 

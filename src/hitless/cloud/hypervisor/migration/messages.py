@@ -10,15 +10,16 @@
                                <-   Accepted
     UdpFlows, if it has any    ->   adds them to the host's filter
                                <-   Accepted
-    syncs its decision
+    records its decision
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
 On a fast link, a second stream begins with `Hello(pages)` and carries half of each round but the
 last. A round ends once both streams have had their `EndRound` accepted.
 
-The source sends `UdpFlows` only if the TLS handshake has selected the protocol UDP_FLOWS_PROTOCOL.
-That does not depend on the cap, and a build that does not know the message never receives it.
+The source sends `UdpFlows`, and `datagrams` in a TCP socket's state, only if the TLS handshake has
+selected the protocol UDP_FLOWS_PROTOCOL. That does not depend on the cap, and a build that does not
+know these extensions never receives them.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
@@ -70,6 +71,7 @@ class SocketState(Strict, frozen=True, array_like=True):
     backlog: int | None = None  # Of a listener.
     connection: Connection | None = None
     initial_sequence: int | None = None  # Of a TCP socket that is still connecting.
+    # By sender. For TCP they are whole packets, which `handshakes.py` describes.
     datagrams: tuple[tuple[Address, bytes], ...] = ()
 
 

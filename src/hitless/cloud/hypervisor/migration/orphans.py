@@ -1,130 +1,188 @@
-"""Gives a descriptor to a connection that the guest closed while its peer was not reading.
+"""Gives a descriptor, which TCP_REPAIR needs, to connections that the guest has closed.
 
-TCP_REPAIR needs a descriptor, and such an orphan can keep its unsent data for minutes. So the
-hypervisor stands in for the peer on the guest's interface, receives the data, resets the orphan,
-and builds a socket in the same state. The peer sees none of this, and the guest keeps running.
+Such an orphan can keep its data for minutes. The hypervisor takes the data in flight from the
+packets that it has relayed, and receives the rest in place of the peer. It then resets the orphan
+and builds a socket in the same state. The peer sees none of this, and the guest may keep running.
 """
 
 import asyncio
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Iterable
 
 from hitless.cloud.hypervisor.guest import Guest
+from hitless.cloud.hypervisor.guests import GuestTable
+from hitless.cloud.hypervisor.migration import sockets
+from hitless.cloud.hypervisor.migration.interception import Interceptor, IsolatedConnection
 from hitless.cloud.hypervisor.migration.messages import SocketState
-from hitless.cloud.hypervisor.migration.sockets import restore_socket
 from hitless.linux import packets, tcp_diag, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.packets import Address, Segment
+from hitless.linux.packets import Segment
+from hitless.linux.tcp_diag import SendQueue, TableEntry
 from hitless.linux.tcp_repair import Connection, TcpState
+from hitless.rpc.tasks import wait_for_event
 
 _RECEIVE_TIMEOUT_S = 5.0
+_BACKOFF_INTERVAL_S = 0.02
+_MAX_STORED_COUNT = 200  # The descriptor store takes 250 for a guest.
 _SEND_MSS = struct.Struct("=16xI")  # In tcp_info.
 _TIMESTAMP_OPTION_BYTES = 12
 
 
-class OrphanReader:
-    def __init__(self, guest: Guest, local: Address, peer: Address) -> None:
-        self._guest = guest
-        self._local = local
-        self._peer = peer
-        self._segments: asyncio.Queue[Segment] = asyncio.Queue()
+class _Backlog:
+    """Reassembles the data of an orphan that its peer has not acknowledged."""
 
-    async def replace_orphan(self, relay_inbound: Callable[[bytes], None]) -> socket.socket | None:
-        """Return the new socket, or None if the orphan is gone or still has data in flight.
+    def __init__(self, queue: SendQueue, reply: Segment) -> None:
+        self.content = bytearray()
+        self.size = queue.size - 1
+        self.sent_size = min(queue.size - queue.unsent_size, self.size)
+        self._queue = queue
+        self._reply = reply
+        self._options = tcp_repair.parse_options(queue.information)
+        self._scale = (self._options.window_scales or (0, 0))[1]
+        # The reply has the next sequence number, or the window's end if the peer has shrunk it.
+        offset = queue.size - queue.unsent_size
+        if offset - queue.window >= 1 << self._scale:
+            offset = queue.window
+        self.sequence = (reply.sequence - offset) % 2**32
 
-        The connection is lost if this is cancelled. Other packets go to `relay_inbound` meanwhile.
-        """
-        guest = self._guest
+    def add_segments(self, segments: list[Segment]) -> None:
+        """Remove from `segments` all but those that follow a gap."""
 
-        def filter_inbound(packet: bytes) -> None:
-            if packets.parse_tcp_segment(packet, self._peer, self._local) is None:
-                relay_inbound(packet)
+        def get_offset(segment: Segment) -> int:
+            return (segment.sequence - self.sequence + 2**31) % 2**32 - 2**31
 
-        if self._get_stalled_queue() is None:
-            return None
-        guest.outbound.drain()
-        guest.inbound.divert(filter_inbound)
-        guest.outbound.divert(self._filter_outbound)
-        try:
-            async with asyncio.timeout(_RECEIVE_TIMEOUT_S):
-                connection = await self._receive_connection()
-            return None if connection is None else self._create_socket(connection)
-        finally:
-            guest.inbound.divert(relay_inbound)
-            guest.outbound.release()
+        segments.sort(key=get_offset, reverse=True)
+        while segments and (offset := get_offset(segments[-1])) <= len(self.content):
+            self.content += segments.pop().payload[len(self.content) - offset :]
 
-    def _filter_outbound(self, packet: bytes) -> None:
-        if (segment := packets.parse_tcp_segment(packet, self._local, self._peer)) is None:
-            self._guest.outbound.inject(packet)
-        else:
-            self._segments.put_nowait(segment)
+    def get_window(self) -> int:
+        """Admit no new data before the retransmissions, which would then wait for a timeout."""
+        if (missing_size := self.sent_size - len(self.content)) <= 0:
+            return 0xFFFF
+        return min((missing_size >> (self._options.window_scales or (0, 0))[0]) + 1, 0xFFFF)
 
-    def _get_stalled_queue(self) -> tcp_diag.SendQueue | None:
-        with enter_network_namespace(self._guest.network_namespace):
-            queue = tcp_diag.get_orphan_queue(self._local, self._peer)
-        return queue if queue is not None and queue.unsent_size == queue.size > 0 else None
-
-    def _send_segment(self, sequence: int, ack: int, flags: int, payload: bytes = b"") -> None:
-        fields = (sequence, ack, flags, 0xFFFF, payload)
-        self._guest.inbound.inject(packets.build_tcp_segment(self._peer, self._local, *fields))
-
-    async def _receive_connection(self) -> Connection | None:
-        # The reply to data outside the window reveals both sequence numbers and the clock.
-        self._send_segment(0, 0, packets.TCP_ACK, b"\0")
-        self._guest.outbound.drain()
-        if (queue := self._get_stalled_queue()) is None or self._segments.qsize() != 1:
-            return None
-        first = segment = self._segments.get_nowait()
-        content = bytearray()
-        finished = False
-        while not finished:
-            if self._segments.empty():
-                self._send_segment(first.ack, first.sequence + len(content), packets.TCP_ACK)
-            segment = await self._segments.get()
-            if segment.sequence == (first.sequence + len(content)) % 2**32:
-                content += segment.payload
-                finished = bool(segment.flags & packets.TCP_FIN)
-        self._send_segment(first.ack, 0, packets.TCP_RST)
-        self._guest.outbound.drain()
-
-        options = tcp_repair.parse_options(queue.information)
+    def describe_connection(self, last_reply: Segment) -> Connection:
+        queue, options = self._queue, self._options
         peer_fin = queue.information[0] != TcpState.FIN_WAIT1
         mss = _SEND_MSS.unpack_from(queue.information)[0]
+        timestamp = tcp_repair.advance_timestamp(last_reply.timestamp)
         return Connection(
-            send_sequence=first.sequence,
-            unacknowledged=b"",
-            unsent=bytes(content),
-            local_fin="unsent",
-            receive_sequence=(first.ack - peer_fin) % 2**32,
+            send_sequence=self.sequence,
+            unacknowledged=bytes(self.content[: self.sent_size]),
+            unsent=bytes(self.content[self.sent_size :]),
+            local_fin="unsent" if queue.unsent_size else "sent",
+            receive_sequence=(self._reply.ack - peer_fin) % 2**32,
             unread=b"",
             peer_ending="fin" if peer_fin else "none",
             ack_pending=False,
-            send_window=0,  # The first window probe corrects it.
-            max_send_window=0xFFFF,
-            receive_window=(first.window << (options.window_scales or (0, 0))[1]) + peer_fin,
+            send_window=queue.window,
+            max_send_window=max(queue.window, 0xFFFF),
+            receive_window=(self._reply.window << self._scale) + peer_fin,
             mss=mss + _TIMESTAMP_OPTION_BYTES * options.timestamps,
             window_scales=options.window_scales,
             sack=options.sack,
-            timestamp=tcp_repair.advance_timestamp(segment.timestamp)
-            if options.timestamps
-            else None,
+            timestamp=timestamp if options.timestamps else None,
         )
 
-    def _create_socket(self, connection: Connection) -> socket.socket:
-        with enter_network_namespace(self._guest.network_namespace):
-            replacement = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        buffer_size = len(connection.unsent) + (64 << 10)
-        state = SocketState(
-            descriptor=None,
-            protocol="tcp",
-            blocking=False,
-            local=self._local,
-            peer=self._peer,
-            options={},
-            buffer_sizes=(buffer_size, buffer_size),
-            buffer_locks=0,
-            connection=connection,
+
+class Orphans:
+    def __init__(self, table: GuestTable, guest: Guest, interceptor: Interceptor) -> None:
+        self.replacements: list[socket.socket] = []
+        self._table = table
+        self._guest = guest
+        self._interceptor = interceptor
+        self._tasks: list[asyncio.Task[bool]] = []
+
+    async def replace(self, entries: Iterable[TableEntry]) -> list[TableEntry]:
+        """Return the orphans among `entries` whose data in flight is not known yet.
+
+        After a cancellation the work continues, since its end would lose connections.
+        """
+        orphans = [
+            entry
+            for entry in entries
+            if not entry.has_descriptor and entry.state in tcp_diag.CLOSING_STATES
+        ]
+        self._tasks = [asyncio.create_task(self._replace_orphan(entry)) for entry in orphans]
+        outcomes = await asyncio.shield(asyncio.gather(*self._tasks))
+        self._keep_replacements(
+            [item for item in self.replacements if tcp_repair.get_state(item) is not TcpState.CLOSE]
         )
-        restore_socket(replacement, state, self._local[0], self._guest.inbound.inject)
-        return replacement
+        return [entry for entry, is_done in zip(orphans, outcomes, strict=True) if not is_done]
+
+    def read_finished(self, entries: Iterable[TableEntry]) -> list[SocketState]:
+        """Describe the orphans that only wait for their peer's FIN."""
+        states = []
+        for entry in entries:
+            if not entry.has_descriptor and entry.state is TcpState.FIN_WAIT2:
+                with self._interceptor.isolate(entry.local, entry.peer) as isolated:
+                    reply = isolated.probe()
+                if reply is not None:
+                    timestamp = reply.timestamp and tcp_repair.advance_timestamp(reply.timestamp)
+                    connection = sockets.describe_finished_connection(
+                        reply.sequence, reply.ack, "none", timestamp or None
+                    )
+                    states.append(sockets.describe_orphan(entry.local, entry.peer, connection))
+        return states
+
+    async def close(self) -> None:
+        """Make the replacements orphans again."""
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._keep_replacements([])
+
+    def _keep_replacements(self, kept: list[socket.socket]) -> None:
+        """The store's copies outlive a crash in repair mode, in which `close` discards data."""
+        descriptors = [item.fileno() for item in kept[:_MAX_STORED_COUNT]]
+        if descriptors != self._guest.migration_descriptors:
+            self._guest.migration_descriptors = descriptors
+            self._table.store(self._guest)
+        for replacement in set(self.replacements) - set(kept):
+            replacement.close()
+        self.replacements = kept
+
+    def _get_queue(self, entry: TableEntry) -> SendQueue | None:
+        with enter_network_namespace(self._guest.network_namespace):
+            return tcp_diag.get_orphan_queue(entry.local, entry.peer)
+
+    async def _replace_orphan(self, entry: TableEntry) -> bool:
+        """Return whether the orphan no longer exists."""
+        with self._interceptor.isolate(entry.local, entry.peer) as isolated:
+            if (earlier_queue := self._get_queue(entry)) is None:
+                return True
+            reply, queue = isolated.probe(), self._get_queue(entry)
+            if reply is None or queue is None or queue.unsent_size != earlier_queue.unsent_size:
+                return queue is None
+            backlog = _Backlog(queue, reply)
+            isolated.segments += self._interceptor.list_sent_segments(entry.local, entry.peer)
+            backlog.add_segments(isolated.segments)
+            if backlog.sent_size and not backlog.content:
+                isolated.reduce_backoff(backlog.sequence)
+                return False
+            if len(backlog.content) < backlog.size:
+                await _receive_backlog(isolated, backlog, reply.ack)
+                reply = isolated.probe() or reply  # Its clock has advanced.
+            isolated.send_segment(reply.ack, 0, packets.TCP_RST)
+            connection = backlog.describe_connection(reply)
+            state = sockets.describe_orphan(entry.local, entry.peer, connection)
+            self.replacements.append(sockets.create_socket(self._guest, state))
+        return True
+
+
+async def _receive_backlog(isolated: IsolatedConnection, backlog: _Backlog, sequence: int) -> None:
+    received = asyncio.Event()
+    isolated.on_segment = received.set
+    try:
+        async with asyncio.timeout(_RECEIVE_TIMEOUT_S):
+            while len(backlog.content) < backlog.size:
+                received.clear()
+                ack = backlog.sequence + len(backlog.content)
+                isolated.send_segment(sequence, ack, packets.TCP_ACK, window=backlog.get_window())
+                while not await wait_for_event(received, _BACKOFF_INTERVAL_S):
+                    isolated.reduce_backoff(ack)
+                backlog.add_segments(isolated.segments)
+    except TimeoutError:
+        raise ConnectionError(
+            f"a closed connection of port {isolated.local[1]} sent only {len(backlog.content)}"
+            f" of {backlog.size} bytes in {_RECEIVE_TIMEOUT_S:g} s"
+        ) from None

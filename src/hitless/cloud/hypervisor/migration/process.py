@@ -19,7 +19,7 @@ from hitless.cloud.hypervisor.migration.messages import Checkpoint, MigrationErr
 from hitless.cloud.hypervisor.migration.pages import receive_rounds
 from hitless.cloud.hypervisor.migration.precopy import Precopy
 from hitless.cloud.hypervisor.migration.source import Source
-from hitless.cloud.hypervisor.migration.stream import Stream
+from hitless.cloud.hypervisor.migration.stream import Stream, finish_despite_cancellation
 from hitless.cloud.hypervisor.migration.switchover import Switchover
 from hitless.cloud.messages import GuestSpec, MigrationSpec
 from hitless.placement.convergence import MAX_THROTTLE_RATIO, predict_precopy
@@ -63,7 +63,9 @@ class ProcessMethod:
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
-            while obstacle := await self._attempt_switch(source, tracker, stream, precopy):
+            while obstacle := await self._attempt_switch(
+                source, tracker, stream, precopy, max_ratio
+            ):
                 _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, obstacle)
                 if time.monotonic() > deadline:
                     detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {obstacle}"
@@ -121,24 +123,30 @@ class ProcessMethod:
         )
 
     async def _attempt_switch(
-        self, source: Source, tracker: WriteTracker, stream: Stream, precopy: Precopy
+        self,
+        source: Source,
+        tracker: WriteTracker,
+        stream: Stream,
+        precopy: Precopy,
+        max_throttle_ratio: float,
     ) -> str | None:
         """Return None once the guest has departed, or the reason to try again."""
-        async with source.link.switchover_lock:
-            switchover = Switchover(self._table, source.guest, tracker, stream, precopy)
-            try:
-                await switchover.prepare()
+        switchover = Switchover(self._table, source.guest, tracker, stream, precopy)
+        try:
+            if await switchover.settle():
+                await precopy.converge(max_throttle_ratio)
+            async with source.link.switchover_lock:
+                await switchover.pause()
                 with source.link.reserve_bandwidth():
                     await switchover.transfer_state()
                     source.copied_mib = precopy.copied_size / MIB
-                    packets = switchover.connection_requests
+                    packets = switchover.list_first_packets()
                     await source.decide(stream, packets, switchover.pause_start_time)
                     await source.forwarder.wait_until_delivered(_DELIVERY_TIMEOUT_S)
-            except sockets.NotTransferableError as error:
-                return str(error)
-            finally:
-                if source.guest.state != "departed":
-                    switchover.cancel()
+        except sockets.NotTransferableError as error:
+            return str(error)
+        finally:
+            await finish_despite_cancellation(switchover.close())
         return None
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import socket
 import time
@@ -10,10 +11,10 @@ from typing import Literal
 
 from hitless.cloud.hypervisor.guest import Guest
 from hitless.cloud.hypervisor.migration.messages import MigrationError, SocketState
-from hitless.linux import libc, packets, tcp_diag, tcp_repair
+from hitless.linux import libc, packets, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.packets import Address
-from hitless.linux.tcp_repair import TcpState
+from hitless.linux.tcp_repair import Connection, TcpState
 from hitless.protocol.guest import (
     MAX_INSTALL_COUNT,
     USERFAULT_DESCRIPTOR,
@@ -23,6 +24,7 @@ from hitless.protocol.guest import (
 
 _SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
 _IP_PKTINFO = 8
+_MAX_WINDOW_BYTES = 0xFFFF << 14
 _COMMON_OPTIONS = {
     "reuse_address": (socket.SOL_SOCKET, socket.SO_REUSEADDR),
     "reuse_port": (socket.SOL_SOCKET, socket.SO_REUSEPORT),
@@ -52,43 +54,123 @@ _OPTIONS: dict[str, dict[str, tuple[int, int]]] = {
     },
 }
 _TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
-# A peer that has ignored this many repeated SYN-ACKs does not regard itself as connected.
-_ABANDONED_HANDSHAKE_RETRIES = 2
 
 
 class NotTransferableError(Exception):
     """The switchover must wait, but may succeed a moment later."""
 
 
-def is_unreachable(entry: tcp_diag.TableEntry) -> bool:
-    """Return whether a connection that must move has no descriptor, which TCP_REPAIR needs.
+def describe_orphan(
+    local: Address, peer: Address, connection: Connection, replay: Sequence[bytes] = ()
+) -> SocketState:
+    """Describe a socket that has no descriptor, and packets to `replay` once it is restored."""
+    buffer_size = len(connection.unacknowledged) + len(connection.unsent) + (64 << 10)
+    return SocketState(
+        descriptor=None,
+        protocol="tcp",
+        blocking=False,
+        local=local,
+        peer=peer,
+        options={},
+        buffer_sizes=(buffer_size, buffer_size),
+        buffer_locks=0,
+        connection=connection,
+        datagrams=tuple((peer, packet) for packet in replay),
+    )
 
-    It is half-open, not yet accepted, or closed with data or a FIN still unacknowledged.
-    """
-    if entry.has_descriptor or entry.state in (TcpState.TIME_WAIT, TcpState.FIN_WAIT2):
-        return False
-    return entry.state is not TcpState.SYN_RECV or entry.retry_count < _ABANDONED_HANDSHAKE_RETRIES
+
+def describe_finished_connection(
+    send_next: int, receive_end: int, peer_ending: Literal["none", "fin"], timestamp: int | None
+) -> Connection:
+    """Describe FIN_WAIT2, or TIME_WAIT if the peer has sent a FIN at `receive_end`."""
+    return Connection(
+        send_sequence=(send_next - 1) % 2**32,
+        unacknowledged=b"",
+        unsent=b"",
+        local_fin="acknowledged",
+        receive_sequence=receive_end % 2**32,
+        unread=b"",
+        peer_ending=peer_ending,
+        ack_pending=False,
+        send_window=0xFFFF,
+        max_send_window=0xFFFF,
+        receive_window=0xFFFF,
+        mss=536,
+        window_scales=None,
+        sack=False,
+        timestamp=timestamp,
+    )
 
 
-def read_sockets(guest: Guest, deadline: float) -> list[SocketState]:
-    """Return the sockets of a parked guest whose packets are held, by ascending descriptor."""
+def read_sockets(
+    guest: Guest, orphans: Sequence[socket.socket], deadline: float
+) -> list[SocketState]:
+    """Return `orphans`, then the sockets of a parked guest by ascending descriptor."""
     states: list[SocketState] = []
-    open_count = 0
-    for descriptor, connection in _iterate_sockets(guest):
+    unnumbered = ((None, orphan) for orphan in orphans)
+    for descriptor, connection in itertools.chain(unnumbered, _iterate_sockets(guest)):
         if time.monotonic() > deadline:
             raise TimeoutError(f"the deadline passed after {len(states)} sockets")
-        protocol = get_protocol(descriptor, connection)
-        states.append(read_socket(descriptor, protocol, connection))
-        open_count += protocol == "tcp" and tcp_repair.get_state(connection) is not TcpState.CLOSE
-    # The guest may have closed one since they were listed, which takes too long to repeat here.
-    kernel_count = tcp_diag.count_sockets(guest.pid)
-    if kernel_count != open_count:
-        raise NotTransferableError(f"{kernel_count} TCP sockets have {open_count} descriptors")
+        states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
     return states
+
+
+def open_listeners(guest: Guest) -> list[socket.socket]:
+    return [
+        socket.socket(fileno=os.dup(connection.fileno()))
+        for _, connection in _iterate_sockets(guest)
+        if connection.proto == socket.IPPROTO_TCP
+        and tcp_repair.get_state(connection) is TcpState.LISTEN
+    ]
+
+
+def create_socket(guest: Guest, state: SocketState) -> socket.socket:
+    """Recreate one TCP socket in the namespace of `guest`."""
+    with enter_network_namespace(guest.network_namespace):
+        connection = socket.socket(
+            type=_TYPES["tcp"] | socket.SOCK_NONBLOCK, proto=socket.IPPROTO_TCP
+        )
+    restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+    return connection
+
+
+def replay_handshake(guest: Guest, listeners: Sequence[socket.socket], state: SocketState) -> None:
+    """Inject the packets of `state`, if it has any. Its TIME_WAIT socket must exist."""
+    if state.protocol != "tcp" or not state.datagrams:
+        return
+    replay = [packet for _, packet in state.datagrams]
+    guest.inbound.inject(replay[0])  # The listener's own buffer size must select the window scale.
+    with contextlib.ExitStack() as stack:
+        for listener in listeners:
+            if listener.getsockname()[1] == state.local[1]:
+                stack.enter_context(_reserve_receive_buffer(listener, sum(map(len, replay))))
+        for packet in replay[1:]:
+            guest.inbound.inject(packet)
+
+
+@contextlib.contextmanager
+def _reserve_receive_buffer(listener: socket.socket, data_size: int) -> Iterator[None]:
+    """Give the connections of the block room for all the data that was acknowledged before."""
+    size = listener.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+    if size >= (required_size := 4 * data_size):
+        yield
+        return
+    locks = listener.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
+    clamp = listener.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP)
+    listener.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, required_size // 2)
+    try:
+        yield
+    finally:
+        listener.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, size // 2)
+        listener.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, locks)
+        listener.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, clamp or _MAX_WINDOW_BYTES)
 
 
 def cancel_reading(guest: Guest) -> None:
     """Undo what a hypervisor that died inside `read_sockets` had changed."""
+    for orphan in guest.migration_descriptors:
+        with socket.socket(fileno=os.dup(orphan)) as connection:
+            tcp_repair.cancel_repair(connection)
     for _, connection in _iterate_sockets(guest):
         if connection.proto == socket.IPPROTO_TCP:
             tcp_repair.cancel_repair(connection)
@@ -110,6 +192,9 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
         pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
         for state, connection in pairs:
             restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+        listeners = [connection for state, connection in pairs if state.backlog is not None]
+        for state in states:
+            replay_handshake(guest, listeners, state)
         # The others are closed at the end of this block, and then deliver their data as orphans.
         descriptors = [
             (state.descriptor, connection.fileno())
@@ -121,10 +206,7 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
             socket.send_fds(guest.control, [encode_control(ControlKind.INSTALL, targets)], attached)
 
 
-def _iterate_sockets(guest: Guest) -> Iterator[tuple[int | None, socket.socket]]:
-    for orphan in guest.migration_descriptors:
-        with socket.socket(fileno=os.dup(orphan)) as connection:
-            yield None, connection
+def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
     directory = f"/proc/{guest.pid}/fd"
     for descriptor in sorted(map(int, os.listdir(directory))):
         if descriptor <= USERFAULT_DESCRIPTOR:
@@ -214,10 +296,13 @@ def restore_socket(
         connection.setsockopt(*_OPTIONS[state.protocol][name], value)
     if state.connection is None and state.local[1]:
         connection.bind(state.local)
-    for sender, payload in state.datagrams:
+    for sender, payload in state.datagrams if state.protocol == "udp" else ():
         host = address if state.local[0] == "0.0.0.0" else state.local[0]
         inject(packets.build_udp_datagram(sender, (host, state.local[1]), payload))
     _set_buffer_sizes(connection, send_size, receive_size)
+    if state.backlog is not None:
+        # Recent kernels derive it from the buffer's size. It would change the window scale.
+        connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 0)
     connection.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, state.buffer_locks)
     if state.backlog is not None:
         connection.listen(state.backlog)
