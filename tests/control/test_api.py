@@ -138,7 +138,7 @@ async def test_invalid_input_is_refused_with_its_cause(cloud):
         ({"priority": 2**31}, "priority"),
         ({"rules": [{"protocol": "tcp"}]}, "port_min"),
         ({"rules": [{"protocol": "icmp", "source_network": "10.0.0.1/8"}]}, "source_network"),
-        ({"rules": [{"protocol": "icmp"}] * 101}, "rules"),
+        ({"rules": [{"protocol": "icmp"}] * 2001}, "rules"),
         ({"volume_id": str(uuid.uuid4()), "volume_size_gb": 1}, "volume_size_gb"),
     ]:
         response = await cloud.client.post("/v1/servers", json={"memory_mib": 1, **fields})

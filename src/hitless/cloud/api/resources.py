@@ -6,6 +6,7 @@ from uuid import UUID
 
 from msgspec import UNSET, Meta, UnsetType
 
+from hitless.cloud.limits import MAX_MEMORY_MIB, MAX_RULE_COUNT
 from hitless.protocol.configuration import Name, Strict
 
 T = TypeVar("T")
@@ -39,11 +40,11 @@ class Rule(Strict, frozen=True):
             raise ValueError(f"source_network is invalid: {error}") from None
 
 
-Rules = Annotated[tuple[Rule, ...], Meta(max_length=100)]
+Rules = Annotated[tuple[Rule, ...], Meta(max_length=MAX_RULE_COUNT)]
 
 
 class ServerCreation(Strict, frozen=True):
-    memory_mib: Annotated[int, Meta(ge=1, le=1 << 24)]
+    memory_mib: Annotated[int, Meta(ge=1, le=MAX_MEMORY_MIB)]
     name: Text = ""
     label: Label = ""
     priority: Priority = 0
