@@ -1,6 +1,7 @@
 import os
 import random
 import re
+import socket
 import subprocess
 import sys
 import time
@@ -17,6 +18,7 @@ from tests.agents.overlay import (
     CLIENT_ADDRESS,
     DENIED_PORT,
     EVERY_RELEASE,
+    Guest,
     assert_no_loss,
     is_received,
     list_paths,
@@ -335,6 +337,29 @@ def test_network_node_with_older_routes_withdraws_while_a_peer_forwards(overlay,
         wait_for_uplinks(second)
     second.configure("link set tunnel down")
     wait_for_uplinks(first)
+
+
+def test_network_nodes_without_a_conductor_take_new_routes_from_hosts(overlay, monkeypatch):
+    host, moved, guest = overlay.hosts[1], overlay.guests[0], Guest(5)
+    overlay.guests.append(guest)
+    ports = (*host.conductor.state.ports, guest.build_port(), moved.build_port())
+    host.conductor.update_state(ports=ports)
+    time.sleep(1.5)
+    assert guest.address not in overlay.gateways[0].execute("ip", "route", "list", "table", "100")
+
+    monkeypatch.setattr(gateway_agent, "ISOLATION_TIMEOUT_S", 0)
+    invalid_list = b"\x81" + socket.inet_aton(CLIENT_ADDRESS)
+    host.open_socket().sendto(invalid_list, (overlay.gateways[0].tunnel_address, peers.PEER_PORT))
+    guest.attach(host)
+    block_until(lambda: overlay.client.is_answered(guest.floating_address))
+    assert overlay.client.is_answered(moved.floating_address, timeout_s=5)
+    assert CLIENT_ADDRESS + " encap" not in overlay.gateways[0].execute("ip", "r", "l", "t", "100")
+
+    monkeypatch.setattr(gateway_agent, "ISOLATION_TIMEOUT_S", 3600)
+    overlay.update_routes()  # The conductor does not know the guest.
+    overlay.wait_until_applied()
+    assert not overlay.client.is_answered(guest.floating_address)
+    assert all(gateway.query_problems() == () for gateway in overlay.gateways)
 
 
 def test_invalid_announcement_withdraws_no_network_node(overlay, monkeypatch):

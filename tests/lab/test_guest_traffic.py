@@ -1,18 +1,28 @@
 """Guests' traffic through migrations, narrow paths and foreign changes, in one running cloud."""
 
+import asyncio
 import contextlib
+import json
 import os
 import re
 import signal
 import socket
 import subprocess
+import time
+import types
 
 import pytest
 
 from hitless.lab.description import load_description
 from hitless.lab.guest.protocol import SERVICE_PORT, Operation, encode_request
+from hitless.lab.guests import build_rules
 from hitless.lab.launcher.commands import open_descriptor
-from hitless.lab.launcher.control import get_supervisor_pid
+from hitless.lab.launcher.control import (
+    ControlRequest,
+    LinkCut,
+    get_supervisor_pid,
+)
+from hitless.lab.launcher.control import send_request as send_control_request
 from hitless.lab.launcher.network import get_link_name
 from hitless.lab.processes import list_processes
 from hitless.linux.namespaces import enter_network_namespace
@@ -33,6 +43,22 @@ class Cloud:
     def run_hitless(self, *arguments, expected_code=0):
         command = ("exec", *self.options, "--", "hitless", *arguments)
         return run_lab_command(*command, expected_code=expected_code)
+
+    def call_api(self, method, path, body=None):
+        description = self.description
+        command = [*self.client.command_prefix, "curl", "-sS", "--fail-with-body", "--noproxy", "*"]
+        command += ["--cacert", description.authority, "-X", method, description.api_url + path]
+        command += ["-H", f"Authorization: Bearer {description.tenants[0].token}"]
+        content = json.dumps(body, indent=2) if body else None
+        command += ["--data-binary", "@-"] if body else []
+        return json.loads(subprocess.check_output(command, input=content, text=True) or "null")
+
+    def create_server(self, rules):
+        """Return the server once it runs."""
+        server = self.call_api("POST", "/v1/servers", {"memory_mib": 4, "rules": rules})
+        path = f"/v1/servers/{server['id']}"
+        block_until(lambda: self.call_api("GET", path)["status"] == "running")
+        return types.SimpleNamespace(**server, path=path)
 
     def list_copies(self, guest_id):
         """A migrating guest has a process on each of its two hosts."""
@@ -151,6 +177,42 @@ def test_download_passes_a_path_with_an_mtu_of_1400(cloud):
     connection.sendall(encode_request(Operation.STREAM, 0, DOWNLOAD_SIZE, 0))
     with connection, connection.makefile("rb") as file:
         assert len(file.read(DOWNLOAD_SIZE)) == DOWNLOAD_SIZE
+
+
+def test_change_of_2000_rules_takes_effect_within_5_s(cloud):
+    fillers = [
+        {"protocol": "udp", "port_min": 1 + i, "port_max": 9000, "source_network": f"11.0.{i}.0/24"}
+        for i in range(250)
+    ] + build_rules(1752)[3:]
+    server = cloud.create_server(fillers)
+    assert not cloud.is_answered(server)
+    rule = {"protocol": "udp", "port_min": SERVICE_PORT, "port_max": SERVICE_PORT}
+    for rules, is_open in ([*fillers, rule], True), (fillers, False):
+        assert len(rules) == 1999 + is_open
+        started_at = time.monotonic()
+        cloud.call_api("PUT", f"{server.path}/rules", {"rules": rules})
+        block_until(lambda: cloud.call_api("GET", f"{server.path}/rules")["rules_applied"])
+        assert time.monotonic() - started_at < 5
+        assert cloud.is_answered(server) == is_open
+
+
+def test_guest_is_reachable_although_no_network_node_hears_a_conductor(cloud):
+    def send_command(command):
+        request = ControlRequest(command, ("network-0", "network-1"), cut=LinkCut("isolation"))
+        asyncio.run(send_control_request(cloud.description.directory, request))
+
+    send_command("cut_link")
+    try:
+        server = cloud.create_server(build_rules(3))
+        assert all(cloud.is_answered(server) for _ in range(8))
+    finally:
+        send_command("restore_link")
+    block_until(
+        lambda: all(
+            m["reachable"] for m in json.loads(cloud.run_hitless("member", "list", "--json").stdout)
+        )
+    )
+    assert cloud.is_answered(server)
 
 
 @pytest.mark.parametrize("name", ["host-0", "network-0"])

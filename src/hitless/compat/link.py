@@ -46,6 +46,7 @@ class _RemoteRegistry:
         self._next_isolated_switch_at = 0.0
         self._connect_timeout_s = _CONNECT_TIMEOUT_S
         self._connect_lock = asyncio.Lock()
+        self.answered_at = time.monotonic()  # Of the last heartbeat.
 
     async def get_peer(self) -> Peer:
         """Return to the same conductor unless it failed, which keeps members spread evenly."""
@@ -83,6 +84,7 @@ class _RemoteRegistry:
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        self.answered_at = time.monotonic()
         self._next_isolated_switch_at = 0.0
         return msgspec.msgpack.decode(reply, type=HeartbeatReply)
 
@@ -127,6 +129,10 @@ class ConductorLink(Member):
         super().__init__(self._remote, registration)
         self._codec = codec
         self._attempts: set[asyncio.Timeout] = set()
+
+    def get_silence_s(self) -> float:
+        """Return the time since a conductor last answered a heartbeat."""
+        return time.monotonic() - self._remote.answered_at
 
     async def close(self) -> None:
         await super().close()

@@ -2,12 +2,13 @@
 
 import asyncio
 import errno
+import ipaddress
 import logging
 import socket
 import time
 from collections.abc import Iterator, Mapping
 
-from hitless.cloud.messages import ReportRoutes, WatchRoutes
+from hitless.cloud.messages import ReportRoutes, Route, WatchRoutes
 from hitless.cloud.network.agent import (
     GATEWAY_MAC,
     HOST_MAC,
@@ -19,7 +20,7 @@ from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
 from hitless.cloud.network.health import MAX_DETECTION_S
 from hitless.cloud.network.icmp import find_translation_drift
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
-from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange
+from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange, decode_guest_list
 from hitless.cloud.network.ruleset import Ruleset
 from hitless.cloud.network.settings import (
     GUEST_TABLE_ID,
@@ -38,6 +39,7 @@ from hitless.protocol.service import ServiceContext, StoredEntry
 HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
 TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
+ISOLATION_TIMEOUT_S = 2.5  # Without a conductor for this long, the node takes routes from hosts.
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
 _log = logging.getLogger(__name__)
 
@@ -68,6 +70,7 @@ class GatewayNetworkAgent(NetworkAgent):
         self._routed_overlay_index = self.settings.overlay_index  # The one in `_routes`.
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
+        self._unconfirmed_addresses: set[str] = set()  # Of the routes that are from hosts.
         self._draining = False
         self._superseded = False  # A peer has routes that this node does not receive.
         self._announced_draining: bool | None = None
@@ -125,22 +128,15 @@ class GatewayNetworkAgent(NetworkAgent):
     async def receive_state(self) -> None:
         state = await self.link.call(WatchRoutes(self.revision))
         self.gateways = state.gateways or self.gateways
-        if state.revision <= self.revision:
+        is_newer = state.revision > self.revision
+        if not (is_newer or self._unconfirmed_addresses):
             return
-        for route in state.routes:
-            destination = f"{route.address}/32"
-            previous_address = self._floating_addresses.pop(route.address, None)
-            if route.tunnel_address:
-                self._floating_addresses[route.address] = route.floating_address
-                self._routes[destination] = (self.build_overlay_hop(route.tunnel_address),)
-                self._deleted_destinations.discard(destination)
-            else:
-                self._routes.pop(destination, None)
-                self._deleted_destinations.add(destination)
-            self._changed_destinations.add(destination)
-            if previous_address != self._floating_addresses.get(route.address):
-                self._previous_floating_addresses.setdefault(route.address, previous_address)
-        self.revision, self._draining = state.revision, state.draining
+        while self._unconfirmed_addresses:  # The reply has those that are right.
+            self._set_route(Route(self._unconfirmed_addresses.pop(), "", ""))
+        if is_newer:
+            for route in state.routes:
+                self._set_route(route)
+            self.revision, self._draining = state.revision, state.draining
         self.converge(rules_changed=bool(self._previous_floating_addresses))
 
     def find_omitted_routes(self) -> list[str]:
@@ -176,6 +172,35 @@ class GatewayNetworkAgent(NetworkAgent):
         else:
             await self.converged.wait(60)
 
+    def _set_route(self, route: Route) -> None:
+        destination = f"{route.address}/32"
+        previous_address = self._floating_addresses.pop(route.address, None)
+        if route.tunnel_address:
+            self._floating_addresses[route.address] = route.floating_address
+            self._routes[destination] = (self.build_overlay_hop(route.tunnel_address),)
+            self._deleted_destinations.discard(destination)
+        else:
+            self._routes.pop(destination, None)
+            self._deleted_destinations.add(destination)
+        self._changed_destinations.add(destination)
+        if previous_address != self._floating_addresses.get(route.address):
+            self._previous_floating_addresses.setdefault(route.address, previous_address)
+
+    def _add_unknown_guests(self, guest_lists: Mapping[str, bytes]) -> None:
+        """A known guest keeps its route: after a migration its source forwards for this node."""
+        private_network = ipaddress.IPv4Network(self.config.network.private_network)
+        floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
+        for tunnel_address, content in guest_lists.items():
+            for address in decode_guest_list(content):
+                if address in self._floating_addresses:
+                    continue
+                offset = int(ipaddress.IPv4Address(address)) - int(private_network[0])
+                if 0 <= offset < private_network.num_addresses:
+                    self._set_route(Route(address, str(floating_network[offset]), tunnel_address))
+                    self._unconfirmed_addresses.add(address)
+        if self._changed_destinations:
+            self.converge(rules_changed=True)
+
     def _resolve_interfaces(self) -> None:
         """An interface has a new index once it is created again."""
         network = self.config.network
@@ -209,11 +234,13 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def _compare_revisions(self) -> None:
         await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
-        self._peers.exchange(
+        guest_lists = self._peers.exchange(
             [gateway.tunnel_address for gateway in self.gateways],
             self.applied_revision,
             is_healthy=self._is_healthy() and not self.failure,
         )
+        if self.revision >= 0 and self.link.get_silence_s() > ISOLATION_TIMEOUT_S:
+            self._add_unknown_guests(guest_lists)
         superseded = self._peers.is_superseded(self.applied_revision)
         if superseded != self._superseded and not self.failure:
             _log.warning("route revision %d: superseded=%s", self.applied_revision, superseded)

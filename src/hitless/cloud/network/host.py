@@ -28,6 +28,7 @@ from hitless.cloud.network.generation import Generation
 from hitless.cloud.network.health import GatewayProber
 from hitless.cloud.network.layout import FlowLayout, build_host_base
 from hitless.cloud.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
+from hitless.cloud.network.peers import send_guest_list
 from hitless.cloud.network.ruleset import TABLE, TABLE_ID, Ruleset
 from hitless.cloud.network.settings import OVERLAY_RULE, UPLINK_TABLE_ID
 from hitless.cloud.retry import repeat_forever
@@ -39,6 +40,7 @@ from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
 
 _CONNECT_TIMEOUT_S = 2.0
+_GUEST_LIST_INTERVAL_S = 5.0  # While a guest waits for its start, the list follows every probe.
 _log = logging.getLogger(__name__)
 
 
@@ -52,6 +54,7 @@ class HostNetworkAgent(NetworkAgent):
         self._uplink_table = RouteTable(self.netlink, UPLINK_TABLE_ID, tunnel_address)
         self._uplinks: set[str] = set()
         self._prober = GatewayProber()
+        self._guest_list_due_at = 0.0
         self._listed_ports: tuple[Port, ...] = ()
         self._ports: dict[str, Port] = {}  # By address.
         self._port_rulesets: dict[tuple[str, Port], Ruleset] = {}  # Also by generation's prefix.
@@ -195,6 +198,15 @@ class HostNetworkAgent(NetworkAgent):
     async def _probe_gateways(self) -> None:
         await asyncio.sleep(self._prober.get_interval_s())
         self._set_uplinks(self._prober.probe(self.gateways, self._uplinks))
+        ports = [port for port in self._ports.values() if not port.incoming]
+        is_waiting = any(port.guest_id not in self._connected_guest_ids for port in ports)
+        if is_waiting or time.monotonic() >= self._guest_list_due_at:
+            self._guest_list_due_at = time.monotonic() + _GUEST_LIST_INTERVAL_S
+            send_guest_list(
+                self.config.node.tunnel_address,
+                [gateway.tunnel_address for gateway in self.gateways],
+                [port.address for port in ports],
+            )
 
     async def _connect_port(self, peer: Peer, request: ConnectPort) -> Acknowledgement:
         self.converge(rules_changed=False)

@@ -3,6 +3,9 @@
 A node that hears no conductor cannot tell a partition from an outage of the control plane. A peer
 with newer routes proves the partition, and can take the traffic. The forwarding node with the
 highest revision is never superseded, so they cannot all withdraw (journal/network-node-health.md).
+
+Hosts tell the network nodes their guests' addresses on the same port. So a node that hears no
+conductor still reaches new guests when it has to forward.
 """
 
 import contextlib
@@ -18,6 +21,8 @@ ANNOUNCEMENT_INTERVAL_S = 0.25
 MAX_ROUTE_LAG_S = 3.0
 ANNOUNCEMENT_LIFETIME_S = 3.0  # Outlasts a restart of the sender.
 _FORMAT_VERSION = 1
+_GUEST_LIST_VERSION = b"\x81"  # Followed by packed addresses.
+_MAX_LISTED_GUEST_COUNT = 256  # In one datagram.
 _ANNOUNCEMENT = struct.Struct("!Bq?")  # Format version, applied revision, holds health addresses.
 _MAX_DATAGRAMS_PER_EXCHANGE = 1024
 
@@ -41,8 +46,14 @@ class RevisionExchange:
     def close(self) -> None:
         self._socket.close()
 
-    def exchange(self, addresses: Collection[str], revision: int, *, is_healthy: bool) -> None:
-        """Announce this node's state to the tunnel `addresses`, and read their announcements."""
+    def exchange(
+        self, addresses: Collection[str], revision: int, *, is_healthy: bool
+    ) -> dict[str, bytes]:
+        """Announce this node's state to the tunnel `addresses`, and read their announcements.
+
+        Returns what each host has sent, for `decode_guest_list`.
+        """
+        guest_lists: dict[str, bytes] = {}
         peers = set(addresses) - {self._address}
         datagram = _ANNOUNCEMENT.pack(_FORMAT_VERSION, revision, is_healthy)
         for address in peers:
@@ -52,11 +63,14 @@ class RevisionExchange:
             self._first_unapplied = None
         with contextlib.suppress(BlockingIOError):
             for _ in range(_MAX_DATAGRAMS_PER_EXCHANGE):
-                content, (address, _) = self._socket.recvfrom(_ANNOUNCEMENT.size + 1)
-                if address in peers and (announcement := _decode_announcement(content)):
+                content, (address, _) = self._socket.recvfrom(1 + 4 * _MAX_LISTED_GUEST_COUNT)
+                if content.startswith(_GUEST_LIST_VERSION) and len(content) % 4 == 1:
+                    guest_lists[address] = guest_lists.get(address, b"") + content[1:]
+                elif address in peers and (announcement := _decode_announcement(content)):
                     self._announcements[address] = announcement
                     if announcement.revision > revision:
                         self._first_unapplied = self._first_unapplied or announcement
+        return guest_lists
 
     def is_superseded(self, revision: int) -> bool:
         """Return whether `revision` has lagged for MAX_ROUTE_LAG_S, and a healthy peer is ahead."""
@@ -69,6 +83,22 @@ class RevisionExchange:
             and now - item.received_at < ANNOUNCEMENT_LIFETIME_S
             for item in self._announcements.values()
         )
+
+
+def send_guest_list(source: str, destinations: Collection[str], addresses: Collection[str]) -> None:
+    """Send the guests' private `addresses` between the tunnel addresses."""
+    packed_addresses = list(map(socket.inet_aton, addresses))
+    with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as sender:
+        sender.bind((source, 0))
+        for start in range(0, len(packed_addresses), _MAX_LISTED_GUEST_COUNT):
+            content = b"".join(packed_addresses[start : start + _MAX_LISTED_GUEST_COUNT])
+            for destination in destinations:
+                with contextlib.suppress(OSError):  # The list is sent again.
+                    sender.sendto(_GUEST_LIST_VERSION + content, (destination, PEER_PORT))
+
+
+def decode_guest_list(content: bytes) -> list[str]:
+    return [socket.inet_ntoa(content[start : start + 4]) for start in range(0, len(content), 4)]
 
 
 def _decode_announcement(content: bytes) -> _Announcement | None:

@@ -10,7 +10,7 @@ FIRST_ROUTE_TIMEOUT_S = 8
 AWAITS_ROUTE_SQL = "(g.state = 'starting' AND g.unrouted_since IS NOT NULL AND NOT g.deleted)"
 
 
-def build_confirmation_sql(revision_sql: str) -> str:
+def build_confirmation_sql(revision_sql: str, exemption_sql: str = "false") -> str:
     """Return the condition that no network node forwards with routes older than `revision_sql`.
 
     A node that has applied its drain forwards nothing, and applies the current routes before it
@@ -18,14 +18,29 @@ def build_confirmation_sql(revision_sql: str) -> str:
     """
     return f"""NOT EXISTS (
         SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
-        AND applied_route_revision < least({revision_sql}, drain_route_revision))"""
+        AND applied_route_revision < least({revision_sql}, drain_route_revision)
+        AND NOT {exemption_sql})"""
 
+
+# A silent node that a started guest has waited for in vain lost its traffic then, if another node
+# has that guest's route. It gets none until it has caught up, so no further guest waits for it.
+_IS_WITHDRAWN_SQL = """(
+    NOT EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
+    AND EXISTS (
+        SELECT FROM routes missed JOIN guests started USING (address)
+        WHERE missed.revision > applied_route_revision AND started.host IS NOT NULL
+        AND started.unrouted_since IS NULL AND started.migration_id IS NULL))"""
+
+_IS_ROUTED_SQL = f"""EXISTS (
+    SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
+    AND applied_route_revision >= routes.revision AND cordons = '{{}}'
+) AND {build_confirmation_sql("routes.revision", _IS_WITHDRAWN_SQL)}"""
 
 NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
     unrouted_since < now() - interval '{FIRST_ROUTE_TIMEOUT_S} seconds'
     OR EXISTS (
-        SELECT FROM routes
-        WHERE address = guests.address AND {build_confirmation_sql("routes.revision")}))"""
+        SELECT FROM routes WHERE address = guests.address
+        AND ({build_confirmation_sql("routes.revision")} OR {_IS_ROUTED_SQL})))"""
 
 
 async def mark_routed_guests(change: LedgerChange) -> None:
