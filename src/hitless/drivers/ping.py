@@ -10,18 +10,27 @@ from hitless.linux.packets import compute_checksum
 from hitless.rpc.tasks import wait_for_event
 
 _ECHO_REPLY, _ECHO_REQUEST = 0, 8
-_HEADER_BYTES = 8
+_BODY_OFFSET = 4  # Of the identifier, the sequence number and the payload.
 
 
-def _build_request(payload: bytes) -> bytes:
-    kind, body = bytes((_ECHO_REQUEST, 0)), bytes(4) + payload  # Identifier and sequence are 0.
+def _build_request(body: bytes) -> bytes:
+    kind = bytes((_ECHO_REQUEST, 0))
     return kind + compute_checksum(kind + body) + body
 
 
-async def find_silent(addresses: Collection[str], probe_count: int, timeout_s: float) -> set[str]:
-    """Return the addresses that left any of `probe_count` probes unanswered after `timeout_s`."""
+async def find_silent(
+    addresses: Collection[str], probe_count: int, timeout_s: float, identifier: bytes = bytes(2)
+) -> set[str]:
+    """Return the addresses that left any of `probe_count` probes unanswered after `timeout_s`.
+
+    Each probe has the ICMP `identifier`, and its address's index as its sequence number.
+    """
     payloads = [secrets.token_bytes(8) for _ in range(probe_count)]
-    outstanding = {(address, payload) for address in addresses for payload in payloads}
+    outstanding = {
+        (address, identifier + (index & 0xFFFF).to_bytes(2) + payload)
+        for index, address in enumerate(addresses)
+        for payload in payloads
+    }
     if not outstanding:
         return set()
     loop, answered = asyncio.get_running_loop(), asyncio.Event()
@@ -32,7 +41,7 @@ async def find_silent(addresses: Collection[str], probe_count: int, timeout_s: f
                 packet, (address, _) = connection.recvfrom(256)
                 message = packet[(packet[0] & 0xF) * 4 :]
                 if message[0] == _ECHO_REPLY:
-                    outstanding.discard((address, message[_HEADER_BYTES:]))
+                    outstanding.discard((address, message[_BODY_OFFSET:]))
         if not outstanding:
             answered.set()
 
@@ -40,9 +49,9 @@ async def find_silent(addresses: Collection[str], probe_count: int, timeout_s: f
         connection.setblocking(False)
         loop.add_reader(connection.fileno(), receive_replies)
         try:
-            for index, (address, payload) in enumerate(list(outstanding)):
+            for index, (address, body) in enumerate(list(outstanding)):
                 with contextlib.suppress(OSError):  # An unroutable guest is a silent one.
-                    connection.sendto(_build_request(payload), (address, 0))
+                    connection.sendto(_build_request(body), (address, 0))
                 if index % 32 == 31:
                     await asyncio.sleep(0)  # Reads replies before they overflow the socket.
             await wait_for_event(answered, timeout_s)

@@ -43,6 +43,12 @@ def _can_hand_off(host: Host | None) -> bool:
     return host is not None and not host.incoming and all(guest.handoff for guest in host.guests)
 
 
+def _names_other_node(blocker: Blocker, node: str) -> bool:
+    """A driver that knows which node drops a guest's packets uses the subject NODE/GUEST."""
+    subject_node, separator, _ = blocker.subject.partition("/")
+    return blocker.reason == "guest_probe_failed" and bool(separator) and subject_node != node
+
+
 class NodeMaintenance:
     def __init__(self, context: PassContext, node: str) -> None:
         self.actions = NodeActions(context.environment, context.transition, node)
@@ -217,6 +223,14 @@ class NodeMaintenance:
         blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
         if known_blockers and not blockers:  # No earlier failure excuses a wrong version.
             blockers = await gates.run_gate(environment, node, checks[:1], timeout_s)
+        foreign = [item for item in blockers if _names_other_node(item, node)]
+        blockers = [item for item in blockers if item not in foreign]
+        if foreign and not blockers:
+            # A guest's own firewall looks like its host's fault, so a resume must get past that.
+            # A host's guests stay the evidence for it, and wait for the node that drops them.
+            if not self._start.runs_guests:
+                await self._pause_in_maintenance(tuple(foreign))
+            raise BlockedError(*foreign)
         if blockers:
             # A process that runs and is silent proves nothing about the release, and a host cannot
             # break the API. Such a gate is repeated once the cause is gone.
@@ -269,7 +283,7 @@ class NodeMaintenance:
             raise BlockedError(Blocker("insufficient_capacity", node, "cannot be emptied again"))
 
     async def _pause_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
-        """No earlier release is left to restore. A resume accepts the guests as they are now."""
+        """No restore is possible or would help. A resume accepts the guests as they are now."""
         context = self._context
         context.pause(blockers, needs_resume=True)
         baseline = await self.actions.call(lambda: context.driver.record_baseline(self._node))

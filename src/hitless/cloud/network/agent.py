@@ -34,6 +34,7 @@ from hitless.cloud.network.settings import (
     build_interface_sysctls,
     find_sysctl_drift,
 )
+from hitless.cloud.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY, Tracer
 from hitless.cloud.retry import repeat_forever
 from hitless.cloud.service import AgentBase
 from hitless.compat.codec import Codec
@@ -99,6 +100,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._audit_at = time.monotonic() + AUDIT_INTERVAL_S
         self._polled_commit_count = 0
         self._monitor: ChangeMonitor | None = None
+        self._tracer = Tracer((OVERLAY, self.config.network.public_interface))
         self._view_path = Path(context.runtime_directory, "network-view")
 
     @abc.abstractmethod
@@ -173,6 +175,8 @@ class NetworkAgent(AgentBase, abc.ABC):
         await self.tasks.cancel()
 
     async def answer_query(self, name: str, argument: bytes) -> bytes:
+        if name in (START_TRACE_QUERY, FINISH_TRACE_QUERY):
+            return self._tracer.answer_query(name, argument)
         if name != FLOWS_QUERY:
             return await super().answer_query(name, argument)
         return await answer_check(self._find_problems)

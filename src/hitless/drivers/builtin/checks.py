@@ -11,6 +11,7 @@ import msgspec
 from hitless.cloud.checks import ATTACHMENTS_QUERY, FLOWS_QUERY, GUESTS_QUERY, CheckReply
 from hitless.cloud.store import probes
 from hitless.database.client import Database
+from hitless.drivers.builtin.tracing import trace_pings
 from hitless.drivers.ping import find_silent
 from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
@@ -21,7 +22,8 @@ API_TIMEOUT_S = 5.0
 _BASELINE_TIMEOUT_S = 0.25
 # A silent guest must answer a whole round, so that retries do not hide partial loss.
 _CONFIRMATION_PROBE_COUNT = 10
-_CONFIRMATION_ROUND_COUNT = 3
+_CONFIRMATION_ROUND_COUNT = 3  # The last one is traced.
+_MAX_TRACE_ATTEMPTS = 2  # A node that is being restored loses its part of a trace.
 _QUERIES_BY_ROLE = {
     "host": {
         "network_agent": FLOWS_QUERY,
@@ -31,6 +33,15 @@ _QUERIES_BY_ROLE = {
     },
     "network": {"network_agent": FLOWS_QUERY},
 }
+
+
+def _describe_loss(node: str, guest: probes.ProbedGuest, dropping_nodes: list[str]) -> Blocker:
+    """Without evidence against another node, the one under test is at fault."""
+    detail = f"{guest.address} answered before the maintenance of {node}, and now loses pings"
+    if dropping_nodes:
+        detail += f": more enter {' and '.join(dropping_nodes)} than leave"
+        node = node if node in dropping_nodes else dropping_nodes[0]
+    return Blocker("guest_probe_failed", f"{node}/{guest.guest_id}", detail)
 
 
 class Checks:
@@ -107,18 +118,21 @@ class Checks:
         # Most guests that are silent were deleted since the baseline, so ask early.
         silent = await find_silent([guest.address for guest in guests], 1, PROBE_TIMEOUT_S / 20)
         guests = await self._select_pingable(guests, silent)
-        for _ in range(_CONFIRMATION_ROUND_COUNT):
+        for _ in range(_CONFIRMATION_ROUND_COUNT - 1):
             addresses = [guest.address for guest in guests]
             silent = await find_silent(addresses, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S)
             guests = await self._select_pingable(guests, silent)
-        return [
-            Blocker(
-                "guest_probe_failed",
-                guest.guest_id,
-                f"{guest.address} answered before the maintenance of {node}, and now loses pings",
+        for _ in range(_MAX_TRACE_ATTEMPTS):
+            if not guests:
+                return []
+            dropping_nodes = await trace_pings(
+                self._database, self._nodes, guests, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S
             )
-            for guest in guests[:5]
-        ]
+            guests = await self._select_pingable(guests, dropping_nodes)
+            if all(dropping_nodes[guest.address] for guest in guests):
+                break
+        blockers = [_describe_loss(node, item, dropping_nodes[item.address]) for item in guests]
+        return sorted(blockers, key=lambda item: not item.subject.startswith(f"{node}/"))[:5]
 
     async def _select_pingable(
         self, guests: list[probes.ProbedGuest], addresses: Collection[str]

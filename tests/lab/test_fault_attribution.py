@@ -1,0 +1,68 @@
+"""Hosts and network nodes are switched at the same time, and only one role drops packets."""
+
+import json
+import subprocess
+import sys
+import time
+
+import pytest
+
+from hitless.orchestrator.gates import SWITCH_GATE_TIMEOUT_S
+from tests.support.lab import run_lab_command, write_scenario
+from tests.support.waiting import block_until
+
+# The network agent's own check passes, because its desired rules have the defect too.
+NETWORK_DEFECT = """
+from hitless.cloud.network import layout
+build_base = layout.build_gateway_base
+
+def build_dropping_base(*arguments):
+    base = build_base(*arguments)
+    base.add_chain("transit", "drop", hook=base.chains["transit"].hook)
+    return base
+
+layout.build_gateway_base = build_dropping_base
+"""
+LAB_WITH_NETWORK_DEFECT = f"""
+from hitless.cli.main import main
+from hitless.lab.launcher import bundles
+bundles._DEFECTS["drops_packets"] = ("network_agent", {NETWORK_DEFECT!r})
+main()
+"""
+
+
+@pytest.mark.lab
+@pytest.mark.parametrize("role", ["host", "network"])
+def test_pause_names_the_node_that_drops_packets(tmp_path, role):
+    options = ("--directory", tmp_path / "lab")
+    fleet = {"network_node_count": 4, "host_count": 4}
+    fleet["host_classes"] = [{"count": 4, "memory_mib": 48}]
+    guests = {"sizes": [{"memory_mib": 4, "count": 32}]}
+    path = write_scenario(tmp_path, "defective-hypervisor", fleet=fleet, guests=guests)
+    program = ("-m", "hitless") if role == "host" else ("-c", LAB_WITH_NETWORK_DEFECT)
+
+    def run_hitless(*arguments, expected_code=0):
+        command = ("exec", *options, "--", "hitless", *arguments)
+        return run_lab_command(*command, expected_code=expected_code).stdout
+
+    def list_records(kind):
+        records = (entry["record"] for entry in json.loads(run_hitless("history", "--json")))
+        return [record for record in records if record["type"] == kind]
+
+    def list_ends():
+        return {record["node"]: record["result"] for record in list_records("maintenance_ended")}
+
+    try:
+        subprocess.run([sys.executable, *program, "lab", "up", path, *options], check=True)
+        run_hitless("apply", "--to", "2", "--soak", "0s", "--yes", expected_code=3)
+        block_until(lambda: "restored" in list_ends().values())
+        time.sleep(SWITCH_GATE_TIMEOUT_S + 3)  # Until a gate of the other role has ended too.
+        assert [record["node"] for record in list_records("node_failed")] == [f"{role}-0"]
+        blockers = json.loads(run_hitless("status", "--json"))["blockers"]
+        assert {item["subject"].partition("/")[0] for item in blockers} == {f"{role}-0"}
+        assert {item["reason"] for item in blockers} == {"guest_probe_failed"}
+
+        run_hitless("rollback", "--yes")
+        assert json.loads(run_hitless("status", "--json"))["state"] == "rolled_back"
+    finally:
+        run_lab_command("down", *options)
