@@ -105,6 +105,8 @@ def test_nodes_that_return_after_finalize_are_updated(tmp_path):
         lab.send_request("cut_link", "host-1", cut=LinkCut("management"))
         for host in ("host-0", "host-1"):
             lab.run_hitless(f"host remove {host} --yes")
+        lab.send_request("power_off", "host-2")  # Its guests are released, and no longer its own.
+        lab.run_hitless("host remove host-2 --powered-off --yes")
         for release in ("2", "3"):
             lab.run_hitless(f"apply --to {release} --soak 0 --finalize --yes")
         assert "host-0" in lab.run_hitless("host defer --undo host-0", expected_code=3)
@@ -114,14 +116,20 @@ def test_nodes_that_return_after_finalize_are_updated(tmp_path):
             lab.send_request("power_off", node)
             lab.send_request("replace_disk", node, disk="old")
             lab.send_request("power_on", node)
-        lab.send_request("power_on", "host-0")
+        for host in ("host-0", "host-2"):
+            lab.send_request("power_on", host)
         asyncio.run(add_host(Path(lab.directory), AddedHost(64), 2))
-        lab.wait_until_current("3", "control-2", "host-0", "host-1", "host-3", "host-4")
+        lab.wait_until_current("3", "control-2", *(f"host-{index}" for index in range(5)))
 
         assert {str(item["release"]) for item in lab.list_processes() if item["release"]} == {"3"}
         assert lab.get_kernel("host-0") == "3"
         assert lab.list_processes("guests", host="host-1") == surviving_guests
         lab.assert_guests_answer(surviving_guests)
+        # Processes of the current release are fenced by a removal, and stay so until this command.
+        lab.run_hitless("host remove host-1 --yes")
+        lab.run_hitless("node update host-1")
+        lab.wait_until_current("3", "host-1")
+        assert lab.list_processes("guests", host="host-1") == surviving_guests
         assert [host["cordons"] for host in lab.get_json("host list")] == [[]] * 5
         lab.run_hitless("host drain host-1")
         lab.assert_guests_answer(surviving_guests)

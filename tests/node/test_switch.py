@@ -103,6 +103,13 @@ async def test_stopped_service_blocks_the_switch_without_a_change(node):
     assert (await node.client.switch(node.name, "up-again", "2")).state == "succeeded"
 
 
+async def test_stopped_service_does_not_block_its_rollback(node):
+    await node.switch_to(node.build_bundle("2", upgrades_from=["1"]), "up")
+    os.kill((await node.wait_until_settled())["restarted"].pid, signal.SIGSTOP)
+    assert (await node.client.switch(node.name, "down", "1")).state == "succeeded"
+    assert set(get_releases(await node.wait_until_settled()).values()) == {"1"}
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 async def test_lost_service_is_replaced_with_its_descriptors(node, signal_number):
     await node.increment_counters()

@@ -224,7 +224,7 @@ class NodeAgent:
         def list_pending() -> list[str]:
             return [name for name in self._services.list_pending(release) if name not in excluded]
 
-        unresponsive = await self._services.find_unresponsive(list_pending())
+        unresponsive = await self._services.find_unresponsive(release, list_pending())
         return unresponsive or await self._services.switch(release, list_pending(), excluded)
 
     def _find_command(self, method: str, release: StagedRelease, name: str) -> NamedCommand:

@@ -91,14 +91,24 @@ class Services:
     async def discard_successors(self) -> None:
         await asyncio.gather(*(item.discard_successor() for item in self.supervisors.values()))
 
-    async def find_unresponsive(self, components: Iterable[str]) -> StepOutcome | None:
+    async def find_unresponsive(
+        self, release: StagedRelease, components: Iterable[str]
+    ) -> StepOutcome | None:
+        """A process that hangs is killed if `release` is its rollback, which it must not block."""
         names = [name for name in components if name in self.supervisors]
         pings = (self.supervisors[name].check_responsive() for name in names)
         for name, error in zip(
             names, await asyncio.gather(*pings, return_exceptions=True), strict=True
         ):
-            if error is not None:
+            if error is None:
+                continue
+            supervisor = self.supervisors[name]
+            is_rollback = release.name in supervisor.release.manifest.upgrades_from
+            if not (is_rollback and isinstance(supervisor, ProcessSupervisor)):
                 return StepOutcome("unresponsive", name, str(error))
+            if serving := supervisor.get_serving():
+                _log.error("killing %s before its rollback: %s", serving.describe(), error)
+                await serving.kill()
         return None
 
     async def switch(

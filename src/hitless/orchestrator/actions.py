@@ -126,6 +126,10 @@ class NodeActions:
             return await self.call(
                 lambda: nodes.switch(node, intent.step_id, intent.release, self.excluded_components)
             )
+        if action == "rejoin":
+            return await self.call(
+                lambda: nodes.run_command(node, intent.step_id, intent.release, action)
+            )
         if action != "reboot":
             return await self.call(
                 lambda: nodes.run_reboot_action(node, intent.step_id, new_release, action)

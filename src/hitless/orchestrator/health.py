@@ -96,7 +96,8 @@ class HealthMonitor:
         """A successor cannot register through a failed role, so its dependents cannot switch."""
         context = self._context
         steps = build_rollback_steps(context.transition.new.manifest, dependencies_first=True)
-        context.recorder.submit(records.StepsReordered(steps))
+        names = {step.name for step in context.operation.plan.steps}  # It may have no schema step.
+        context.recorder.submit(records.StepsReordered(tuple(s for s in steps if s.name in names)))
         context.end()
 
     def _set_healthy(self, is_healthy: bool) -> None:

@@ -102,7 +102,7 @@ class ManualOperations:
         status = await self.get_node_status(node)
         _, is_registered = await self._jobs.find_node(node)
         if not is_registered:
-            detail = "is removed, and its processes are fenced; it rejoins when they restart"
+            detail = "is removed and fenced, and its release has no rejoin command; restart it"
             raise BlockedError(Blocker("member_unreachable", node, detail))
         if self._recorder.state.get_unfinished_operation():
             return status

@@ -19,12 +19,15 @@ from hitless.protocol.node_api import StepState
 
 JOURNAL_FORMAT_VERSION = 2
 
-# "restore" is a switch back, after a failed step or gate.
-NodeAction = Literal["switch", "restore", "install", "undo", "reboot", "verify", "verify_undo"]
+# "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
+NodeAction = Literal[
+    "switch", "restore", "install", "undo", "reboot", "verify", "verify_undo", "rejoin"
+]
 # "restored": the node failed and runs its previous release. "abandoned": it is not done yet.
 MaintenanceResult = Literal["completed", "restored", "abandoned"]
 # "update": switch an outdated node, with a gate. "switch": `hitless node switch`, without one.
-JobKind = Literal["update", "switch", "reboot"]
+# "rejoin": replace the fenced processes of a node that is not outdated.
+JobKind = Literal["update", "switch", "rejoin", "reboot"]
 # What the manifest's reboot commands have installed on a node.
 Platform = Literal["old", "changing", "new"]
 
@@ -254,6 +257,8 @@ def get_format_version(record: Record) -> int:
             blockers = record.known_blockers
         case NodeFailed() | Paused():
             blockers = record.blockers
+        case ActionStarted(action="rejoin") | ActionFinished(action="rejoin"):
+            return 2
         case _:
             blockers = ()
     has_old_reasons = all(blocker.reason in _VERSION_1_REASONS for blocker in blockers)

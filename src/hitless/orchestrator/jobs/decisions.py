@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from hitless.orchestrator.driver import Blocker, Node
+from hitless.orchestrator.driver import Blocker, Member, Node
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import RebootPending
@@ -48,6 +48,18 @@ def needs_update(
     if status.name in state.unrestored_nodes:
         return releases != {floor}
     return bool(releases & find_older_releases(state, bundles, floor))
+
+
+def can_rejoin(
+    bundles: Mapping[str, Bundle], status: NodeStatus, members: Iterable[Member]
+) -> bool:
+    """Whether the node has a fenced component, and runs one release that can replace it."""
+    releases = set(status.selected.values())
+    if len(releases) != 1 or (bundle := bundles.get(releases.pop())) is None:
+        return False
+    registered = {member.component for member in members if member.node == status.name}
+    has_command = any(command.name == "rejoin" for command in bundle.manifest.commands)
+    return has_command and not registered.issuperset(status.selected)
 
 
 def find_missed_reboot(

@@ -2,6 +2,7 @@
 
     update   cordon, stage, switch, gate, verify whether a missed reboot is needed, uncordon
     switch   cordon, stage, switch, uncordon
+    rejoin   cordon, replace every process with one of the same release, gate, uncordon
     reboot   cordon, migrate all guests, install, reboot, verify, gate, uncordon
 
 `run` skips the actions that the journal shows as done, so a new leader adopts a job with it. A node
@@ -69,7 +70,7 @@ class JobRunner:
         await self._stage(self._target)
         if job.kind == "reboot":
             await self._reboot()
-        await self._switch()
+        await (self._apply("rejoin") if job.kind == "rejoin" else self._switch())
         if is_gated:
             await self._pass_gate()
         if job.kind != "reboot" and job.reboot and not job.reboot.is_undo:

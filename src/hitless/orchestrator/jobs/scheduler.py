@@ -43,6 +43,10 @@ class JobScheduler:
                 await self._start_due_jobs()
             except (ConnectionError, BlockedError) as error:
                 _log.debug("the scan for outdated nodes failed: %s", error)
+            except StaleEpochError:
+                raise
+            except Exception:  # It must not end a leader, whose successor would fail likewise.
+                _log.exception("the scan for outdated nodes failed")
 
     def list_blockers(self) -> list[BlockerStatus]:
         """The stalled jobs that an operation waits for are among its own blockers."""
@@ -50,7 +54,8 @@ class JobScheduler:
         stalled = {} if self._state.get_unfinished_operation() else environment.stalled_jobs
         statuses = list(describe_blockers(flatten_blockers(self._waiting | stalled)))
         for node, blockers in self._state.job_failures.items():
-            command = "host reboot" if node in self._state.pending_reboots else "node update"
+            reboot = self._state.pending_reboots.get(node)
+            command = "host reboot" if reboot and not reboot.is_automatic else "node update"
             remedy = (
                 f"Read the node's log and fix the cause, then run `hitless {command} {node}`;"
                 f" or stop its node agent and run `hitless host remove {node}`."
@@ -73,23 +78,26 @@ class JobScheduler:
         return await call_with_retry(lambda: nodes.get_status(name), name, node_retry_s=0)
 
     async def update_node(self, name: str, *, actor: str = "") -> None:
-        """Switch the node to the cloud's floor if it is outdated, or its last update failed."""
+        """Switch an outdated node to the cloud's floor.
+
+        For an operator, also readmit a node with fenced processes, and repeat a failed gate.
+        """
+        state, bundles = self._state, self._environment.bundles
         async with self._lock:
             await self._finish_job(name)
             node, is_registered = await self.find_node(name)
-            floor, status = (
-                (await self._driver.get_version()).floor,
-                await self.get_node_status(name),
-            )
-            is_outdated = decisions.needs_update(
-                self._state, self._environment.bundles, floor, status, is_registered=is_registered
-            )
-            has_failed = name in self._state.job_failures
-            if is_outdated or (has_failed and set(status.selected.values()) == {floor}):
+            floor = (await self._driver.get_version()).floor
+            status = await self.get_node_status(name)
+            releases = set(status.selected.values())
+            if decisions.needs_update(state, bundles, floor, status, is_registered=is_registered):
                 guests = await list_guests(self._environment, name)
                 if blockers := decisions.find_handoff_blockers(name, guests):
-                    raise BlockedError(*blockers)
+                    raise BlockedError(*blockers)  # Here, so that a scan journals nothing.
                 await self._run_switch(node, "update", floor, status, actor)
+            elif actor and decisions.can_rejoin(bundles, status, await self._driver.list_members()):
+                await self._run_job(node, "rejoin", releases.pop(), None, actor)
+            elif actor and name in state.job_failures and len(releases) == 1:
+                await self._run_job(node, "update", releases.pop(), None, actor)
 
     async def switch_node(self, name: str, release: str, *, actor: str) -> None:
         async with self._lock:
@@ -200,7 +208,7 @@ class JobScheduler:
         runs_guests = any(role.name == node.role and role.runs_guests for role in roles)
         baseline = b"" if kind == "switch" else await self._driver.record_baseline(node.name)
         # Nothing is awaited from these checks to the record.
-        if kind != "update":
+        if kind in ("switch", "reboot"):
             self._require_no_running_operation(f"{kind} {node.name}")
         if node.name in self._state.maintenances:
             raise RefusedError(f"{node.name} is in maintenance, which `hitless resume` continues")
