@@ -8,6 +8,7 @@ import pytest
 from hitless.node import certificates
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
+from tests.support.waiting import wait_until
 
 DAY_S = 86400
 
@@ -93,3 +94,21 @@ async def test_full_disk_is_found_ahead_and_named_by_staging(stopped_node):
             await node.client.stage(node.name, bundle)
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+async def test_removed_component_leaves_no_descriptor_behind(node):
+    """A listening socket would keep a rollback from binding its port."""
+
+    def count_counters():
+        paths = Path(f"/proc/{node.process.pid}/fd").iterdir()
+        return sum("memfd:counter" in str(path.resolve()) for path in paths)
+
+    await wait_until(lambda: count_counters() == 3)
+    component = {
+        "name": "passed",
+        "roles": ["host"],
+        "command": ["{python}", "{bundle}/service.py"],
+    }
+    outcome = await node.switch_to(node.build_bundle("2", components=[component]), "step-1")
+    assert outcome.state == "succeeded"
+    await wait_until(lambda: count_counters() == 1, timeout_s=5)

@@ -5,6 +5,7 @@ import contextlib
 import subprocess
 import sys
 
+import asyncpg
 import pytest
 
 from hitless.database.client import Database
@@ -179,3 +180,18 @@ async def test_lease_from_a_backup_soon_passes_the_epoch_of_the_cloud(
         await cloud.execute("UPDATE leader_fence SET epoch = 100000")
     predecessor.renewal.cancel()
     assert (await wait_until(standby.get_term)).epoch >= 100_000
+
+
+async def test_refusal_names_the_holder_of_the_lock_that_delays_a_takeover(
+    predecessor, standby, cloud_config
+):
+    host, port = cloud_config.addresses[0].split(":")
+    holder = await asyncpg.connect(
+        host=host, port=port, user="postgres", database=cloud_config.name
+    )
+    await holder.execute("BEGIN; LOCK TABLE leader_fence")
+    predecessor.renewal.cancel()
+    expected = f"lock timeout; locks are held by PID {holder.get_server_pid()} (user postgres"
+    await wait_until(lambda: expected in standby.describe_refusal())
+    await holder.close()
+    await wait_until(standby.get_term)

@@ -4,11 +4,16 @@ import hmac
 import json
 import types
 
+import httpx
+import pytest
+
 from hitless.database.client import Database
+from hitless.node.certificates import create_authority, issue_certificate, write_credential
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
+from hitless.rpc.tls import create_anonymous_context, create_https_context
 from hitless.server.config import Webhook
-from hitless.server.notifications import WebhookSender
+from hitless.server.notifications import WebhookSender, _describe_tls_cause
 from hitless.server.store import JournalStore
 from tests.support.waiting import wait_until
 
@@ -55,3 +60,18 @@ async def test_events_arrive_signed_and_in_order_across_failures(database_config
     sender.cancel()
     receiver.close()
     await database.close()
+
+
+async def test_failed_delivery_names_its_tls_cause_and_not_its_url(tmp_path):
+    authority = create_authority()
+    expired = issue_certificate(authority, "receiver", "host", ["127.0.0.1"], valid_days=-0.5)
+    tls = write_credential(tmp_path, "receiver", expired, authority.certificate)
+    receiver = await asyncio.start_server(print, "127.0.0.1", 0, ssl=create_https_context(tls))
+    url = f"https://127.0.0.1:{receiver.sockets[0].getsockname()[1]}/secret-path"
+    async with (
+        receiver,
+        httpx.AsyncClient(verify=create_anonymous_context(tls.authority)) as client,
+    ):
+        with pytest.raises(httpx.HTTPError) as caught:
+            await client.post(url)
+    assert _describe_tls_cause(caught.value) == ": certificate has expired"

@@ -42,6 +42,14 @@ _TERMINATE_STALLED_SQL = """
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = current_database() AND usename = current_user AND state = 'active'
   AND wait_event = 'ClientRead' AND query_start < clock_timestamp() - interval '1.5 s'"""
+# The wait has ended, so only candidates are known. Another role's xact_start is hidden.
+_LOCK_HOLDERS_SQL = """
+SELECT DISTINCT format('PID %s (user %s, application %L)', pid, usename, application_name)
+FROM pg_locks JOIN pg_stat_activity USING (pid)
+WHERE granted AND mode <> 'AccessShareLock' AND database = datid AND datname = current_database()
+  AND usename IS NOT NULL AND wait_event_type IS DISTINCT FROM 'Lock'
+  AND (xact_start IS NULL OR xact_start < clock_timestamp() - interval '0.9 s')
+LIMIT 3"""
 _SERVER_FAILURES = (
     asyncpg.PostgresConnectionError,
     asyncpg.OperatorInterventionError,
@@ -60,6 +68,15 @@ def add_barrier(query: str) -> str:
 def _is_failure(connection: Connection, error: Exception) -> bool:
     """Distinguish a failure of the server or the link from an error in the statement."""
     return connection.is_closed() or isinstance(error, _SERVER_FAILURES)
+
+
+async def _handle_lock_failure(connection: Connection, error: Exception) -> LockTimeoutError:
+    """End the sessions of stalled clients, and name the other long transactions."""
+    holders = ""
+    with contextlib.suppress(Exception):
+        await connection.execute(_TERMINATE_STALLED_SQL)
+        holders = ", ".join(row[0] for row in await connection.fetch(_LOCK_HOLDERS_SQL))
+    return LockTimeoutError(f"{error}; locks are held by {holders}" if holders else str(error))
 
 
 class Database:
@@ -83,8 +100,7 @@ class Database:
             except _LOCK_FAILURES as error:
                 with contextlib.suppress(Exception):
                     await connection.execute("ROLLBACK")
-                    await connection.execute(_TERMINATE_STALLED_SQL)
-                raise LockTimeoutError(str(error)) from error
+                raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
                 if _is_failure(connection, error):
                     raise DatabaseUnavailableError(f"transaction aborted: {error}") from error
@@ -196,9 +212,7 @@ class Database:
             try:
                 rows = await connection.fetch(sql, *arguments)
             except _LOCK_FAILURES as error:
-                with contextlib.suppress(Exception):
-                    await connection.execute(_TERMINATE_STALLED_SQL)
-                raise LockTimeoutError(str(error)) from error
+                raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
                 if _is_failure(connection, error):
                     raise failure(f"statement failed on {primary.address}: {error}") from error

@@ -195,6 +195,8 @@ class ProcessSupervisor:
     async def remove(self) -> None:
         await self._tasks.cancel()
         await asyncio.gather(*(process.stop() for process in self.processes))
+        for key in list(self.descriptors.entries):  # A stored listener would keep its port.
+            self.descriptors.update(key, None)
 
     async def _replace(
         self,

@@ -1,20 +1,17 @@
 """Retries and bounded concurrency for calls to the driver and to node agents."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from typing import Any, TypeVar
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
-from hitless.rpc.warning_throttle import WarningThrottle
 
 T = TypeVar("T")
 R = TypeVar("R")
 NODE_RETRY_S = 5.0  # Covers the restart of a node agent.
 CLOUD_RETRY_S = 30.0  # Covers a database failover.
 FLEET_CONCURRENCY = 32
-_warnings = WarningThrottle(logging.getLogger(__name__))
 
 
 async def call_with_retry(
@@ -37,16 +34,6 @@ async def call_with_retry(
                 raise BlockedError(Blocker("api_unhealthy", "cloud", str(error))) from None
         await asyncio.sleep(interval_s)
         interval_s = min(interval_s * 2, 0.5)
-
-
-async def retry_while_unavailable(function: Callable[[], Awaitable[T]]) -> T:
-    """Repeat a call without which the leader cannot go on, and log why it fails."""
-    while True:
-        try:
-            return await function()
-        except ConnectionError as error:
-            _warnings.log_warning(f"the leader is waiting: {error}")
-        await asyncio.sleep(0.1)
 
 
 async def run_concurrently(*coroutines: Coroutine[Any, Any, T]) -> list[T]:

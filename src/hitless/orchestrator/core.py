@@ -8,7 +8,7 @@ import msgspec
 
 from hitless.orchestrator import records
 from hitless.orchestrator.bundles import BundleCatalog, BundleStore
-from hitless.orchestrator.calls import flatten_blockers, retry_while_unavailable
+from hitless.orchestrator.calls import flatten_blockers
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.context import PassContext, submit_pause
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
@@ -90,7 +90,7 @@ class Orchestrator:
         try:
             await self._recorder.load()
             await self._fence()
-            await retry_while_unavailable(self._bundles.load)
+            await self._recorder.retry_call(self._bundles.load)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
                 recovery = tasks.create_task(self._recovery.run())
@@ -258,7 +258,7 @@ class Orchestrator:
             self._context = self._executor = None
 
     async def _fence(self) -> None:
-        await retry_while_unavailable(lambda: self.environment.driver.fence(self._recorder.epoch))
+        await self._recorder.retry_call(lambda: self.environment.driver.fence(self._recorder.epoch))
 
     @contextlib.asynccontextmanager
     async def _exclude_passes(self) -> AsyncIterator[None]:

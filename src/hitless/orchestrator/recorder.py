@@ -2,15 +2,17 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from typing import NoReturn
+from collections.abc import Awaitable, Callable
+from typing import NoReturn, TypeVar
 
 from hitless.orchestrator import records
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.journal import Journal
 from hitless.orchestrator.state import JournalState, apply_entry
 from hitless.rpc.tasks import Signal, wait_for_event
+from hitless.rpc.warning_throttle import WarningThrottle
 
+T = TypeVar("T")
 # A record that nobody waits for shares the commit of the next intent, or is committed after this.
 _MAX_COMMIT_DELAY_S = 0.01
 _RETRY_INTERVAL_S = 0.1
@@ -23,7 +25,7 @@ _DETAIL_RECORDS = (
     records.MigrationFinished,
 )
 Subscriber = Callable[[records.Event], None]
-_log = logging.getLogger(__name__)
+_warnings = WarningThrottle(logging.getLogger(__name__))
 
 
 class Recorder:
@@ -31,6 +33,7 @@ class Recorder:
         self.state = JournalState()
         self.committed_sequence = 0
         self.revision = 0
+        self.outage_cause = ""  # Of the call that `retry_call` is repeating.
         self._journal = journal
         self._clock = clock
         self._queue: list[records.Entry] = []
@@ -47,15 +50,23 @@ class Recorder:
 
     async def load(self) -> None:
         """Apply the entries that the state lacks. Can be repeated until the first `submit`."""
-        while True:
-            try:
-                entries = await self._journal.read(self.state.sequence)
-                break
-            except ConnectionError:
-                await asyncio.sleep(_RETRY_INTERVAL_S)
+        entries = await self.retry_call(lambda: self._journal.read(self.state.sequence))
         for entry in entries:
             apply_entry(self.state, entry)
         self.committed_sequence = self.state.sequence
+
+    async def retry_call(self, function: Callable[[], Awaitable[T]]) -> T:
+        """Repeat a call without which the leader cannot go on, and report why it fails."""
+        while True:
+            try:
+                result = await function()
+            except ConnectionError as error:
+                self.outage_cause = str(error)
+                _warnings.log_warning(f"the orchestrator waits for a database: {error}")
+            else:
+                self.outage_cause = ""
+                return result
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     def submit(self, record: records.Record, actor: str = "") -> None:
         """Change the state. No effect may depend on the change before `commit` returns."""
@@ -116,13 +127,7 @@ class Recorder:
                     waiter.set_exception(ConnectionError("the leader stopped before the commit"))
 
     async def _append(self, entries: list[records.Entry]) -> None:
-        while True:
-            try:
-                await self._journal.append(entries)
-                break
-            except ConnectionError as error:
-                _log.debug("journal append failed: %s", error)
-                await asyncio.sleep(_RETRY_INTERVAL_S)
+        await self.retry_call(lambda: self._journal.append(entries))
         self.committed_sequence = entries[-1].sequence
         for entry in entries:
             self.publish(entry)

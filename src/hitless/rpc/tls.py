@@ -87,9 +87,14 @@ def create_https_context(config: TlsConfig) -> ssl.SSLContext:
 
 def create_anonymous_context(authority: str) -> ssl.SSLContext:
     """Return a client context without a certificate, which trusts the PEM file `authority`."""
-    context = ssl.create_default_context(cafile=authority)
-    context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
-    return context
+
+    def load() -> ssl.SSLContext:
+        with name_files_in_errors(authority):
+            context = ssl.create_default_context(cafile=authority)
+        context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
+        return context
+
+    return ReloadingContext(load, (authority,))
 
 
 def load_context(config: TlsConfig, *, server_side: bool) -> ssl.SSLContext:

@@ -15,7 +15,7 @@ from typing import Any, NoReturn, TypeVar
 
 from hitless.database.client import Database
 from hitless.node.client import NodeClient
-from hitless.orchestrator.calls import map_concurrently, retry_while_unavailable, run_concurrently
+from hitless.orchestrator.calls import map_concurrently, run_concurrently
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
@@ -120,7 +120,7 @@ class Term:
         """JournalError also ends a standby, which could otherwise win a lease and not lead."""
         while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
-        await retry_while_unavailable(
+        await self.orchestrator.environment.recorder.retry_call(
             lambda: self._leadership.store.record_restore(self.epoch, time.time())
         )
         # Loads again: only a read that starts after the election has the predecessor's last entry.
@@ -209,6 +209,8 @@ class Leadership:
             reason = term.lease.describe_expiry()
         else:
             reason = f"it has won epoch {term.epoch}, and has yet to load the journal and fence"
+            if cause := term.orchestrator.environment.recorder.outage_cause:
+                reason += f": {cause}"
         return f"{self.config.name} is not the leader: {reason}"
 
     async def run(self) -> NoReturn:

@@ -102,8 +102,15 @@ class WebhookSender:
                         return
                     cause = f"status {reply.status_code}"
             except (httpx.HTTPError, httpx.InvalidURL) as error:
-                cause = type(error).__name__
+                cause = type(error).__name__ + _describe_tls_cause(error)
             _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
             await asyncio.sleep(delay_s)
             delay_s = min(delay_s * 2, _MAX_RETRY_DELAY_S)
         _log.error("dropped an expired notification", name=self._name, id=notification.id)
+
+
+def _describe_tls_cause(error: BaseException | None) -> str:
+    """The text of other errors may contain the URL, which is a secret."""
+    while error is not None and not isinstance(error, ssl.SSLError):
+        error = error.__cause__ or error.__context__
+    return f": {getattr(error, 'verify_message', error.reason)}" if error else ""

@@ -21,6 +21,7 @@ from hitless.server.messages import (
 from hitless.server.routing import Call, Endpoint
 
 _VERSION_TIMEOUT_S = 0.5
+_COMMIT_TIMEOUT_S = 5.0
 
 
 async def get_leader(call: Call) -> LeaderReply:
@@ -35,7 +36,12 @@ async def get_status(call: Call) -> Status:
         async with asyncio.timeout(_VERSION_TIMEOUT_S):
             version = await call.term.driver.get_version()
     status = call.term.orchestrator.get_status(version)
-    await call.term.orchestrator.environment.recorder.commit()  # Report only what is durable.
+    recorder = call.term.orchestrator.environment.recorder
+    try:
+        await asyncio.wait_for(recorder.commit(), _COMMIT_TIMEOUT_S)  # Report only what is durable.
+    except TimeoutError:
+        cause = recorder.outage_cause or "the commit is in progress"
+        raise ConnectionError(f"the journal is not writable: {cause}") from None
     return await call.term.forecaster.add_to_status(status)
 
 

@@ -66,7 +66,6 @@ class BuiltinDriver:
 
     def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
         context = create_anonymous_context(tls.authority)
-        context.load_cert_chain(tls.certificate, tls.key)
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
         self._database = Database(config.database)
         self._nodes = nodes
