@@ -11,7 +11,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
-from hitless.orchestrator.driver import Blocker, CloudVersion, Guarantees, Node
+from hitless.orchestrator.driver import Blocker, CloudVersion, Guarantees, Member, Node
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.policy import Policy
 from tests.node.conftest import NodeHarness
@@ -60,7 +60,7 @@ class NodeRouter:
 
 
 class StaticDriver:
-    """A cloud with no guests and no registry. `broken` is a component that fails on release 2."""
+    """A cloud with no guests. `broken` is a component that fails on release 2."""
 
     guarantees = Guarantees(True, True, True)
 
@@ -77,6 +77,14 @@ class StaticDriver:
 
     async def list_nodes(self):
         return [Node(name, "host", "") for name in NODES]
+
+    async def list_members(self, *, unreachable_only=False):
+        return [
+            Member(node, component, "", release, reachable=True, acknowledged=True)
+            for node, selected in self._router.selected.items()
+            for component, release in selected.items()
+            if not unreachable_only
+        ]
 
     async def get_version(self):
         return self._version
@@ -195,3 +203,16 @@ async def test_failed_gate_restores_only_the_components_of_its_step():
         await wait_until(lambda: not leader.state.maintenances, 60)
         restore = [("restarted", "2"), ("restarted", "1")]
         assert cloud.router.changes == list_changes(ORDER[:2], "2") + restore
+
+
+async def test_upgrade_that_the_journal_has_lost_can_still_roll_back():
+    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+        async with cloud.run_leader() as leader:
+            await leader.apply("2", POLICY, actor=ACTOR)
+            await wait_for_state(leader, "ready_to_finalize")
+        cloud.journal.entries.clear()
+        async with cloud.run_leader() as leader:
+            await wait_until(lambda: leader.state.operation)
+            await leader.roll_back(POLICY, actor=ACTOR)
+            await wait_for_state(leader, "rolled_back")
+        assert cloud.router.changes == [("handed", "2"), ("handed", "1")]

@@ -18,7 +18,13 @@ from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import Status, describe_blockers
-from hitless.orchestrator.survey import Survey, find_remaining_nodes, list_hosts, survey_nodes
+from hitless.orchestrator.survey import (
+    Survey,
+    find_remaining_nodes,
+    list_hosts,
+    select_part,
+    survey_nodes,
+)
 
 _RETRY_INTERVAL_S = 5.0
 
@@ -104,11 +110,13 @@ class UpgradeRecovery:
             ]
             await self._remove_lost_cordons(excluded=rebooting)
             await self._bundles.save_transition(transition)
-            self._submit_operation(plan, survey, rebooting)
+            self._submit_operation(transition, plan, survey, rebooting)
             self._recorder.submit(records.Paused((finding,), needs_resume=True))
             await self._recorder.commit()
 
-    def _submit_operation(self, plan: Plan, survey: Survey, rebooting: list[str]) -> None:
+    def _submit_operation(
+        self, transition: Transition, plan: Plan, survey: Survey, rebooting: list[str]
+    ) -> None:
         submit = self._recorder.submit
         submit(records.OperationStarted(plan, self._environment.clock.get_time()))
         # No cordon shows which node without guests was in maintenance, but they go in plan order.
@@ -121,7 +129,9 @@ class UpgradeRecovery:
             if name not in self._state.maintenances:
                 submit(records.MaintenanceStarted(name, node.role, "reboot", b"", True, node.rack))
         for step in plan.steps:
-            if step.kind == "last_node" and all(node.role != step.subject for node in plan.nodes):
+            if step.kind == "last_node" and not select_part(
+                transition, survey, list(plan.nodes), step.subject
+            ):
                 submit(records.StepStarted(step.name))  # Rollback has ended.
 
     async def _remove_lost_cordons(self, excluded: Collection[str] = ()) -> None:
