@@ -42,3 +42,9 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
 - The model did not find the removal of "start as a standby": records carry only their epoch, so the rewritten record
   equalled the lost one. It gained the invariant that a primary which can be acknowledged has every commit.
 - Two existing client tests used two addresses and no standby, which clients now refuse. They have a real standby.
+- **The model found a real hole**, with two elections and two restarts, after 200 fault seeds had not. A stale candidate
+  receives the vote of a member that has just returned empty. That member then catches up with the true primary, whose own
+  disk is lost next; its vote completes "all three" with two empty logs. The starting design had this hole too. Now a
+  restarted member counts in an election only after it has adopted both others' epochs.
+- Seed 1013 of the first 200: 12.6 s without a write. The primary's disk was full but its WAL segment had room, so the
+  standbys' probes committed while no table could grow. Members now publish that their disk is full.

@@ -142,6 +142,14 @@ async def standby_is_cloned_once_its_wal_is_removed(cluster, load):
 
 
 @register_case
+async def primary_with_a_full_disk_is_replaced_although_its_wal_has_room(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    await primary.run_sql(*["SELECT pg_switch_wal(); CHECKPOINT;"] * 4)
+    with primary.fill_disk():
+        await wait_until(lambda: any("role=primary" in node.read_log() for node in standbys), 10)
+
+
+@register_case
 async def damaged_data_directory_is_replaced(cluster, load):
     _, standby, _ = await cluster.wait_until_healthy()
     await standby.cut_power()

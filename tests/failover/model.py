@@ -22,6 +22,7 @@ RULES = {
     "start_as_standby": "A restarted primary does not resume",
     "restarted_cannot_vote": "Without two voters, an election needs all three members",
     "hear_both": "A restarted member follows only after both others have answered",
+    "hear_before_voting": "It takes part in an election only after that, too",
     "catch_up": "It votes only once it has the primary's log",
     "durable_promise": "A promise is on disk",
     "stop_before_voting": "A vote ends the acknowledgements of older epochs",
@@ -66,12 +67,14 @@ class Model:
     def __init__(self, removed_rule=None):
         self.has = {rule: rule != removed_rule for rule in RULES}
 
-    def check(self, election_count, restart_count, write_count):
+    def check(self, election_count, restart_count, write_count, first_actions=()):
         """Return the number of states, or raise ViolationError with a shortest trace."""
         standby = Member(1, (1,), "standby", True, upstream=1)
         members = (standby, Member(1, (1,), "primary", True), standby)
         bounds = (election_count, restart_count, write_count)
         first = State(members, frozenset({(1, (1,))}), (1,), None, *bounds)
+        for action in first_actions:
+            first = next(state for step, state in self._list_steps(first) if step == action)
         parents, queue = {first: None}, collections.deque([first])
         while queue:
             state = queue.popleft()
@@ -89,24 +92,25 @@ class Model:
         return len(parents)
 
     @functools.cache  # noqa: B019
-    def _describe(self, index, epoch, log, role, is_voter):
+    def _describe(self, index, epoch, log, role, is_voter, unheard):
         position = primary_log = None
         if role == "primary":
             ends = {timeline: length for length, timeline in enumerate(log, 1) if timeline != epoch}
             primary_log = PrimaryLog(tuple(itertools.starmap(Position, ends.items())), 0)
         elif role != "standby":
             position = Position(log[-1], len(log)) if log else EMPTY
-        is_voter |= not self.has["restarted_cannot_vote"]
-        return Status(NAMES[index], NAMES, epoch, role, is_voter, position, primary_log)
+        is_voter |= not (self.has["restarted_cannot_vote"] or unheard)
+        return Status(
+            NAMES[index], NAMES, epoch, role, is_voter, not unheard, position, primary_log
+        )
 
     def _get_status(self, index, member):
-        return self._describe(index, *member[:4])
+        return self._describe(index, *member[:5])
 
     def _get_vote(self, index, member):
-        status = self._get_status(index, member)
-        if status.position is None or self.has["compare_timelines"]:
-            return status
-        return self._describe(index, member.epoch, (1,) * len(member.log), *member[2:4])
+        log = member.log if self.has["compare_timelines"] else (1,) * len(member.log)
+        unheard = member.unheard if self.has["hear_before_voting"] else ()
+        return self._describe(index, member.epoch, log, member.role, member.is_voter, unheard)
 
     def _list_steps(self, state):
         if not any(is_prefix(state.committed, member.log) for member in state.members):
@@ -160,7 +164,8 @@ class Model:
                 heard = self._stop(heard, epoch=other.epoch)
             elif member.role == "candidate" and other.epoch == member.epoch:
                 vote = self._get_vote(other_index, other)
-                if vote.position is not None and all(v.name != vote.name for v in member.votes):
+                can_count = vote.position is not None and (vote.is_voter or vote.is_informed)
+                if can_count and all(item.name != vote.name for item in member.votes):
                     heard = heard._replace(votes=member.votes | {vote})
             if heard != member:
                 yield ("hears", NAMES[other_index]), heard, {}
@@ -190,15 +195,16 @@ class Model:
             yield ("writes",), member._replace(log=log), changes
 
     def _replicate(self, state, index, member):
-        own = self._get_status(index, member)
+        own = self._get_status(
+            index, member if self.has["hear_both"] else member._replace(unheard=())
+        )
         for other_index, other in enumerate(state.members):
             if other.role != "primary":
                 continue
             if member.upstream == other.epoch:
                 yield from self._stream(state, member, other)
             status = self._get_status(other_index, other)
-            unheard = member.unheard if self.has["hear_both"] else ()
-            if member.role != "waiting" or not rules.find_primary(own, [status], unheard):
+            if member.role != "waiting" or not rules.find_primary(own, [status]):
                 continue
             if rules.is_prefix(own.position, own.epoch, status.log) or not self.has["check_prefix"]:
                 following = member._replace(

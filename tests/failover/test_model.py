@@ -19,7 +19,16 @@ def test_no_interleaving_loses_a_commit(bounds):
     assert Model().check(*bounds) > 10_000
 
 
-@pytest.mark.parametrize("rule", RULES)
+def test_vote_of_an_uninformed_member_would_lose_a_commit():
+    """From the start, the search for this counterexample takes minutes."""
+    actions = [("a", "stops its log"), ("a", "stands in", 3), ("b", "writes"), ("c", "receives")]
+    actions += [("c", "acknowledges"), ("b", "stops its log"), ("b", "stands in", 4)]
+    assert Model().check(2, 2, 1, actions) > 10_000
+    with pytest.raises(ViolationError):
+        Model(removed_rule="hear_before_voting").check(2, 2, 1, actions)
+
+
+@pytest.mark.parametrize("rule", sorted(RULES.keys() - {"hear_before_voting"}))
 def test_each_rule_is_needed(rule):
     with pytest.raises(ViolationError):
         Model(removed_rule=rule).check(*BOUNDS.get(rule, (2, 0, 1)))

@@ -43,7 +43,10 @@ def _print_statuses(statuses: dict[str, Status | str]) -> None:
         if isinstance(status, str)
         else (
             *(name, status.role, status.epoch, "yes" if status.is_voter else "no"),
-            *(str(status.position or ""), status.problem or status.wait_reason),
+            *(
+                str(status.position or ""),
+                "its disk is full" if status.is_disk_full else status.problem or status.wait_reason,
+            ),
         )
         for name, status in statuses.items()
     ]

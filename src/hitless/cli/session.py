@@ -21,12 +21,16 @@ from hitless.server.config import OperatorConfig
 AsyncCommand = Callable[..., Coroutine[Any, Any, None]]
 
 
+def _print_wait(cause: str) -> None:
+    print_lines([f"Still trying: {cause}"], err=True)
+
+
 def run_with_client(command: AsyncCommand, **arguments: Any) -> None:
     async def run() -> None:
         path = get_config_path()
         if (config := load_toml(path, OperatorConfig).client) is None:
             raise ConfigurationError(f"{path} has no [client] table")
-        async with OperatorClient(config) as client:
+        async with OperatorClient(config, report_wait=_print_wait) as client:
             try:
                 await command(client, **arguments)
             except ApiError as error:

@@ -111,7 +111,10 @@ class Agent:
         greatest_epoch = max(self._peers.greatest_epoch, (own.position or EMPTY).timeline)
         if greatest_epoch > own.epoch:
             return await self._promise(greatest_epoch)
-        if own.role == "primary":
+        self._update(
+            is_informed=self._peers.unheard_names <= excluded, is_disk_full=self._disk.is_full()
+        )
+        if (own := self.status).role == "primary":
             return self._detector.reset()
         if foreign := [peer.name for peer in peers if _is_foreign(own, peer)]:
             if own.role == "standby":
@@ -130,7 +133,7 @@ class Agent:
         electors = [status for status in (own, *peers) if status.needs_primary]
         if own.needs_primary and rules.is_quorum(electors, own, excluded):
             return await self._take_part_in_election(peers)
-        if primary := rules.find_primary(own, peers, self._peers.unheard_names - excluded):
+        if primary := rules.find_primary(own, peers):
             await self._join(primary)
         return None
 
@@ -141,6 +144,8 @@ class Agent:
         failure = self._detector.describe_failure()
         if owner and owner.epoch == own.epoch and owner.role not in ("candidate", "primary"):
             failure = f"{name} does not lead"
+        elif owner and owner.role == "primary" and owner.is_disk_full and not own.is_disk_full:
+            failure = f"the disk of {name} is full"
         if failure and not own.needs_primary:
             _log.warning("epoch %d has failed: %s", own.epoch, failure)
         return bool(failure)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from hitless.linux.files import sync_directory, write_file
 
+_MIN_FREE_BYTES = 4 << 20
 _EPOCH_FORMAT = "hitless database epoch, format 1: {:020d}\n"
 
 
@@ -44,6 +45,9 @@ class Disk:
         descriptor = os.open(self._get_sibling("probe"), os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
         with open(descriptor, "wb", buffering=0) as file:
             file.write(b"\n")
+
+    def is_full(self) -> bool:
+        return shutil.disk_usage(self._data.parent).free < _MIN_FREE_BYTES
 
     def has_data(self) -> bool:
         return self._data.exists() and any(self._data.iterdir())

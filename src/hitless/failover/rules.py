@@ -34,11 +34,14 @@ def is_quorum(statuses: Collection[Status], own: Status, excluded: Collection[st
     """Return whether each commit is on the disk of one of `statuses`.
 
     A member that has restarted may have an old disk. If all members take part, one of a commit's
-    two copies is present whichever disk is old. `excluded` are those that an operator gave up.
+    two copies is present whichever disk is old. It takes part only once it is informed: its vote
+    for a superseded epoch could be delayed until it has caught up and another disk is old.
+    `excluded` are the members that an operator gave up.
     """
     if sum(status.is_voter for status in statuses) >= get_majority(own.members):
         return True
-    return {status.name for status in statuses} >= set(own.members) - set(excluded)
+    names = {status.name for status in statuses if status.is_voter or status.is_informed}
+    return names >= set(own.members) - set(excluded)
 
 
 def has_won(own: Status, peers: Collection[Status], excluded: Collection[str] = ()) -> bool:
@@ -54,14 +57,12 @@ def has_won(own: Status, peers: Collection[Status], excluded: Collection[str] = 
     return is_quorum(votes, own, excluded)
 
 
-def find_primary(
-    own: Status, peers: Collection[Status], unheard_names: Collection[str]
-) -> Status | None:
+def find_primary(own: Status, peers: Collection[Status]) -> Status | None:
     """Return the primary whose WAL this member may receive and acknowledge.
 
     A restarted member may have forgotten a promise, which only one other member remembers.
     """
-    if unheard_names and not own.is_voter:
+    if not (own.is_voter or own.is_informed):
         return None
     return next((peer for peer in peers if peer.log and peer.epoch == own.epoch), None)
 
@@ -80,11 +81,11 @@ def select_candidate(
 ) -> str | None:
     """Return who should stand among the members that need a primary and have stopped their log."""
     ready = [item for item in (own, *peers) if item.needs_primary and item.position is not None]
-    preferred = [item for item in ready if not item.is_deposed]
+    preferred = [item for item in ready if not (item.is_deposed or item.is_disk_full)]
     if not is_quorum(ready, own, excluded) or (describe_data_loss(ready) and not excluded):
         return None
     electors = sorted(preferred if is_quorum(preferred, own) else ready, key=lambda item: item.name)
-    return max(electors, key=lambda item: (item.position, not item.is_deposed)).name
+    return max(electors, key=lambda item: (item.position, item in preferred)).name
 
 
 def describe_data_loss(statuses: Collection[Status]) -> str:
@@ -112,7 +113,7 @@ def describe_wait(own: Status, peers: Collection[Status]) -> str:
     for name in own.members:
         if (status := statuses.get(name)) is None:
             causes.append(f"{name} (unreachable)")
-        elif status.problem:
+        elif status.problem or status.is_disk_full:
             causes.append(f"{name} (failing)")
         elif status.role in ("starting", "cloning"):
             activity = "replaying WAL" if status.role == "starting" else "cloning the primary"

@@ -5,7 +5,7 @@ Every command is idempotent, so a request whose outcome is unknown is sent again
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Self, TypeVar
 from urllib.parse import quote
 
@@ -37,6 +37,7 @@ from hitless.server.messages import (
 )
 
 T = TypeVar("T")
+_FIRST_REPORT_S = 5.0  # Longer than a takeover or a failover, which need no explanation.
 _RETRY_INTERVAL_S = 0.2
 _RESPONSE_TIMEOUT_S = 3.0  # Of requests that a server answers from memory, and of an idle feed.
 
@@ -65,7 +66,9 @@ class OperatorClient:
         *,
         retry_timeout_s: float = 45,
         total_retry_timeout_s: float = 300,
+        report_wait: Callable[[str], None] = lambda _cause: None,
     ) -> None:
+        self._report_wait = report_wait
         self._urls = [url.rstrip("/") for url in config.urls]
         self._retry_timeout_s = retry_timeout_s
         self._total_retry_timeout_s = total_retry_timeout_s
@@ -243,10 +246,14 @@ class OperatorClient:
     async def _wait_for_leader(self, error_summary: str) -> str:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._retry_timeout_s
+        report_at = loop.time() + _FIRST_REPORT_S
         while True:
             try:
                 return await self._find_leader()
             except ConnectionError as error:
+                if loop.time() >= report_at:
+                    self._report_wait(str(error))
+                    report_at = deadline + self._retry_timeout_s
                 if loop.time() >= deadline:
                     raise ConnectionError(f"{error_summary}: {error}") from None
             await asyncio.sleep(_RETRY_INTERVAL_S)
