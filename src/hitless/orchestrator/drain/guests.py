@@ -57,10 +57,10 @@ def _compute_demand(
 
 def is_path_too_slow(guest: Guest, source: Host, destination: Host) -> bool:
     """Return whether a slower link on the way would stop `guest` from converging."""
-    rate, drain_rate = get_path_rate(find_path(source, destination)), get_drain_rate(source)
-    return rate < drain_rate and (
-        compute_demand(guest, drain_rate).converges > compute_demand(guest, rate).converges
-    )
+    if get_drain_rate(destination) >= (drain_rate := get_drain_rate(source)):
+        return False
+    rate = get_path_rate(find_path(source, destination))
+    return compute_demand(guest, drain_rate).converges > compute_demand(guest, rate).converges
 
 
 def estimate_drain_s(host: Host, scope: DrainScope) -> float:
