@@ -7,7 +7,7 @@ All figures are simulated.
 `scenarios/constrained-guest.toml` paused with `insufficient_capacity` although a placement exists:
 best fit gave the large guest the only host that the replica may use. On 1,000 seeded fleets of 3 to
 6 hosts, the released planner left 181 hosts undrained that CP-SAT can drain. On 3,000 other
-fleets, best fit with one level of evictions found 4,353 drains and missed 557. Only 24 of those
+fleets, best fit with one level of evictions found 4,353 drains and missed 552. Only 24 of those
 needed no more than another assignment; the others needed 1 to 14 moves first.
 
 ## Options
@@ -19,15 +19,15 @@ needed no more than another assignment; the others needed 1 to 14 moves first.
 | Best fit first, then an exhaustive search with a step limit | Chosen. On Morrow's seeds 101 to 110, each makespan is the same to the second with and without it |
 
 The search first looks for any final placement, which proves most shortages and gives the search
-over sequences of moves a target. Each refinement, by itself:
+over sequences of moves a target. Each row adds to the previous one:
 
 | Version | Result |
 |---|---|
 | Backtracking with a memo of failed states | 5 of 1,253 drains inconclusive, nearly all in proving that no final placement exists |
-| Count only free memory that some subset of the remaining guests fills; pin guests that can never move | 8 inconclusive in 3,000 fleets |
+| Count only free memory that some subset of the remaining guests fills; pin guests that can never move | At least 8 inconclusive in 3,000 fleets |
 | The hosts that each guest can ever reach, instead of pinning | 1 inconclusive in 3,000 fleets, and that one infeasible |
 | Moves of the source before its cordon always cost extra | 22 feasible partial drains missed in 3,000 fleets: guests must take the source's memory there |
-| No extra cost if the target puts a guest on the source | 1 missed, of about 10,000 searches; partial drains make 25% more moves |
+| No extra cost if the target puts a guest on the source | 1 missed, of about 8,700 searches; partial drains make 25% more moves |
 
 So the search is not exact within its step limit, and a pause says when the limit applied.
 

@@ -13,6 +13,7 @@ from hitless.linux.files import write_file
 from hitless.node import certificates
 from hitless.node.certificates import CertificateSummary, Credential
 from hitless.protocol.configuration import Name
+from hitless.protocol.escaping import encode_json
 
 _NODE_STEM = "node"
 _directory_option = click.option(
@@ -118,7 +119,7 @@ def list_certificates(as_json: bool, directory: Path) -> None:
     with report_errors(ValueError):
         summaries = _list_issued(directory)
     if as_json:
-        click.echo(msgspec.json.encode([summary._asdict() for summary in summaries]))
+        click.echo(encode_json([summary._asdict() for summary in summaries]))
         return
     for name, role, addresses, expires_at in summaries:
         click.echo(f"{name:24} {role:14} expires {expires_at:%Y-%m-%d}  {' '.join(addresses)}")

@@ -26,6 +26,7 @@ from hitless.lab.launcher.lifecycle import LaunchOptions
 from hitless.lab.report import Report, format_report, write_report
 from hitless.lab.scenario import Scenario, load_scenario
 from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.escaping import encode_json
 
 _DEFAULT_DIRECTORY = Path("/var/tmp/hitless-lab")
 _FILE = click.Path(dir_okay=False, path_type=Path)
@@ -181,7 +182,7 @@ def print_inventory(directory: Path, as_json: bool) -> None:
     _check_running(directory)
     inventory = get_inventory(load_description(directory))
     if as_json:
-        sys.stdout.buffer.write(msgspec.json.encode(inventory) + b"\n")
+        sys.stdout.buffer.write(encode_json(inventory) + b"\n")
         return
     click.echo(f"{'NODE':<12}{'PID':>8}  PROCESS")
     for process in inventory.processes:
