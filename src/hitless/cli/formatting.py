@@ -33,6 +33,7 @@ def wrap_text(text: str, indent: str = "", later_indent: str = "") -> list[str]:
         escape_controls(text),
         width,
         initial_indent=indent,
+        break_long_words=False,  # An operator copies paths and URLs.
         subsequent_indent=later_indent or indent,
         break_on_hyphens=False,
     )
