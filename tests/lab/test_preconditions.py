@@ -168,6 +168,7 @@ def test_reboot_pattern_that_matches_no_node_is_refused(cloud):
 
 
 def test_certificate_that_expires_before_the_window_ends_is_refused(cloud):
+    cloud.run_hitless("check", "--to", "2")  # Opens the connection, which outlives the expiry.
     cloud.write_certificate(HOST, EXPIRED_S)
     assert f"{HOST}/config/node.crt expired at" in cloud.find_blockers()
     cloud.write_certificate(HOST, 7200)
