@@ -24,6 +24,12 @@ A `statement_timeout` ends a slow file, which used to keep its lock after the cl
 `check` does not try the contract. It would take an exclusive lock, and the view may be needed until
 the hold ends.
 
+## Cost
+
+With a million rows, on one unreplicated server of a saturated 32-core machine: the verification took
+0.63 to 0.91 s in four runs, and the validation 0.25 s in one, beside a backfill of 8.2 s. Both add to
+the makespan. Neither takes a lock that tenants wait for.
+
 ## Limits of the approach
 
 Tables and constraints are found by the identifiers in the file. One that a file reaches only through

@@ -57,6 +57,11 @@ async def test_name_that_is_a_number_does_not_move_the_format(create_cloud, crea
     assert tuple(row) == (2, 2, 2)
 
 
+def test_new_cloud_refuses_an_invalid_name():
+    with pytest.raises(ValueError, match="name=\"a'b\" is not a release's name"):
+        get_initial_schema(2, "a'b")
+
+
 async def test_new_cloud_has_its_name_until_an_older_server_moves_the_cap(
     postgres_server, database_config, create_driver
 ):

@@ -5,8 +5,11 @@ Names decide when a release is activated. A name that was never recorded is its 
 Each function runs inside the caller's transaction.
 """
 
+import msgspec
+
 from hitless.compat import cap
 from hitless.database.client import Connection
+from hitless.protocol.configuration import Name
 
 CREATE_TABLE_SQL = """CREATE TABLE IF NOT EXISTS release_names (
     field text PRIMARY KEY, format_version integer NOT NULL, release text NOT NULL)"""
@@ -25,7 +28,11 @@ ON CONFLICT (field) DO UPDATE SET (field, format_version, release) = ROW(exclude
 
 
 def format_initial_names(release: str) -> list[str]:
-    """Return the statements that name a new cloud's release. `release` is a validated `Name`."""
+    """Return the statements that name a new cloud's release."""
+    try:
+        msgspec.convert(release, Name)  # It becomes an SQL literal.
+    except msgspec.ValidationError as error:
+        raise ValueError(f"name={release!r} is not a release's name: {error}") from None
     return [CREATE_TABLE_SQL, *(_RECORD_SQL.format(field, f"'{release}'") for field in _FIELDS)]
 
 

@@ -15,7 +15,6 @@ import msgspec
 from hitless.compat.release_names import format_initial_names
 from hitless.compat.schema import BATCH_SEPARATOR, VERIFICATION_PATH
 from hitless.protocol.bundle import MANIFEST_PATH, pack_archive, pack_bundle
-from hitless.protocol.configuration import Name
 from hitless.protocol.manifest import Reboot, SchemaStep
 
 CODE_ARCHIVE = "python.zip"
@@ -72,7 +71,7 @@ def get_initial_schema(number: int, name: str | None = None) -> str:
     statements = [
         (_PACKAGE_DIRECTORY / "compat/schema.sql").read_text(),
         f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})",
-        *(format_initial_names(msgspec.convert(name, Name)) if name is not None else ()),
+        *(format_initial_names(name) if name is not None else ()),
         (_RELEASES_DIRECTORY / "v1/schema/initial.sql").read_text(),
     ]
     for release in range(2, number + 1):
