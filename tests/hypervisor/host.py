@@ -75,8 +75,8 @@ class GuestConnection:
 
 class Host(NodeHarness):
     def __init__(self, directory, hypervisor_config):
-        self.name = f"host-{time.monotonic_ns()}"  # Tells its guests from those of other tests.
-        super().__init__(directory)
+        # The name tells its guests from those of other tests.
+        super().__init__(directory, f"host-{time.monotonic_ns()}")
         self._bundles = {}
         self.release = 1
         self.storage = None
