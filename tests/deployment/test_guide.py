@@ -160,6 +160,16 @@ def disturb_daemons(machines):
     assert host.run_script(list_services) == service_pids
 
 
+def kill_node_agent_and_hypervisor(machines, address):
+    host = machines["host-0"]
+    guest_pid = host.run_script("pgrep -x hitless-guest")
+    hypervisor_pid = host.run_script("pgrep -f 'releases[.]v[0-9]+[.]hypervisor'")
+    pids = f"{host.get_main_pid('hitless-node')} {hypervisor_pid}"
+    host.run_script(f"kill -STOP {pids}; kill -KILL {pids}")
+    machines["operator"].run_script(f"ping -c 1 -w 30 {address}")
+    assert host.run_script("pgrep -x hitless-guest") == guest_pid
+
+
 def lose_primary(machines):
     """Its agent's replacement causes no failover, and the loss of its link does."""
     primary = find_primary(machines)
@@ -211,6 +221,8 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines):
     assert received >= sent - 1 > 100  # SIGINT may precede the last reply.
     # After a cloud upgrade, no service on a host uses the previous installation.
     assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]1'").stdout == ""
+    kill_node_agent_and_hypervisor(machines, address)
+    operator.wait_until_succeeds(f"{CLIENT} node check host-0")
     operator.run_script(f"{CLIENT} host drain host-0; ping -c 1 {address}")
     machines["control-0"].run_script("grep monotonic_time /proc/$(pgrep -nx haproxy)/maps")
     lose_primary(machines)

@@ -15,7 +15,7 @@ from tests.hypervisor.host import run_ip
 from tests.migration.clients import Connection
 from tests.migration.cluster import CLIENT_ADDRESS, create_namespace
 
-DISTANT_ADDRESS = "10.5.0.2"
+DISTANT_ADDRESS = "10.250.0.2"
 FIN, SYN, RST = 0x01, 0x02, 0x04
 TIMESTAMP_OPTION = bytes((8, 10))
 
@@ -64,6 +64,8 @@ class DistantClients:
             self._far = tun.create_tun("eth0", 1450, 4096, devices)
             tun.configure_default_interface("eth0", DISTANT_ADDRESS)
         os.close(devices)
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        run_ip(f"route add {DISTANT_ADDRESS} dev distant")
         self._queues = {self._near: collections.deque(), self._far: collections.deque()}
         self._is_closed = False
         for source, destination in ((self._near, self._far), (self._far, self._near)):
@@ -107,8 +109,6 @@ class DistantClients:
 @contextlib.contextmanager
 def attach_distant_clients(cluster, round_trip_s):
     with contextlib.closing(DistantClients(round_trip_s)) as clients:
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        run_ip(f"route add {DISTANT_ADDRESS} dev distant")
         for host in cluster.hosts:
             host.run(f"ip route add {DISTANT_ADDRESS} via {CLIENT_ADDRESS}")
         yield clients

@@ -9,10 +9,11 @@ import pytest
 
 from hitless.lab.guest import protocol
 from hitless.lab.guest.protocol import Operation, StreamEnding, Workload
+from hitless.linux import packets
 from hitless.linux.tcp_repair import TcpState
 from tests.migration.clients import Connection, connect
 from tests.migration.cluster import run_cluster
-from tests.migration.distant import attach_distant_clients
+from tests.migration.distant import DISTANT_ADDRESS, attach_distant_clients
 from tests.migration.test_migration import list_guest_states
 from tests.support.waiting import wait_until
 
@@ -33,16 +34,16 @@ async def start_guest(cluster):
     return spec
 
 
-async def request_stream(clients, spec, size, client=None):
+async def request_stream(clients, address, size, client=None):
     """Return a connection that the guest closes after it has sent `size` bytes."""
-    connection = await clients.connect((spec.address, protocol.SERVICE_PORT), client)
+    connection = await clients.connect((address, protocol.SERVICE_PORT), client)
     connection.writer.write(protocol.encode_request(Operation.STREAM, 1, size, StreamEnding.CLOSE))
     return connection
 
 
-async def check_stream(connection, size):
+async def check_stream(connection, size, seed=SEED):
     content = await asyncio.wait_for(connection.reader.read(), 30)
-    assert content[protocol.REPLY_HEADER_SIZE :] == protocol.compute_stream(SEED, size)
+    assert content[protocol.REPLY_HEADER_SIZE :] == protocol.compute_stream(seed, size)
     connection.writer.close()
 
 
@@ -60,7 +61,7 @@ async def migrate_under_short_connections(cluster, clients, rate_per_s):
     spec, generator = await start_guest(cluster), random.Random(SEED)
 
     async def download(size):
-        await check_stream(await request_stream(clients, spec, size), size)
+        await check_stream(await request_stream(clients, spec.address, size), size)
 
     async def migrate_repeatedly():
         await asyncio.sleep(0.6)
@@ -86,7 +87,7 @@ async def test_distant_clients_open_short_connections(cluster, clients, round_tr
 @pytest.mark.parametrize("size", [0, 100_000])
 async def test_client_goes_offline_while_the_guest_closes(cluster, clients, size):
     spec, client = await start_guest(cluster), clients.create_socket()
-    connection = await request_stream(clients, spec, size, client)
+    connection = await request_stream(clients, spec.address, size, client)
     await asyncio.sleep(ROUND_TRIP_S / 4)
     clients.offline_ports.add(client.getsockname()[1])
     await wait_for_state(cluster, spec, TcpState.FIN_WAIT1)
@@ -103,7 +104,7 @@ async def test_half_open_connection_of_an_offline_client_moves(cluster, clients,
     port = client.getsockname()[1]
     if lost_packets == "SYN-ACK":
         clients.unreachable_ports.add(port)
-    request = asyncio.create_task(request_stream(clients, spec, 5000, client))
+    request = asyncio.create_task(request_stream(clients, spec.address, 5000, client))
     await asyncio.sleep(ROUND_TRIP_S * 3 / 4)  # The guest has answered the SYN.
     clients.offline_ports.add(port)
     await check_migrations(cluster, spec, 2)
@@ -117,7 +118,7 @@ async def test_half_open_connection_of_an_offline_client_moves(cluster, clients,
 
 async def test_client_that_closes_after_the_migration_is_not_reset(cluster, clients):
     spec = await start_guest(cluster)
-    connection = await request_stream(clients, spec, 1000)
+    connection = await request_stream(clients, spec.address, 1000)
     await wait_for_state(cluster, spec, TcpState.FIN_WAIT2)
     await check_migrations(cluster, spec, 1)
     await check_stream(connection, 1000)
@@ -190,3 +191,21 @@ async def test_more_orphans_than_the_descriptor_store_takes(cluster):
         await check_migrations(cluster, spec, 1)
         connections = [Connection(*await asyncio.open_connection(sock=item)) for item in sockets]
         await asyncio.gather(*(check_stream(connection, size) for connection in connections))
+
+
+async def test_syn_flood_does_not_prevent_a_migration(cluster, clients):
+    spec = await start_guest(cluster)
+    connection = await clients.connect((spec.address, protocol.SERVICE_PORT))
+    migration = asyncio.create_task(check_migrations(cluster, spec, 1))
+    with socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as sender:
+        for port in range(1000, 21_000):
+            clients.unreachable_ports.add(port)
+            addresses = (DISTANT_ADDRESS, port), (spec.address, protocol.SERVICE_PORT)
+            packet = packets.build_tcp_segment(*addresses, port, 0, packets.TCP_SYN, 1000)
+            sender.sendto(packet, (spec.address, 0))
+            if port > 1600:
+                await asyncio.sleep(0.001)
+            if migration.done():
+                break
+    await migration
+    assert (await connection.call(Operation.ECHO, 5)).first == 5

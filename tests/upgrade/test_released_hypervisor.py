@@ -37,11 +37,11 @@ async def mixed_cluster(cluster):  # noqa: F811
 
 async def test_offline_clients_in_each_state(mixed_cluster, clients):  # noqa: F811
     spec, size = await start_guest(mixed_cluster), 30_000
-    finished = await request_stream(clients, spec, size)
+    finished = await request_stream(clients, spec.address, size)
     await wait_for_state(mixed_cluster, spec, TcpState.FIN_WAIT2)
     sockets = [clients.create_socket() for _ in range(2)]
-    closing = await request_stream(clients, spec, size, sockets[0])
-    opening = asyncio.create_task(request_stream(clients, spec, size, sockets[1]))
+    closing = await request_stream(clients, spec.address, size, sockets[0])
+    opening = asyncio.create_task(request_stream(clients, spec.address, size, sockets[1]))
     await asyncio.sleep(ROUND_TRIP_S * 3 / 4)
     clients.offline_ports.update(client.getsockname()[1] for client in sockets)
     for state in (TcpState.FIN_WAIT1, TcpState.SYN_RECV):

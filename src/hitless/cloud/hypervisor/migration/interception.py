@@ -30,6 +30,7 @@ class IsolatedConnection:
     ) -> None:
         fields = (sequence, ack, flags, window, payload)
         self._guest.inbound.inject(packets.build_tcp_segment(self.peer, self.local, *fields))
+        self._guest.outbound.drain()  # The replies of many connections would overflow the queue.
 
     def reduce_backoff(self, sequence: int) -> None:
         """Halve the delay of the next retransmission, which begins at `sequence` (RFC 6069)."""
@@ -40,7 +41,6 @@ class IsolatedConnection:
         for flags, sequence in _PROBES:
             start = len(self.segments)
             self.send_segment(sequence, 0, flags, b"\0")
-            self._guest.outbound.drain()
             for segment in self.segments[start:]:
                 if segment.flags == packets.TCP_ACK and not segment.payload:
                     return segment

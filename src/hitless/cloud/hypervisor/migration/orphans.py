@@ -22,7 +22,7 @@ from hitless.linux.tcp_diag import SendQueue, TableEntry
 from hitless.linux.tcp_repair import Connection, TcpState
 from hitless.rpc.tasks import wait_for_event
 
-_RECEIVE_TIMEOUT_S = 5.0
+_PROGRESS_TIMEOUT_S = 10.0  # A restored socket's first retransmission takes 3 s.
 _BACKOFF_INTERVAL_S = 0.02
 _MAX_STORED_COUNT = 200  # The descriptor store takes 250 for a guest.
 _SEND_MSS = struct.Struct("=16xI")  # In tcp_info.
@@ -173,16 +173,19 @@ async def _receive_backlog(isolated: IsolatedConnection, backlog: _Backlog, sequ
     received = asyncio.Event()
     isolated.on_segment = received.set
     try:
-        async with asyncio.timeout(_RECEIVE_TIMEOUT_S):
-            while len(backlog.content) < backlog.size:
+        async with asyncio.timeout(_PROGRESS_TIMEOUT_S) as timeout:
+            while (size := len(backlog.content)) < backlog.size:
                 received.clear()
-                ack = backlog.sequence + len(backlog.content)
+                ack = backlog.sequence + size
                 isolated.send_segment(sequence, ack, packets.TCP_ACK, window=backlog.get_window())
+                await asyncio.sleep(0)  # The event loop also serves the other guests.
                 while not await wait_for_event(received, _BACKOFF_INTERVAL_S):
                     isolated.reduce_backoff(ack)
                 backlog.add_segments(isolated.segments)
+                if len(backlog.content) > size and not timeout.expired():
+                    timeout.reschedule(asyncio.get_running_loop().time() + _PROGRESS_TIMEOUT_S)
     except TimeoutError:
         raise ConnectionError(
-            f"a closed connection of port {isolated.local[1]} sent only {len(backlog.content)}"
-            f" of {backlog.size} bytes in {_RECEIVE_TIMEOUT_S:g} s"
+            f"a closed connection of port {isolated.local[1]} sent {len(backlog.content)}"
+            f" of {backlog.size} bytes, and no more in {_PROGRESS_TIMEOUT_S:g} s"
         ) from None
