@@ -104,6 +104,16 @@ def test_write_outage_has_a_limit(name, excess_s):
     assert has_violation(history, "no write succeeded") == (excess_s > 0)
 
 
+def test_outage_counts_writes_that_wait_and_then_succeed():
+    history = create_faulty_history()
+    add_attempts(history, Attempt(99.9, 100, 200))
+    add_attempts(history, create_refusal(99.95, 3))
+    add_attempts(history, Attempt(102, 106, 200))
+
+    assert build_report(history).api.longest_write_outage_s == 6
+    assert has_violation(history, "no write succeeded for 6.0 s")
+
+
 def test_outage_before_a_lost_majority_is_not_excused():
     history = create_faulty_history(*LOST_MAJORITY)
     add_outage(history, 90, 141)

@@ -161,3 +161,13 @@ def test_host_keeps_its_probes_between_its_announcement_and_its_maintenance():
     selector.apply_event(records.MaintenanceStarted("host-0", "host", "switch"))
     selector.apply_event(records.MaintenanceEnded("host-0", "completed"))
     assert selector.compute_settings(2) == {"guest-1": expected}
+
+
+def test_reverted_host_has_fast_probes_until_its_unannounced_update():
+    selector = ProbeSelector(0.01, seed=1)
+    selector.update_guests({"a": ["host-0"], "b": ["host-1"]})
+    selector.reverted_hosts.add("host-1")
+    assert selector.compute_settings(0).keys() == {"b"}
+
+    selector.apply_event(records.MaintenanceEnded("host-1", "completed"))
+    assert selector.compute_settings(1) == {}

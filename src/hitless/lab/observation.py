@@ -170,9 +170,11 @@ class Observation:
             node.name in nodes for node in self._description.get_nodes("control")
         ):
             self._selector.feed_faults[fault_id] = fault
-        if disk != "intact":
+        if disk != "intact" or action == "restart_with_release":
             network_nodes = {node.name for node in self._description.get_nodes("network")}
-            self._selector.reverted_nodes |= network_nodes.intersection(nodes)
+            self._selector.reverted_network_nodes |= network_nodes.intersection(nodes)
+        if action == "restart_with_release":
+            self._selector.reverted_hosts.update(nodes)
         if action in ("restart_with_release", "drain_host", "reboot"):  # Outside any plan.
             self._selector.manual_nodes[fault_id] = list(nodes)
             self._selection_changed.set()

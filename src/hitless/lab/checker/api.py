@@ -130,20 +130,21 @@ def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
 
 
 def _find_write_outages(timeline: Timeline) -> Iterator[Interval]:
-    """Yield each time from the sending of a write that failed until the next success."""
+    """Yield each time without a successful write, from when one was outstanding in it."""
     events = sorted(
-        (attempt.finished, True) if attempt.answered else (attempt.sent, False)
+        event
         for call in timeline.history.calls
         if call.kind in _WRITE_KINDS
         for attempt in call.attempts
+        for event in ((attempt.sent, 1, False), (attempt.finished, -1, attempt.answered))
     )
-    start = None
-    for time, succeeded in events:
-        if succeeded and start is not None:
+    start, outstanding_count = None, 0
+    for time, change, succeeded in events:
+        outstanding_count += change
+        start = time if start is None else start
+        if succeeded:
             yield Interval(start, time)
-            start = None
-        elif not succeeded and start is None:
-            start = time
+            start = time if outstanding_count else None
     if start is not None:
         yield Interval(start, events[-1][0])
 

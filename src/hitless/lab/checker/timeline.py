@@ -18,7 +18,8 @@ RESTART_TIMEOUT_S = 10  # From a fault's end until the node agent has replaced w
 STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss")
 ORDERLY_ACTIONS = ("reboot", "restart_with_release")  # On a host, guests must not notice these.
 PARTITIONS = ("partition_control_network", "partition_network")
-_PROCESS_ENDING_ACTIONS = (*STOPPING_ACTIONS, *ORDERLY_ACTIONS, "fill_disk")
+# The services of an added host exit if their release is too old to register.
+_PROCESS_ENDING_ACTIONS = (*STOPPING_ACTIONS, *ORDERLY_ACTIONS, "fill_disk", "add_host")
 
 
 class Interval(NamedTuple):

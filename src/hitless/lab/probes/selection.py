@@ -55,8 +55,9 @@ class ProbeSelector:
         self._recent_settings: dict[str, tuple[ProbeSetting, float]] = {}
         self._waiting_nodes: dict[str, set[str]] = defaultdict(set)  # By the name of their step.
         self._holding = False
-        # Network nodes with an old or empty disk, whose second upgrade no step announces.
-        self.reverted_nodes: set[str] = set()
+        # Nodes that a fault put on an earlier release, whose second upgrade no step announces.
+        self.reverted_network_nodes: set[str] = set()
+        self.reverted_hosts: set[str] = set()
 
     def update_guests(self, changes: Mapping[str, list[str]], machine: str = "") -> None:
         """`changes` has all the hosts of `machine` on which each of its guests has a process."""
@@ -103,7 +104,8 @@ class ProbeSelector:
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
                 if result == "completed":
-                    self.reverted_nodes.discard(node)
+                    self.reverted_network_nodes.discard(node)
+                    self.reverted_hosts.discard(node)
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
                 for guest_id in self._guests_by_host.get(node, ()):
                     self._recent_settings.pop(guest_id, None)
@@ -137,11 +139,11 @@ class ProbeSelector:
         if (
             self._is_role_near("network")
             or "network" in self._roles_in_maintenance.values()
-            or (self.reverted_nodes and not self._holding)
+            or self.reverted_network_nodes
         ):
             sample_setting = steady_setting._replace(has_local_peer=True)
             settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
-        manual_nodes = itertools.chain(*self.manual_nodes.values())
+        manual_nodes = itertools.chain(self.reverted_hosts, *self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
             if host in self._rebooting_nodes:
@@ -159,6 +161,8 @@ class ProbeSelector:
     def stop(self) -> None:
         """Select no upcoming node any more, even if the operation is unfinished."""
         self._holding = True
+        self.reverted_network_nodes.clear()
+        self.reverted_hosts.clear()
 
     def get_next_guests(self) -> list[str]:
         """Return the guests of the hosts that are in maintenance or next."""
