@@ -31,6 +31,10 @@ The order is switch, then drain and reboot, the reverse of an upgrade's. A hyper
 formats, so it cannot migrate anything. The reboot is pending in between. The release's verify command decides whether it is needed,
 since a node with an old state directory may have the new kernel.
 
+A first version inferred a missed reboot only when the node returned. Random sequences of commands showed that this loses it: a host
+that was removed in one rollback and returned after the next upgrade kept the wrong kernel, with nothing shown (4 of 600 seeds).
+Now the end of every operation gives each node that lacks the target's platform a pending reboot. 3,000 seeds pass.
+
 A node is updated only if its release is a known predecessor of the cloud's. "Anything but the current release" was the first idea.
 With a journal restored from a backup in mid-upgrade, it would have downgraded every upgraded node.
 

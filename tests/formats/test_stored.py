@@ -56,10 +56,12 @@ async def test_journal_of_version_2_is_replayed_and_stored_under_the_oldest_vers
         apply_entry(state, entry)
     assert {type(e.record) for e, row in zip(entries, rows, strict=True) if row[0] == 2} == {
         records.JobStarted,
+        records.JournalRestored,
+        records.PlatformObserved,
         records.RebootPending,
         records.StepsReordered,
     }
-    assert state.operation.is_reordered
+    assert state.is_restored
     assert state.pending_reboots == {"host-0": records.RebootPending("host-0", "2", is_undo=True)}
     assert [blocker.detail for blocker in state.job_failures["host-1"]] == ["no space"]
 

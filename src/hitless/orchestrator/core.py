@@ -127,6 +127,7 @@ class Orchestrator:
             version=version,
             findings=self._executor.health.blockers if self._executor else (),
             job_blockers=self.jobs.list_blockers(),
+            removed_nodes=self.jobs.removed_nodes,
         )
         return self._recovery.add_to_status(status)
 

@@ -54,10 +54,11 @@ def build_status(
     version: CloudVersion | None,
     findings: Iterable[Blocker],
     job_blockers: Iterable[BlockerStatus],
+    removed_nodes: Iterable[str],
 ) -> Status:
     """`findings` are those of the health monitor, which are shown while the upgrade holds."""
     deferred_hosts = tuple(sorted(state.deferred_hosts))
-    pending_reboots = tuple(sorted(state.pending_reboots))
+    pending_reboots = tuple(sorted(state.pending_reboots.keys() - removed_nodes))
     in_maintenance = tuple(_describe_maintenance(item) for item in state.maintenances.values())
     if (operation := state.operation) is None:
         next_command = "hitless plan --to RELEASE"

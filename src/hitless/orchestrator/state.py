@@ -119,7 +119,7 @@ class JournalState:
     # An upgrade's reboot supersedes these, and its rollback makes them pending again.
     earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
     job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
-    # Removed nodes that the latest rollback could not restore.
+    # Removed nodes that a rollback could not restore.
     unrestored_nodes: set[str] = dataclasses.field(default_factory=set)
     # The following last until the next operation starts.
     manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
@@ -167,8 +167,11 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             _start_maintenance(state, record, entry, operation_id=0)
             if record.kind == "switch":
                 state.manually_switched_nodes.add(record.node)
-            if record.reboot:
-                _add_pending_reboot(state, record.reboot)
+            if reboot := record.reboot:
+                is_automatic = reboot.is_automatic and record.kind != "reboot"  # One attempt.
+                _add_pending_reboot(
+                    state, msgspec.structs.replace(reboot, is_automatic=is_automatic)
+                )
         case (
             records.BaselineRecorded(node)
             | records.ActionStarted(node)
@@ -204,9 +207,11 @@ def _start_operation(
         raise JournalError(f"entry {entry.sequence} starts a {plan.direction} out of order")
     if previous is None:
         state.platforms = {node.name: "old" for node in plan.nodes if node.strategy == "reboot"}
+        for node, reboot in state.pending_reboots.items():
+            if reboot.release == plan.target_release:  # The undo of an earlier attempt.
+                state.platforms[node] = "changing"
         state.source_releases[plan.target_release] = plan.source_release
         state.earlier_reboots = dict(state.pending_reboots)
-        state.unrestored_nodes.clear()
     else:  # A node whose reboot was postponed has the platform of the new target already.
         state.pending_reboots = state.earlier_reboots | {
             node: reboot
@@ -226,6 +231,20 @@ def _add_pending_reboot(state: JournalState, reboot: records.RebootPending) -> N
     state.pending_reboots[reboot.node] = reboot
     if _is_of_latest_operation(state, reboot):
         state.platforms.setdefault(reboot.node, "new" if reboot.is_undo else "old")
+
+
+def _settle_reboots(state: JournalState, operation: Operation) -> None:
+    """Give each node that lacks the target's platform, such as a removed one, a pending reboot."""
+    release, is_undo = operation.newer_release, operation.is_rollback
+    for node, platform in state.platforms.items():
+        pending = state.pending_reboots.get(node)
+        if platform == ("old" if is_undo else "new"):
+            if pending and pending.release == release:
+                del state.pending_reboots[node]
+        elif pending is None or (pending.release, pending.is_undo) != (release, is_undo):
+            state.pending_reboots[node] = records.RebootPending(
+                node, release, is_undo, is_automatic=True
+            )
 
 
 def _is_of_latest_operation(state: JournalState, reboot: records.RebootPending | None) -> bool:
@@ -284,6 +303,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.end_pause(time)
             operation.result, operation.finished_at = result, time
             state.deferred_hosts.clear()
+            _settle_reboots(state, operation)
             if operation.is_rollback:
                 state.unrestored_nodes = set(state.removed_nodes)
         case records.MaintenanceStarted():
@@ -305,7 +325,8 @@ def _apply_to_maintenance(
             if maintenance.pending:
                 raise JournalError(f"entry {entry.sequence}: {maintenance.pending} is unfinished")
             maintenance.pending, maintenance.pending_since = record, entry.time
-            maintenance.has_actions = True
+            if not (maintenance.job and action == "verify"):  # Which a job may run beforehand.
+                maintenance.has_actions = True
             if action in ("install", "undo"):
                 _set_platform(state, maintenance, "changing")
         case records.ActionFinished(_, action, step_id, outcome):

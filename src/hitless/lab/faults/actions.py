@@ -283,11 +283,8 @@ class FaultInjector:
         )
         nodes = self._description.nodes[-1:]
         self._record_start(fault, nodes)
-        # A format below the floor is refused, which a scenario may be testing.
-        status = await self._operator.client.get_status()
-        get_version = self._description.scenario.upgrade.get_format_version
-        if status.version is None or get_version(release) >= get_version(status.version.floor):
-            await readiness.wait_for_members(self._description, nodes, _RECOVERY_TIMEOUT_S)
+        # A host below the floor is refused, and registers once the leader has updated it.
+        await readiness.wait_for_members(self._description, nodes, _RECOVERY_TIMEOUT_S)
         return self._finish_now(fault, nodes)
 
     async def _inject_set_rack_uplink(self, fault: Fault, event: LabEvent) -> Injection | None:

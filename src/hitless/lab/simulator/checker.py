@@ -132,8 +132,7 @@ class OrderChecker:
         self._release_counts[role, release] += 1
 
     def remove_node(self, name: str) -> None:
-        """It holds neither the cap nor a slot until it starts a release again."""
-        self._in_maintenance.pop(name, None)
+        """It does not hold the cap until it starts a release again."""
         if name in self._releases:
             release = self._removed_releases[name] = self._releases.pop(name)
             self._release_counts[self._roles[name], release] -= 1

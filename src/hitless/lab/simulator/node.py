@@ -109,6 +109,10 @@ class SimulatedNode:
         if release == self.unstartable_release != self.release:
             raise NodeRefusedError(f"release {release} does not start on {self.name}")
 
+    async def discard_successors(self) -> None:
+        async with self._lock:
+            self.successor_release = ""
+
     async def observe(self, step_id: str) -> StepOutcome:
         return self._outcomes.get(step_id, StepOutcome("unknown"))
 
@@ -135,6 +139,14 @@ class SimulatedNode:
 
         self._require_staged(release)
         return await self._run_step(step_id, switch_services)
+
+    async def restart_services(self, step_id: str) -> StepOutcome:
+        async def restart() -> StepOutcome:
+            await asyncio.sleep(timings.SWITCH_S)
+            self._run_release(self.release)
+            return SUCCEEDED
+
+        return await self._run_step(step_id, restart)
 
     async def run_action(self, step_id: str, release: str, action: RebootAction) -> StepOutcome:
         is_undo = action in ("undo", "verify_undo")
@@ -188,8 +200,10 @@ class SimulatedNode:
 
     async def _start_successors(self, release: str) -> None:
         if release not in (self.release, self.successor_release):
+            self.successor_release = release  # A status lists a process that is starting.
             await asyncio.sleep(timings.PREPARE_S)
-            self.successor_release = "" if release == self.unstartable_release else release
+            if release == self.unstartable_release:
+                self.successor_release = ""
 
     def _require_staged(self, release: str) -> None:
         if release not in self.staged:

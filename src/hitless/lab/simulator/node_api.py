@@ -46,10 +46,7 @@ class SimulatedNodeApi:
         await self._command(node, "prepare", lambda target: target.prepare(release))
 
     async def discard_successors(self, node: str) -> None:
-        async def discard(target: SimulatedNode) -> None:
-            target.successor_release = ""
-
-        await self._command(node, "discard_successors", discard)
+        await self._command(node, "discard_successors", SimulatedNode.discard_successors)
 
     async def switch(
         self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
@@ -73,7 +70,9 @@ class SimulatedNodeApi:
         )
 
     async def run_command(self, node: str, step_id: str, release: str, name: str) -> StepOutcome:
-        raise NodeRefusedError(f"release {release} declares no command {name!r} here")
+        if name != "rejoin":
+            raise NodeRefusedError(f"release {release} declares no command {name!r} here")
+        return await self._command(node, name, lambda target: target.restart_services(step_id))
 
     async def observe(self, node: str, step_id: str) -> StepOutcome:
         return await self._command(node, "observe", lambda target: target.observe(step_id))

@@ -67,26 +67,25 @@ def find_missed_reboot(
 ) -> RebootPending | None:
     """Return the latest reboot between the node's release and `floor`; it supersedes the others."""
     node, releases = status.name, set(status.selected.values())
-    is_unrestored = node in state.unrestored_nodes and state.platforms.get(node, "old") != "old"
-    if is_unrestored and state.operation:
-        return RebootPending(node, state.operation.newer_release, is_undo=True, is_automatic=True)
-    if not releases & find_older_releases(state, bundles, floor):
+    if not (
+        node in state.unrestored_nodes or releases & find_older_releases(state, bundles, floor)
+    ):
         return None
     for release in list_lineage(state, bundles, floor):
         releases.discard(release)
         if releases and release in bundles and bundles[release].manifest.requires_reboot(node):
             pending = state.pending_reboots.get(node)
-            if pending and pending.release == release:
-                return pending  # The operator has postponed it.
+            if pending and (pending.release, pending.is_undo) == (release, False):
+                return pending  # The operator may have postponed it.
             return RebootPending(node, release, is_automatic=True)
     return None
 
 
-def list_due_reboots(state: JournalState) -> list[RebootPending]:
+def list_due_reboots(state: JournalState, removed_nodes: Iterable[str]) -> list[RebootPending]:
     """A drain waits for the operation's own drains, and does not override a pause."""
     if (operation := state.get_unfinished_operation()) and operation.state != "ready_to_finalize":
         return []
-    skipped = state.deferred_hosts | state.job_failures.keys() | state.maintenances.keys()
+    skipped = state.deferred_hosts.union(removed_nodes, state.job_failures, state.maintenances)
     reboots = state.pending_reboots.values()
     return [reboot for reboot in reboots if reboot.is_automatic and reboot.node not in skipped]
 

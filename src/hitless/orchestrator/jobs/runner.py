@@ -66,6 +66,8 @@ class JobRunner:
         if job.runs_guests or job.kind == "reboot":
             await self._actions.call(lambda: self._driver.cordon(self._node, CORDON_OWNER))
         if not self._maintenance.has_actions:
+            if job.kind == "reboot" and await self._has_platform():
+                return
             await self._prepare()
         await self._stage(self._target)
         if job.kind == "reboot":
@@ -73,12 +75,21 @@ class JobRunner:
         await (self._apply("rejoin") if job.kind == "rejoin" else self._switch())
         if is_gated:
             await self._pass_gate()
-        if job.kind != "reboot" and job.reboot and not job.reboot.is_undo:
-            # A node that has only lost its state directory passes, which ends the pending reboot.
-            await self._stage(self._platform)
-            await self._actions.apply("verify", job.release)
+        if job.kind != "reboot":
+            await self._has_platform()
         if blockers := await self._run_hooks("after_host"):
             raise BlockedError(*blockers)
+
+    async def _has_platform(self) -> bool:
+        """Verify whether a reboot that was only inferred is needless, which ends it.
+
+        The node may have lost no more than its state directory, or have been deployed again.
+        """
+        reboot = self._job.reboot
+        if reboot is None or reboot.is_undo or not reboot.is_automatic:
+            return False
+        await self._stage(self._platform)
+        return (await self._actions.apply("verify", self._job.release)).state == "succeeded"
 
     async def _prepare(self) -> None:
         if blockers := await self._run_hooks("before_host"):

@@ -29,6 +29,7 @@ class JobScheduler:
         self._recorder = environment.recorder
         self._state = environment.recorder.state
         self._restart_pass = restart_pass
+        self.removed_nodes: set[str] = set()  # As of the latest scan.
         self._lock = asyncio.Lock()  # Two drain planners would compete for the same bandwidth.
         self._waiting: dict[str, tuple[Blocker, ...]] = {}  # Nodes whose job cannot start.
 
@@ -115,7 +116,6 @@ class JobScheduler:
             if not is_registered:
                 raise RefusedError(f"{name} is not registered; run `hitless node update {name}`")
             release = self._choose_boot_release(await self.get_node_status(name))
-            reboot = replace(reboot, is_automatic=False)  # It gets one automatic attempt.
             await self._run_job(node, "reboot", release, reboot, actor)
 
     async def drain_host(self, name: str, cordon_owner: str, *, actor: str) -> None:
@@ -146,8 +146,10 @@ class JobScheduler:
 
     async def _start_due_jobs(self) -> None:
         waiting: dict[str, tuple[Blocker, ...]] = {}
+        self.removed_nodes = {node.name for node in await self._driver.list_removed_nodes()}
         attempts = [(name, self.update_node) for name in await self._find_outdated_nodes()]
-        attempts += [(r.node, self.reboot_node) for r in decisions.list_due_reboots(self._state)]
+        for reboot in decisions.list_due_reboots(self._state, self.removed_nodes):
+            attempts.append((reboot.node, self.reboot_node))
         for name, run_job in attempts:
             try:
                 await run_job(name)
@@ -163,15 +165,14 @@ class JobScheduler:
         floor = (await self._driver.get_version()).floor
         if not (state.unrestored_nodes or decisions.find_older_releases(state, bundles, floor)):
             return []
-        removed = {node.name for node in await self._driver.list_removed_nodes()}
-        names = await self._list_doubtful_nodes(floor) | removed
+        names = await self._list_doubtful_nodes(floor) | self.removed_nodes
         names -= state.deferred_hosts | state.maintenances.keys() | state.job_failures.keys()
         statuses, _ = await map_concurrently(self.get_node_status, sorted(names))
         return sorted(
             name
             for name, status in statuses.items()
             if decisions.needs_update(
-                state, bundles, floor, status, is_registered=name not in removed
+                state, bundles, floor, status, is_registered=name not in self.removed_nodes
             )
         )
 
@@ -226,6 +227,7 @@ class JobScheduler:
         )
         self._recorder.submit(job, actor)
         self._waiting.pop(node.name, None)
+        self.removed_nodes.discard(node.name)
         await self._finish_job(node.name)
 
     async def _finish_job(self, node: str) -> None:
