@@ -48,3 +48,8 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
   restarted member counts in an election only after it has adopted both others' epochs.
 - Seed 1013 of the first 200: 12.6 s without a write. The primary's disk was full but its WAL segment had room, so the
   standbys' probes committed while no table could grow. Members now publish that their disk is full.
+- The lab's full-disk scenario stuck for good. The primary crashed with a record split over a segment boundary, and the
+  standby that followed the winner asked the new timeline for the *next* segment, never fetched the fork's own, and
+  panicked at each start. The agent now erases such a tail before it votes. For the whole kind, a standby whose log does
+  not advance for 5 s beside a committing primary is cloned, whatever the cause.
+- `wait_event = 'SyncRep'` also names a lock that WAL senders take, so the clean-up of abandoned commits sometimes ended one.

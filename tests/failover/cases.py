@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from hitless.database.client import BARRIER_CALL
 from hitless.database.config import NoPrimaryError
 from hitless.lab.description import LabError
 from tests.failover.cluster import POSTGRES_PORT, Cluster
@@ -16,6 +17,8 @@ from tests.failover.load import Load
 from tests.support.waiting import wait_until
 
 CASES = {}
+# The commit waits for a standby, which therefore keeps up.
+SWITCH_SEGMENT_SQL = f"SELECT pg_switch_wal(), {BARRIER_CALL}; CHECKPOINT;"
 
 
 def register_case(function):
@@ -137,16 +140,40 @@ async def standby_is_cloned_once_its_wal_is_removed(cluster, load):
     primary, standby, _ = await cluster.wait_until_healthy()
     clone_count = standby.read_log().count("role=cloning")
     async with standby.drop_packets("input", f"tcp sport {POSTGRES_PORT}"):
-        await primary.run_sql(*["SELECT pg_switch_wal(); CHECKPOINT;"] * 10)
+        await primary.run_sql(*[SWITCH_SEGMENT_SQL] * 10)
     await wait_until(lambda: standby.read_log().count("role=cloning") > clone_count, 30)
 
 
 @register_case
 async def primary_with_a_full_disk_is_replaced_although_its_wal_has_room(cluster, load):
     primary, *standbys = await cluster.wait_until_healthy()
-    await primary.run_sql(*["SELECT pg_switch_wal(); CHECKPOINT;"] * 4)
+    await primary.run_sql(*[SWITCH_SEGMENT_SQL] * 4)
     with primary.fill_disk():
         await wait_until(lambda: any("role=primary" in node.read_log() for node in standbys), 10)
+
+
+@register_case
+async def record_that_ends_in_a_missing_segment_needs_no_clone(cluster, load):
+    """Each log ends as it does when the primary fails to create the next segment."""
+    assert await load.finish() == []
+    primary, *_ = await cluster.wait_until_healthy()
+    clone_counts = [node.read_log().count("role=cloning") for node in cluster.nodes]
+    await primary.run_sql(
+        SWITCH_SEGMENT_SQL,
+        "SELECT pg_logical_emit_message(true, '', repeat('#', 4000))",
+        "FROM generate_series(1, 4500);",
+    )
+    await asyncio.sleep(2)
+    for node in cluster.nodes:
+        await node.cut_power()
+    for node in cluster.nodes:
+        segments = sorted((node.disk / "data/pg_wal").glob("0" * 7 + "?" * 17))
+        [_, last] = [path for path in segments if b"#" * 999 in path.read_bytes()]
+        last.unlink()
+        await node.boot()
+    await cluster.wait_until_healthy()
+    assert [node.read_log().count("role=cloning") for node in cluster.nodes] == clone_counts
+    assert not any("PANIC" in node.read_log() for node in cluster.nodes)
 
 
 @register_case

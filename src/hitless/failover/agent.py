@@ -28,7 +28,6 @@ _INTERVAL_S = 0.1
 _RETRY_INTERVAL_S = 0.5
 _CLONE_RETRY_INTERVAL_S = 2.0
 _DEPOSED_PERIOD_S = 30.0
-_START_TIMEOUT_S = 10.0  # A clone then begins, in case the data directory is damaged.
 # An excluded member may have led epochs that the others have forgotten.
 _FORCED_EPOCH_MARGIN = 100
 _log = logging.getLogger(__name__)
@@ -53,7 +52,7 @@ class Agent:
         self._activity: asyncio.Task[None] | None = None
         self._probe: asyncio.Task[None] | None = None
         self._replacement: asyncio.Task[None] | None = None
-        self._deposed_until = self._starting_since = 0.0
+        self._deposed_until = 0.0
         self.step_down_request = asyncio.Event()
         self.excluded_names: frozenset[str] = frozenset()
         self.changed = Signal()
@@ -185,12 +184,19 @@ class Agent:
             self._probe = self._tasks.create_task(
                 self._detector.probe_primary(primary.name, own.epoch)
             )
+        # A clone also replaces a data directory that is damaged in any way.
+        is_stalled = self._detector.is_replay_stalled()
         if own.role == "standby":
-            return
-        if own.position is not None and rules.is_prefix(own.position, own.epoch, primary.log):
+            if is_stalled:
+                await self._begin_holding()
+        elif (
+            own.position
+            and not is_stalled
+            and rules.is_prefix(own.position, own.epoch, primary.log)
+        ):
             await _cancel_task(self._replacement)
             await self._begin(self._follow(primary.name), role="standby")
-        elif own.position is not None or time.monotonic() > self._starting_since + _START_TIMEOUT_S:
+        elif own.position or is_stalled:
             self._begin_replacement(
                 functools.partial(self._postgres.clone, primary.name, own.epoch)
             )
@@ -211,7 +217,6 @@ class Agent:
         self._wakeup.set()
 
     async def _begin_holding(self) -> None:
-        self._starting_since = time.monotonic()
         self._detector.is_caught_up = False
         await self._begin(self._hold(), role="starting")
 
@@ -220,6 +225,7 @@ class Agent:
         while True:
             try:
                 position = await self._postgres.freeze()
+                self._detector.record_replay(position.lsn)
                 self._record_voter()
                 system_id = 0 if position == EMPTY else self._postgres.wal.control.system_id
                 self._update(position=position, system_id=system_id, role="waiting", problem="")
@@ -249,12 +255,14 @@ class Agent:
             self._update(position=None, role="starting")
             await _cancel_task(self._activity)
             self._wakeup.set()
+        self._detector.record_replay(None)
 
     async def _follow(self, member: str) -> None:
         self._postgres.follow(member, self.status.epoch)
         self._update(problem="")
         while True:
             replayed_lsn = await self._postgres.get_replayed_lsn()
+            self._detector.record_replay(replayed_lsn)
             primary = self._peers.reachable.get(member)
             if primary and primary.log and replayed_lsn < primary.log.oldest_lsn:
                 return

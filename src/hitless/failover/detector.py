@@ -23,6 +23,7 @@ from hitless.rpc.tls import create_anonymous_context
 FAILURE_TIMEOUT_S = 2.0
 SLOW_COMMIT_S = 0.1
 SLOW_PERIOD_S = 4.0  # A primary is slow if each commit of this period was.
+_STALL_TIMEOUT_S = 5.0
 _INTERVAL_S = 0.1
 _MAX_TICK_S = 0.3
 _MAX_TIMEOUT_FACTOR = 3
@@ -36,7 +37,8 @@ class Detector:
     def __init__(self, config: AgentConfig, disk: Disk) -> None:
         self._config = config
         self._disk = disk
-        self._silent_s = self._slow_s = self._own_commit_s = 0.0
+        self._silent_s = self._slow_s = self._stalled_s = self._own_commit_s = 0.0
+        self._replayed_lsn: int | None = None
         self._timeout_s = FAILURE_TIMEOUT_S
         self._slow_commit_s = SLOW_COMMIT_S
         self.first_lsn: int | None = None  # The primary's, at the first probe of `probe_primary`.
@@ -61,6 +63,15 @@ class Detector:
     def reset(self) -> None:
         self._silent_s = self._slow_s = 0.0
 
+    def record_replay(self, lsn: int | None) -> None:
+        """None starts the wait for progress again."""
+        if lsn is None or lsn != self._replayed_lsn:
+            self._replayed_lsn, self._stalled_s = lsn, 0.0
+
+    def is_replay_stalled(self) -> bool:
+        """Return whether the primary commits and this member's own log does not advance."""
+        return self._stalled_s > _STALL_TIMEOUT_S
+
     async def count_time(self) -> NoReturn:
         while True:
             started_at = time.monotonic()
@@ -72,6 +83,8 @@ class Detector:
             self._own_commit_s = elapsed_s - _INTERVAL_S
             self._silent_s += min(elapsed_s, _MAX_TICK_S)
             self._slow_s += min(elapsed_s, _MAX_TICK_S)
+            if self.first_lsn and self._silent_s < FAILURE_TIMEOUT_S / 2:
+                self._stalled_s += min(elapsed_s, _MAX_TICK_S)
 
     async def probe_primary(self, member: str, epoch: int) -> NoReturn:
         slot = get_slot_name(self._config, self._config.name, epoch)

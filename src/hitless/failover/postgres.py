@@ -35,7 +35,8 @@ _CREATE_SLOTS_SQL = """SELECT pg_create_physical_replication_slot(name, true)
 FROM unnest($1::name[]) name WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"""
 # Such a backend does not notice that its client has left, so they would use up max_connections.
 _TERMINATE_WAITERS_SQL = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE wait_event = 'SyncRep' AND query_start < clock_timestamp() - interval '5 s'"""
+WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')
+AND query_start < clock_timestamp() - interval '5 s'"""
 
 
 class Postgres:
@@ -75,9 +76,13 @@ class Postgres:
             await self._stop_receiver()
             await self.wal.read_control_data()
             timeline = self.wal.get_newest_timeline()
-            if await self.wal.is_timeline_reached(timeline):
-                return await self._replay_log(timeline)
-            self._is_standby = False  # Only a restart makes it forget that timeline.
+            if not await self.wal.is_timeline_reached(timeline):
+                await self.stop()  # Only a restart makes it forget that timeline.
+            elif self.wal.has_split_record(position := await self._replay_log(timeline)):
+                await self.stop()
+                self.wal.erase_split_record(position)
+            else:
+                return position
 
     def follow(self, member: str, epoch: int) -> None:
         self._settings.upstream = (member, epoch)

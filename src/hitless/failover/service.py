@@ -14,6 +14,7 @@ from hitless.failover.agent import Agent
 from hitless.failover.client import EXCLUDE_MEMBERS, GET_STATUS, STEP_DOWN
 from hitless.failover.config import AgentConfig
 from hitless.protocol.configuration import load_toml
+from hitless.protocol.escaping import EscapingFormatter
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
 
@@ -58,7 +59,9 @@ async def _serve_until_signal(config: AgentConfig) -> None:
 
 
 def run_agent(config_path: str) -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    handler = logging.StreamHandler()
+    handler.setFormatter(EscapingFormatter("%(asctime)s %(levelname)s %(message)s"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
     config = load_toml(config_path, AgentConfig)
     with open(Path(config.runtime_directory, "agent.lock"), "w") as lock:
         try:

@@ -5,6 +5,8 @@ ID up to its primary's. So an epoch that is no ancestor has an empty file.
 """
 
 import itertools
+import os
+import struct
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,6 +14,7 @@ from hitless.failover.programs import ProgramError, run_program
 from hitless.failover.status import Position, format_lsn
 from hitless.linux.files import sync_directory, write_file
 
+_PAGE_ADDRESS = struct.Struct("8xQ")  # xlp_pageaddr in XLogPageHeaderData.
 _SEGMENT_PATTERN = "[0-9A-F]" * 24
 
 
@@ -19,6 +22,7 @@ class ControlData(NamedTuple):
     system_id: int
     timeline: int  # Recovery has reached this one at least.
     segment_bytes: int
+    page_bytes: int
 
 
 def parse_lsn(text: str) -> int:
@@ -39,7 +43,7 @@ class WalDirectory:
         self._data_directory = data_directory
         self._bin_directory = bin_directory
         self._path = data_directory / "pg_wal"
-        self.control = ControlData(0, 0, 0)
+        self.control = ControlData(0, 0, 0, 0)
 
     async def read_control_data(self) -> None:
         output = await run_program(self._bin_directory / "pg_controldata", self._data_directory)
@@ -49,6 +53,7 @@ class WalDirectory:
             int(fields["Database system identifier"]),
             max(int(fields[name]) for name in timelines),
             int(fields["Bytes per WAL segment"]),
+            int(fields["WAL block size"]),
         )
 
     def get_newest_timeline(self) -> int:
@@ -101,6 +106,26 @@ class WalDirectory:
                 path.unlink()
             self._get_history_path(timeline).unlink()
         sync_directory(self._path)
+
+    def has_split_record(self, end: Position) -> bool:
+        """Return whether an incomplete record at the log's `end` may reach the next segment.
+
+        A standby would ask a later timeline for that segment, skip the one in which it forks, and
+        crash.
+        """
+        size, page_size = self.control.segment_bytes, self.control.page_bytes
+        if not _is_written(path := self._get_segment_path(end)):
+            return False
+        with open(path, "rb") as file:
+            header = os.pread(file.fileno(), _PAGE_ADDRESS.size, size - page_size)
+            is_last_page_current = _PAGE_ADDRESS.unpack(header)[0] // size == end.lsn // size
+            return is_last_page_current and any(os.pread(file.fileno(), size, end.lsn % size))
+
+    def erase_split_record(self, end: Position) -> None:
+        """Call while PostgreSQL is stopped. No commit depends on an incomplete record."""
+        offset = end.lsn % self.control.segment_bytes
+        with open(self._get_segment_path(end), "r+b") as file:
+            os.pwrite(file.fileno(), bytes(self.control.segment_bytes - offset), offset)
 
     def reserve_timelines(self, epoch: int) -> None:
         """Make `epoch` the ID of the next promotion. A clone lacks its ancestors' files too."""
