@@ -77,6 +77,7 @@ async def test_requirements_and_reboot_programs_are_verified_without_the_bundle(
     bundle = node.build_bundle("2", reboot={"nodes": ["*"], "undo": ["{marker}"], **commands})
     expected = f"reboot.undo of release 2 needs the program {node.directory}/marker"
     assert await find_problems(node, bundle) == expected
+    assert await find_problems(node, bundle, node.build_bundle("3")) == ""
 
 
 async def test_full_disk_is_found_ahead_and_named_by_staging(stopped_node):

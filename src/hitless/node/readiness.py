@@ -31,7 +31,7 @@ def check_readiness(
         name = config.name if tls == config.tls else None
         problems += find_certificate_problems(tls, request.valid_for_s, name)
     for bundle in request.bundles:
-        problems += _find_release_problems(releases, bundle)
+        problems += _find_release_problems(releases, bundle, reboots=bundle is request.bundles[-1])
     digests = {release.digest for release in releases.staged.values()}
     problems += _find_disk_problems(config, [b for b in request.bundles if b.digest not in digests])
     try:
@@ -40,7 +40,9 @@ def check_readiness(
         return ReadinessReport((*problems, f"cannot read release_key: {error}"))
 
 
-def _find_release_problems(releases: ReleaseStore, bundle: BundleSummary) -> Iterator[str]:
+def _find_release_problems(
+    releases: ReleaseStore, bundle: BundleSummary, *, reboots: bool
+) -> Iterator[str]:
     try:
         manifest = decode_toml(bundle.manifest, Manifest, MANIFEST_PATH)
         releases.check_manifest(manifest)
@@ -49,7 +51,8 @@ def _find_release_problems(releases: ReleaseStore, bundle: BundleSummary) -> Ite
     except BundleError as error:
         yield str(error)
     else:
-        for key, program in releases.list_reboot_programs(manifest).items():
+        programs = releases.list_reboot_programs(manifest) if reboots else {}
+        for key, program in programs.items():
             if not shutil.which(program):
                 yield f"reboot.{key} of release {bundle.release} needs the program {program}"
 

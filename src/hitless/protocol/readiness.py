@@ -23,7 +23,7 @@ class BundleSummary(msgspec.Struct, frozen=True):
 
 class ReadinessRequest(msgspec.Struct, frozen=True):
     valid_for_s: float  # How long the node's certificates must stay valid.
-    bundles: tuple[BundleSummary, ...]
+    bundles: tuple[BundleSummary, ...]  # Oldest first. Only the last one's `[reboot]` runs.
 
 
 class ReadinessReport(msgspec.Struct, frozen=True):
