@@ -38,6 +38,7 @@ SHARED_DAMAGE = [
 ]
 HOST_DAMAGE = [
     "ip route flush table 101",
+    "ip route add blackhole 192.0.2.0/24 table 101",
     "ip link set vm0a800002 down; ip link set vm0a800002 up",
     "echo 0 >/proc/sys/net/ipv4/conf/vm0a800002/forwarding",
     "nft flush set inet hitless PREFIXsenders",
@@ -118,7 +119,7 @@ def test_another_table_with_the_same_names_is_no_damage(overlay):
 def test_settings_are_repaired_without_a_conductor(overlay):
     host = overlay.hosts[0]
     host.switch_agent(host.prepare_agent(1, Conductor()))
-    host.configure("rule delete priority 100", "rule delete priority 101")
+    host.configure("rule delete priority 100", "rule delete priority 101", "route flush table 101")
     block_until(lambda: overlay.client.is_answered("100.64.0.2"), MAX_REPAIR_S)
 
 

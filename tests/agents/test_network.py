@@ -339,6 +339,44 @@ def test_network_node_with_older_routes_withdraws_while_a_peer_forwards(overlay,
     wait_for_uplinks(first)
 
 
+def cut_link(gateway, interface):
+    chain = f"chain cut {{ type filter hook ingress device {interface} priority 0; policy drop; }}"
+    gateway.execute("nft", f"table netdev test {{ {chain}; }}")
+
+
+def has_health_addresses(gateway):
+    return gateway.execute("ip", "address").count("dynamic") == 2
+
+
+@pytest.mark.parametrize("interface", ["public", "tunnel"])
+def test_network_node_that_loses_one_link_withdraws_on_the_other(overlay, interface):
+    first, second = overlay.gateways
+    block_until(lambda: len(list(first.files.directory.glob("*-link-answered"))) == 2)
+    cut_link(first, interface)
+    block_until(lambda: "dynamic" not in first.execute("ip", "address"), timeout_s=3)
+    assert interface in first.query_problems()[0]
+    first.switch_agent(first.prepare_agent(2))
+    for _ in range(10):
+        assert "dynamic" not in first.execute("ip", "address")
+        time.sleep(0.1)
+
+    second.conductor.update_state(draining=True)
+    first.conductor.update_state()
+    time.sleep(gateway_agent.TRAFFIC_SETTLE_S + 1.5)
+    assert ReportRoutes(6) not in second.conductor.reports or has_health_addresses(first)
+    first.execute("nft", "delete table netdev test")
+    block_until(lambda: has_health_addresses(first) and ReportRoutes(6) in second.conductor.reports)
+
+
+def test_network_nodes_keep_forwarding_between_guests_without_the_upstream_router(overlay):
+    time.sleep(peers.ANNOUNCEMENT_LIFETIME_S)
+    with assert_no_loss(*list_paths(overlay)[3:]):
+        overlay.client.configure("link set public down")
+        for _ in range(25):
+            assert all(map(has_health_addresses, overlay.gateways))
+            time.sleep(0.1)
+
+
 def test_network_nodes_without_a_conductor_take_new_routes_from_hosts(overlay, monkeypatch):
     host, moved, guest = overlay.hosts[1], overlay.guests[0], Guest(5)
     overlay.guests.append(guest)

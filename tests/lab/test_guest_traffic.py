@@ -80,6 +80,18 @@ class Cloud:
         return False
 
     @contextlib.contextmanager
+    def cut_links(self, network, *nodes):
+        def send_command(command):
+            request = ControlRequest(command, nodes, cut=LinkCut("test", network))
+            asyncio.run(send_control_request(self.description.directory, request))
+
+        send_command("cut_link")
+        try:
+            yield
+        finally:
+            send_command("restore_link")
+
+    @contextlib.contextmanager
     def stop_network_agents(self, *nodes):
         processes = list_processes(self.description)
         pids = [p.pid for p in processes if p.node in nodes and p.component == "network_agent"]
@@ -197,22 +209,23 @@ def test_change_of_2000_rules_takes_effect_within_5_s(cloud):
 
 
 def test_guest_is_reachable_although_no_network_node_hears_a_conductor(cloud):
-    def send_command(command):
-        request = ControlRequest(command, ("network-0", "network-1"), cut=LinkCut("isolation"))
-        asyncio.run(send_control_request(cloud.description.directory, request))
-
-    send_command("cut_link")
-    try:
+    with cloud.cut_links("management", "network-0", "network-1"):
         server = cloud.create_server(build_rules(3))
         assert all(cloud.is_answered(server) for _ in range(8))
-    finally:
-        send_command("restore_link")
     block_until(
         lambda: all(
             m["reachable"] for m in json.loads(cloud.run_hitless("member", "list", "--json").stdout)
         )
     )
     assert cloud.is_answered(server)
+
+
+@pytest.mark.parametrize("network", ["public", "tenant"])
+def test_traffic_leaves_a_network_node_that_loses_one_link(cloud, network):
+    with cloud.cut_links(network, "network-0"):
+        time.sleep(5)  # The recovery bound.
+        assert all(cloud.is_answered(guest) for guest in cloud.description.guests for _ in range(8))
+    cloud.run_hitless("node", "check", "network-0")
 
 
 @pytest.mark.parametrize("name", ["host-0", "network-0"])

@@ -163,7 +163,6 @@ class NetworkAgent(AgentBase, abc.ABC):
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self.serving = True
-        self._repair_settings()
         self._monitor = ChangeMonitor(self.settings, self.netlink, self._kernel_changed)
         self.converge(rules_changed=False)
         self.tasks.spawn(repeat_forever(self.report_state))
@@ -249,11 +248,11 @@ class NetworkAgent(AgentBase, abc.ABC):
             self._schedule_audit(self.audit_delay_s)
 
     def _apply_view(self, scope: _Scope) -> None:
-        if self.serving and scope != "changes":
+        generation = self._generation
+        if self.serving and (scope != "changes" or not generation.active):
             self._repair_settings()
         if self.revision < 0:
             raise UnusableViewError("no conductor has sent the desired state")
-        generation = self._generation
         if self._ruleset_outdated:
             if not self.nftables.netlink.is_enabled(TABLE_ID) and not self.serving:
                 self.nftables.commit([f"create table {TABLE}"])

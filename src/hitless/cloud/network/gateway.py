@@ -4,9 +4,11 @@ import asyncio
 import errno
 import ipaddress
 import logging
+import random
 import socket
 import time
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 
 from hitless.cloud.messages import ReportRoutes, Route, WatchRoutes
 from hitless.cloud.network.agent import (
@@ -17,7 +19,7 @@ from hitless.cloud.network.agent import (
     synchronize_routes,
 )
 from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
-from hitless.cloud.network.health import MAX_DETECTION_S
+from hitless.cloud.network.health import MAX_DETECTION_S, LinkProber
 from hitless.cloud.network.icmp import find_translation_drift
 from hitless.cloud.network.layout import FlowLayout, build_gateway_base
 from hitless.cloud.network.peers import ANNOUNCEMENT_INTERVAL_S, RevisionExchange, decode_guest_list
@@ -40,6 +42,7 @@ HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
 TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
 ISOLATION_TIMEOUT_S = 2.5  # Without a conductor for this long, the node takes routes from hosts.
+_PROBED_HOST_COUNT = 3  # In each round, beside the peers.
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
 _log = logging.getLogger(__name__)
 
@@ -71,6 +74,8 @@ class GatewayNetworkAgent(NetworkAgent):
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
         self._unconfirmed_addresses: set[str] = set()  # Of the routes that are from hosts.
+        self._host_addresses: set[str] = set()  # Tunnel addresses.
+        self._link_problem = ""  # Why this node cannot forward, whatever its routes.
         self._draining = False
         self._superseded = False  # A peer has routes that this node does not receive.
         self._announced_draining: bool | None = None
@@ -79,13 +84,20 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self._peers = RevisionExchange(self.config.node.tunnel_address)
+        is_suspect = not _is_local_address(self.config.node.health_address)
+        self._tunnel_link, self._public_link = (
+            LinkProber(Path(self.context.runtime_directory, name), is_suspect=is_suspect)
+            for name in ("tunnel-link-answered", "public-link-answered")
+        )
+        self._link_problem = self._probe_links()
         await super().start(stored)
         self.tasks.spawn(repeat_forever(self._renew_health))
-        self.tasks.spawn(repeat_forever(self._compare_revisions))
+        self.tasks.spawn(repeat_forever(self._check_health))
 
     async def stop(self) -> None:
         await super().stop()
-        self._peers.close()
+        for item in self._peers, self._tunnel_link, self._public_link:
+            item.close()
 
     def list_policy_rules(self) -> list[PolicyRule]:
         network = self.config.network
@@ -160,12 +172,15 @@ class GatewayNetworkAgent(NetworkAgent):
             self._move_traffic()
 
     def find_route_problems(self) -> list[str]:
-        return compare_routes(self.guest_table.read(), self._routes) + self._find_health_problems()
+        problems = compare_routes(self.guest_table.read(), self._routes)
+        return [*filter(None, [self._link_problem]), *problems, *self._find_health_problems()]
 
     async def report_state(self) -> None:
         if (remaining_s := self._traffic_settled_at - time.monotonic()) > 0:
             # The report of a drain permits a reboot, and that of a return permits the next drain.
             await asyncio.sleep(remaining_s)
+        elif self._draining and len(self.gateways) > 1 and not self._peers.may_have_healthy_peer():
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)  # No other node has taken its traffic.
         elif (revision := self.applied_revision) > self._reported_revision:
             await self.link.call(ReportRoutes(revision))
             self._reported_revision = revision
@@ -179,6 +194,7 @@ class GatewayNetworkAgent(NetworkAgent):
             self._floating_addresses[route.address] = route.floating_address
             self._routes[destination] = (self.build_overlay_hop(route.tunnel_address),)
             self._deleted_destinations.discard(destination)
+            self._host_addresses.add(route.tunnel_address)
         else:
             self._routes.pop(destination, None)
             self._deleted_destinations.add(destination)
@@ -232,23 +248,48 @@ class GatewayNetworkAgent(NetworkAgent):
         if not self.failure:
             self._announce_health()
 
-    async def _compare_revisions(self) -> None:
+    async def _check_health(self) -> None:
         await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+        link_problem = self._probe_links()
+        # When the upstream router fails, all nodes must know of each other before any withdraws.
+        is_doubtful = self._public_link.missed_count > 1
         guest_lists = self._peers.exchange(
             [gateway.tunnel_address for gateway in self.gateways],
             self.applied_revision,
-            is_healthy=self._is_healthy() and not self.failure,
+            is_healthy=self._is_healthy() and not self.failure and not is_doubtful,
         )
         if self.revision >= 0 and self.link.get_silence_s() > ISOLATION_TIMEOUT_S:
             self._add_unknown_guests(guest_lists)
         superseded = self._peers.is_superseded(self.applied_revision)
-        if superseded != self._superseded and not self.failure:
-            _log.warning("route revision %d: superseded=%s", self.applied_revision, superseded)
-            self._superseded = superseded
+        if (superseded, link_problem) != (
+            self._superseded,
+            self._link_problem,
+        ) and not self.failure:
+            _log.warning(
+                "route revision %d: superseded=%s %s",
+                self.applied_revision,
+                superseded,
+                link_problem,
+            )
+            self._superseded, self._link_problem = superseded, link_problem
             self._move_traffic()
 
+    def _probe_links(self) -> str:
+        """Hosts see only the tunnel link, and the upstream router only the public one."""
+        network, hosts = self.config.network, list(self._host_addresses)
+        targets = random.sample(hosts, min(len(hosts), _PROBED_HOST_COUNT))
+        peers = {item.tunnel_address for item in self.gateways} - {self.config.node.tunnel_address}
+        self._tunnel_link.probe(targets and [*targets, *peers])
+        self._public_link.probe([network.public_gateway])
+        if self._tunnel_link.is_down():
+            return f"no host or network node answers pings on {network.tunnel_interface}"
+        if self._public_link.is_down() and self._peers.may_have_healthy_peer():
+            return f"{network.public_gateway} answers no pings on {network.public_interface}"
+        return ""
+
     def _is_healthy(self) -> bool:
-        return not (self._draining or self._superseded or self.link.fenced.is_set())
+        is_excluded = self._draining or self._superseded or self.link.fenced.is_set()
+        return not (is_excluded or self._link_problem)
 
     def _move_traffic(self) -> None:
         was_announced = _is_local_address(self.config.node.health_address)

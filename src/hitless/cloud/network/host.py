@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
@@ -137,10 +137,10 @@ class HostNetworkAgent(NetworkAgent):
         # Always read: the kernel removes a route with its interface.
         routes = self._build_guest_routes()
         synchronize_routes(self.guest_table, self.guest_table.read(), routes)
-        if reread:
-            self._uplinks = self._read_uplinks()
-        if not self._uplinks:
-            self._set_uplinks({gateway.tunnel_address for gateway in self.gateways})
+        if reread or not self._uplinks:
+            self._set_uplinks(
+                self._uplinks or {gateway.tunnel_address for gateway in self.gateways}
+            )
         ports = self._ports.values()
         self._connected_guest_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
         for port in ports:
@@ -153,9 +153,9 @@ class HostNetworkAgent(NetworkAgent):
 
     def find_route_problems(self) -> list[str]:
         problems = compare_routes(self.guest_table.read(), self._build_guest_routes())
-        if not self._uplinks or self._read_uplinks() != self._uplinks:
-            problems.append(f"no default route through the network nodes {sorted(self._uplinks)}")
-        return problems
+        if not self._uplinks:
+            return [*problems, "no network node is known"]
+        return problems + compare_routes(self._uplink_table.read(), self._build_uplink_routes())
 
     async def report_state(self) -> None:
         if not (revisions := self._unreported_rules_revisions):
@@ -187,17 +187,23 @@ class HostNetworkAgent(NetworkAgent):
         next_hops = self._uplink_table.read().get(DEFAULT_DESTINATION, ())
         return {next_hop.tunnel_destination for next_hop in next_hops}
 
-    def _set_uplinks(self, tunnel_addresses: Collection[str]) -> None:
-        if tunnel_addresses and tunnel_addresses != self._uplinks:
-            next_hops = tuple(sorted(map(self.build_overlay_hop, tunnel_addresses)))
-            self._uplink_table.replace({DEFAULT_DESTINATION: next_hops})
-            if self._uplinks:
-                _log.info("guest traffic now leaves through %s", sorted(tunnel_addresses))
-            self._uplinks = set(tunnel_addresses)
+    def _build_uplink_routes(self) -> Routes:
+        return {DEFAULT_DESTINATION: tuple(sorted(map(self.build_overlay_hop, self._uplinks)))}
+
+    def _set_uplinks(self, tunnel_addresses: set[str]) -> None:
+        if not tunnel_addresses:
+            return
+        if self._uplinks and tunnel_addresses != self._uplinks:
+            _log.info("guest traffic now leaves through %s", sorted(tunnel_addresses))
+        self._uplinks = tunnel_addresses
+        table = self._uplink_table
+        synchronize_routes(table, table.read(), self._build_uplink_routes())
 
     async def _probe_gateways(self) -> None:
         await asyncio.sleep(self._prober.get_interval_s())
-        self._set_uplinks(self._prober.probe(self.gateways, self._uplinks))
+        uplinks = self._prober.probe(self.gateways, self._uplinks)
+        if uplinks != self._uplinks or self.failure:  # After a failure, no audit reaches them.
+            self._set_uplinks(uplinks)
         ports = [port for port in self._ports.values() if not port.incoming]
         is_waiting = any(port.guest_id not in self._connected_guest_ids for port in ports)
         if is_waiting or time.monotonic() >= self._guest_list_due_at:

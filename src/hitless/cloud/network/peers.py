@@ -41,6 +41,7 @@ class RevisionExchange:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.bind((tunnel_address, PEER_PORT))
         self._announcements: dict[str, _Announcement] = {}
+        self._created_at = time.monotonic()
         self._first_unapplied: _Announcement | None = None
 
     def close(self) -> None:
@@ -77,12 +78,18 @@ class RevisionExchange:
         now, unapplied = time.monotonic(), self._first_unapplied
         if not unapplied or now - unapplied.received_at < MAX_ROUTE_LAG_S:
             return False
-        return any(
-            item.is_healthy
-            and item.revision > revision
-            and now - item.received_at < ANNOUNCEMENT_LIFETIME_S
-            for item in self._announcements.values()
-        )
+        return any(item.revision > revision for item in self._list_healthy_peers())
+
+    def may_have_healthy_peer(self) -> bool:
+        is_starting = time.monotonic() - self._created_at < ANNOUNCEMENT_LIFETIME_S
+        return is_starting or bool(self._list_healthy_peers())
+
+    def _list_healthy_peers(self) -> list[_Announcement]:
+        oldest_time = time.monotonic() - ANNOUNCEMENT_LIFETIME_S
+        announcements = self._announcements.values()
+        return [
+            item for item in announcements if item.is_healthy and item.received_at > oldest_time
+        ]
 
 
 def send_guest_list(source: str, destinations: Collection[str], addresses: Collection[str]) -> None:

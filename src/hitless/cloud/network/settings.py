@@ -123,7 +123,7 @@ class ChangeMonitor:
 
     def __init__(self, settings: NodeSettings, own_netlink: Netlink, changed: asyncio.Event):
         self._settings = settings
-        self._own_port_id = own_netlink.socket.getsockname()[0]
+        self._own_socket = own_netlink.socket
         self._changed = changed
         self._netlink = Netlink()
         self._netlink.socket.bind((0, sum(1 << group - 1 for group in _NOTIFICATION_GROUPS)))
@@ -141,10 +141,11 @@ class ChangeMonitor:
             self._changed.set()
 
     def _is_relevant(self, message: Message) -> bool:
+        is_foreign = message.port_id != self._own_socket.getsockname()[0]
         if message.kind in (RTM_NEWROUTE, RTM_DELROUTE):
             is_own_table = ROUTE_HEADER.unpack_from(message.payload)[4] in _TABLE_IDS
-            return is_own_table and message.port_id != self._own_port_id
+            return is_own_table and is_foreign
         if message.kind in (RTM_NEWNEIGH, RTM_DELNEIGH):
             index: int = links.NEIGHBOUR_HEADER.unpack_from(message.payload)[1]
             return index == self._settings.overlay_index
-        return message.kind != RTM_NEWADDR or message.port_id != self._own_port_id
+        return message.kind != RTM_NEWADDR or is_foreign
