@@ -20,9 +20,9 @@ import uuid
 import uvloop
 
 from benchmarks.database_setup import create_control_plane
-from hitless.cloud.store import desired_state, ledger, operations
-from hitless.compat.schema import BATCH_SEPARATOR
 from hitless.rpc.peer import split_address
+from hitless_cloud.compat.schema import BATCH_SEPARATOR
+from hitless_cloud.services.store import desired_state, ledger, operations
 from tests.support.control_plane import ADMIN_TOKEN, cordon_node, uncordon_node
 
 HOST_COUNT = 400
@@ -112,7 +112,7 @@ def build_mixed_requests(servers, count):
 
 
 async def measure_backfill(database, release):
-    directory = importlib.resources.files(f"hitless.releases.v{release}") / "schema"
+    directory = importlib.resources.files(f"hitless_cloud.releases.v{release}") / "schema"
     last_key_sql, batch_sql = (directory / "migrate_servers.sql").read_text().split(BATCH_SEPARATOR)
     async with database.transaction() as connection:
         await connection.execute((directory / "expand_servers.sql").read_text())

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.report import Report
+from hitless_lab.report import Report
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
 DEFAULT_SCENARIOS = ("drain-serial.toml", "example.toml", "drain-mixed.toml", "drain.toml")

@@ -15,15 +15,15 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.lab.report import Report
-from hitless.lab.scenario import load_scenario
-from hitless.lab.simulator.run import simulate_scenario
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.links import find_path, get_path_rate
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import Move
 from hitless.placement.rules import find_refusal, get_free_mib
 from hitless.rpc.tasks import Signal
+from hitless_lab.report import Report
+from hitless_lab.scenario import load_scenario
+from hitless_lab.simulator.run import simulate_scenario
 
 DEFAULT_SCENARIO = Path(__file__).parents[1] / "scenarios/morrow-drain.toml"
 GIVE_UP_AFTER_S = 600

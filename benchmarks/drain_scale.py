@@ -13,13 +13,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.report import summarize_values
-from hitless.lab.scenario import Scenario, load_scenario
-from hitless.lab.simulator.loop import run_virtual
-from hitless.lab.simulator.run import Simulation
 from hitless.orchestrator.drain.planner import Planner
 from hitless.orchestrator.forecast import compute_forecast
+from hitless_lab.layout import expand_scenario
+from hitless_lab.report import summarize_values
+from hitless_lab.scenario import Scenario, load_scenario
+from hitless_lab.simulator.loop import run_virtual
+from hitless_lab.simulator.run import Simulation
 
 SCENARIO = Path(__file__).parents[1] / "scenarios/morrow-drain.toml"
 

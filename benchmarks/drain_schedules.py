@@ -5,8 +5,8 @@ import concurrent.futures
 import sys
 import time
 
-from hitless.lab.report import Violation
-from hitless.lab.simulator.schedules import (
+from hitless_lab.report import Violation
+from hitless_lab.simulator.schedules import (
     Schedule,
     draw_schedule,
     list_exhaustive_schedules,

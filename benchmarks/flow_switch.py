@@ -9,8 +9,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from hitless.cloud.hypervisor.messages import get_interface_name
-from hitless.cloud.messages import Port, Route, SecurityRule
+from hitless_cloud.services.hypervisor.messages import get_interface_name
+from hitless_cloud.services.messages import Port, Route, SecurityRule
 from tests.agents.overlay import Overlay
 from tests.agents.support import start_agent
 from tests.support.waiting import block_until

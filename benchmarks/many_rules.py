@@ -9,8 +9,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from hitless.cloud.messages import Port, SecurityRule
-from hitless.cloud.network import udp_flows
+from hitless_cloud.services.messages import Port, SecurityRule
+from hitless_cloud.services.network import udp_flows
 from tests.agents.overlay import CLIENT_ADDRESS, Overlay
 from tests.agents.test_many_rules import draw_rules
 from tests.agents.test_udp_flows import fill_flows

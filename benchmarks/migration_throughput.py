@@ -12,12 +12,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from hitless.cloud.hypervisor.messages import WatchGuests
-from hitless.cloud.hypervisor.migration.stream import CONGESTION_CONTROL
-from hitless.lab.guest.build import build_guest
-from hitless.lab.guest.protocol import Operation, Workload
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.tls import create_context
+from hitless_cloud.services.hypervisor.messages import WatchGuests
+from hitless_cloud.services.hypervisor.migration.stream import CONGESTION_CONTROL
+from hitless_lab.guest.build import build_guest
+from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
 

@@ -23,13 +23,13 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.handoff_pause import summarize
-from hitless.cloud.config import HypervisorConfig
-from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.hypervisor.qemu.monitor import Monitor
-from hitless.lab.guest import image
-from hitless.lab.guest.build import build_guest
-from hitless.lab.guest.protocol import RAW_ECHO_PORT
 from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.services.config import HypervisorConfig
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.hypervisor.qemu.monitor import Monitor
+from hitless_lab.guest import image
+from hitless_lab.guest.build import build_guest
+from hitless_lab.guest.protocol import RAW_ECHO_PORT
 from tests.hypervisor.host import run_ip
 from tests.hypervisor.load import Pinger
 from tests.hypervisor.test_qemu import is_listening, wait_until_replaced

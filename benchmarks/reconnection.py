@@ -19,16 +19,16 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.database_setup import create_control_plane
-from hitless.cloud.conductor.service import Conductor
-from hitless.cloud.messages import WatchHost, WatchPorts
-from hitless.cloud.service import LISTENER_KEY
-from hitless.compat.link import ConductorLink
-from hitless.compat.membership import NodeDescription, Registration
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.protocol.supervised import configure_process
-from hitless.releases.build import get_initial_schema
-from hitless.releases.v1.messages import CODEC
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import NodeDescription, Registration
+from hitless_cloud.releases.build import get_initial_schema
+from hitless_cloud.releases.v1.messages import CODEC
+from hitless_cloud.services.conductor.service import Conductor
+from hitless_cloud.services.messages import WatchHost, WatchPorts
+from hitless_cloud.services.service import LISTENER_KEY
 
 HOST_COUNT = 400
 MEMBER_PROCESS_COUNT = 4

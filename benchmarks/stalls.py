@@ -9,7 +9,7 @@ from the start of the load, as in the report. A migrated guest counts for its la
 import argparse
 import collections
 
-from hitless.lab.checker.history import UNANSWERED, load_history
+from hitless_lab.checker.history import UNANSWERED, load_history
 
 
 def find_slow_hosts(history, limit_s):

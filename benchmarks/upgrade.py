@@ -21,16 +21,16 @@ from pathlib import Path
 import msgspec
 
 from hitless.database.client import Database
-from hitless.lab.clients import create_api_client, create_operator_client, get_client_environment
-from hitless.lab.launcher import readiness
-from hitless.lab.launcher.control import ControlRequest, send_request
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab, remove_directory
-from hitless.lab.launcher.units import HIGHEST_PRIORITY_NICE
-from hitless.lab.observation import Observation
-from hitless.lab.report import format_report, summarize_values
-from hitless.lab.scenario import load_scenario
 from hitless.orchestrator import records
 from hitless.server.messages import ApplyRequest, RollbackRequest
+from hitless_lab.clients import create_api_client, create_operator_client, get_client_environment
+from hitless_lab.launcher import readiness
+from hitless_lab.launcher.control import ControlRequest, send_request
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab, remove_directory
+from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE
+from hitless_lab.observation import Observation
+from hitless_lab.report import format_report, summarize_values
+from hitless_lab.scenario import load_scenario
 
 ANSIBLE_DIRECTORY = Path(__file__).parent / "ansible"
 OPERATION_TIMEOUT_S = 600

@@ -33,9 +33,9 @@ if [[ ! -x .tools/bin/uv ]]; then
 fi
 # Debian's interpreter, because unprivileged services must be able to run it.
 [[ -x .venv/bin/python ]] || .tools/bin/uv venv --quiet --python /usr/bin/python3 .venv
-if ! cmp -s requirements.lock .venv/requirements.lock; then
+if ! cat requirements.lock pyproject.toml | cmp -s - .venv/installed; then
     export VIRTUAL_ENV=$PWD/.venv
     .tools/bin/uv pip install --quiet --compile-bytecode -r requirements.lock
     .tools/bin/uv pip install --quiet --no-deps -e .
-    cp requirements.lock .venv/
+    cat requirements.lock pyproject.toml >.venv/installed
 fi

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from hitless.cloud import checks
+from hitless_cloud.services import checks
 from tests.agents.overlay import Overlay
 
 

@@ -13,11 +13,18 @@ import threading
 import msgspec
 import pytest
 
-from hitless.cloud.checks import FLOWS_QUERY
-from hitless.cloud.hypervisor.messages import get_interface_name
-from hitless.cloud.messages import Gateway, Port, PortState, Route, RouteState, SecurityRule
-from hitless.cloud.network.service import create_network_agent
 from hitless.linux import libc
+from hitless_cloud.services.checks import FLOWS_QUERY
+from hitless_cloud.services.hypervisor.messages import get_interface_name
+from hitless_cloud.services.messages import (
+    Gateway,
+    Port,
+    PortState,
+    Route,
+    RouteState,
+    SecurityRule,
+)
+from hitless_cloud.services.network.service import create_network_agent
 from tests.agents.support import (
     NETWORK,
     Conductor,

@@ -6,19 +6,19 @@ import os
 
 import msgspec
 
-from hitless.cloud.checks import CheckReply
-from hitless.cloud.config import CloudConfig, ConductorAddress, NetworkConfig
-from hitless.cloud.messages import Acknowledgement
-from hitless.cloud.storage.agent import StorageAgent
-from hitless.compat.membership import NodeDescription, VersionState
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless_cloud.compat.membership import NodeDescription, VersionState
+from hitless_cloud.services.checks import CheckReply
+from hitless_cloud.services.config import CloudConfig, ConductorAddress, NetworkConfig
+from hitless_cloud.services.messages import Acknowledgement
+from hitless_cloud.services.storage.agent import StorageAgent
 
 NETWORK = NetworkConfig("10.128.0.0/16", "100.64.0.0/16", "tunnel")
 
 
 def import_release(release, module):
-    return importlib.import_module(f"hitless.releases.v{release}.{module}")
+    return importlib.import_module(f"hitless_cloud.releases.v{release}.{module}")
 
 
 class DescriptorStore(dict):

@@ -7,9 +7,9 @@ import time
 import msgspec
 import pytest
 
-from hitless.cloud.network import agent as network_agent
-from hitless.cloud.network import host as host_agent
 from hitless.linux import routes
+from hitless_cloud.services.network import agent as network_agent
+from hitless_cloud.services.network import host as host_agent
 from tests.agents.overlay import DENIED_PORT, list_paths
 from tests.agents.support import Conductor
 from tests.support.waiting import block_until
@@ -132,7 +132,7 @@ def test_policy_rules_have_the_protocol_that_networkd_leaves_alone(overlay):
 
 def test_query_names_a_kernel_that_omits_the_realm(overlay, monkeypatch):
     monkeypatch.setattr(
-        "hitless.cloud.network.settings.add_policy_rule",
+        "hitless_cloud.services.network.settings.add_policy_rule",
         lambda netlink, rule: routes.add_policy_rule(netlink, rule._replace(realm=0)),
     )
     overlay.hosts[0].configure("rule delete priority 100")

@@ -7,12 +7,13 @@ import socket
 import msgspec
 import pytest
 
-from hitless.cloud.checks import GUESTS_QUERY
-from hitless.cloud.compute import guest as guest_controller
-from hitless.cloud.compute.agent import ComputeAgent
-from hitless.cloud.hypervisor import messages as hypervisor
-from hitless.cloud.local import serve_locally
-from hitless.cloud.messages import (
+from hitless.rpc.peer import RemoteError
+from hitless_cloud.services.checks import GUESTS_QUERY
+from hitless_cloud.services.compute import guest as guest_controller
+from hitless_cloud.services.compute.agent import ComputeAgent
+from hitless_cloud.services.hypervisor import messages as hypervisor
+from hitless_cloud.services.local import serve_locally
+from hitless_cloud.services.messages import (
     Acknowledgement,
     GuestReport,
     GuestSpec,
@@ -21,8 +22,7 @@ from hitless.cloud.messages import (
     MigrationSpec,
     VolumeSpec,
 )
-from hitless.cloud.network import messages as network
-from hitless.rpc.peer import RemoteError
+from hitless_cloud.services.network import messages as network
 from tests.agents.support import (
     Conductor,
     NodeFiles,

@@ -1,9 +1,9 @@
 import concurrent.futures
 import subprocess
 
-from hitless.cloud.messages import Gateway
-from hitless.cloud.network.health import GatewayProber
 from hitless.linux import libc
+from hitless_cloud.services.messages import Gateway
+from hitless_cloud.services.network.health import GatewayProber
 
 
 def choose_uplinks_after_a_drain():

@@ -5,8 +5,8 @@ import struct
 
 import pytest
 
-from hitless.cloud.messages import SecurityRule
 from hitless.linux.packets import build_udp_datagram, compute_checksum
+from hitless_cloud.services.messages import SecurityRule
 from tests.agents.overlay import ALLOW_ECHO, CLIENT_ADDRESS, EVERY_RELEASE, Namespace
 
 REMOTE_ADDRESS = "198.51.100.2"

@@ -6,11 +6,11 @@ import itertools
 import socket
 import threading
 
-from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
-from hitless.cloud.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_ID, Ruleset
 from hitless.linux import libc
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import Hook, parse_element
+from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
+from hitless_cloud.services.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_ID, Ruleset
 
 ELEMENT_COUNT = 18_000
 

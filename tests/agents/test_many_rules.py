@@ -8,10 +8,10 @@ import time
 
 import pytest
 
-from hitless.cloud.messages import Port, ReportPorts, SecurityRule
-from hitless.lab.checker.history import format_rule
-from hitless.lab.probes.firewall import parse_listing
-from hitless.releases.v4.flows import LAYOUT
+from hitless_cloud.releases.v4.flows import LAYOUT
+from hitless_cloud.services.messages import Port, ReportPorts, SecurityRule
+from hitless_lab.checker.history import format_rule
+from hitless_lab.probes.firewall import parse_listing
 from tests.agents.overlay import ALLOW_ECHO, DENIED_PORT, EVERY_RELEASE, assert_no_loss
 from tests.support.waiting import block_until
 

@@ -9,10 +9,16 @@ import time
 import msgspec
 import pytest
 
-from hitless.cloud.messages import ReportPorts, ReportRoutes, Route, RouteState, SecurityRule
-from hitless.cloud.network import agent as network_agent
-from hitless.cloud.network import gateway as gateway_agent
-from hitless.cloud.network import peers
+from hitless_cloud.services.messages import (
+    ReportPorts,
+    ReportRoutes,
+    Route,
+    RouteState,
+    SecurityRule,
+)
+from hitless_cloud.services.network import agent as network_agent
+from hitless_cloud.services.network import gateway as gateway_agent
+from hitless_cloud.services.network import peers
 from tests.agents.overlay import (
     ALLOW_ECHO,
     CLIENT_ADDRESS,

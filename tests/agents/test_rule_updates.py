@@ -5,11 +5,11 @@ import socket
 import subprocess
 import sys
 
-from hitless.cloud.network.generation import ENTRY_CHAIN, Generation
-from hitless.cloud.network.ruleset import TABLE, Ruleset
 from hitless.linux import libc
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import Hook
+from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
+from hitless_cloud.services.network.ruleset import TABLE, Ruleset
 
 UPDATE_COUNT = 300
 # On the output hook a dropped datagram fails its own send. The loop ends with standard input.

@@ -7,10 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.cloud.checks import ATTACHMENTS_QUERY
-from hitless.cloud.local import LocalClient
-from hitless.cloud.messages import VolumeSpec
-from hitless.cloud.storage.messages import (
+from hitless.rpc.peer import RemoteError
+from hitless_cloud.compat.codec import UnreadableFormatError
+from hitless_cloud.services.checks import ATTACHMENTS_QUERY
+from hitless_cloud.services.local import LocalClient
+from hitless_cloud.services.messages import VolumeSpec
+from hitless_cloud.services.storage.messages import (
     SOCKET_NAME,
     Attachment,
     AttachmentList,
@@ -19,8 +21,6 @@ from hitless.cloud.storage.messages import (
     EraseVolume,
     ListAttachments,
 )
-from hitless.compat.codec import UnreadableFormatError
-from hitless.rpc.peer import RemoteError
 from tests.agents.support import NodeFiles, import_release, query_problems, start_storage_agent
 from tests.support.waiting import wait_until
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from hitless.cloud.messages import SecurityRule
-from hitless.cloud.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY
-from hitless.cloud.store.probes import ProbedGuest
-from hitless.drivers.builtin.tracing import trace_pings
 from hitless.protocol.node_api import NodeRefusedError
+from hitless_cloud.driver.tracing import trace_pings
+from hitless_cloud.services.messages import SecurityRule
+from hitless_cloud.services.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY
+from hitless_cloud.services.store.probes import ProbedGuest
 from tests.support.waiting import block_until
 
 

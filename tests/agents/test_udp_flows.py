@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from hitless.cloud.messages import Route
-from hitless.cloud.network import udp_flows
 from hitless.linux.packets import compute_checksum
+from hitless_cloud.services.messages import Route
+from hitless_cloud.services.network import udp_flows
 from tests.agents.overlay import CLIENT_ADDRESS, EVERY_RELEASE, is_received
 
 SERVER = (CLIENT_ADDRESS, 9000)

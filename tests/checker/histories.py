@@ -8,7 +8,10 @@
 
 import array
 
-from hitless.lab.checker.history import (
+from hitless.orchestrator import records
+from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.policy import Policy
+from hitless_lab.checker.history import (
     EXCHANGE_ROW,
     ApiCall,
     ArchiveChecksum,
@@ -31,11 +34,8 @@ from hitless.lab.checker.history import (
     ServerState,
     StatusSample,
 )
-from hitless.lab.layout import PlannedHost
-from hitless.lab.scenario import convert_scenario
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import Plan
-from hitless.orchestrator.policy import Policy
+from hitless_lab.layout import PlannedHost
+from hitless_lab.scenario import convert_scenario
 
 END = 50.0
 RULE = "udp 7000-7000 from 0.0.0.0/0"

@@ -9,13 +9,13 @@ import subprocess
 import pytest
 
 from hitless.database.client import Database
-from hitless.lab.clients import create_operator_client
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.observation import Observation
-from hitless.lab.processes import list_processes
-from hitless.lab.scenario import convert_scenario
 from hitless.orchestrator.policy import Policy
 from hitless.server.messages import ApplyRequest
+from hitless_lab.clients import create_operator_client
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.observation import Observation
+from hitless_lab.processes import list_processes
+from hitless_lab.scenario import convert_scenario
 
 SCENARIO = {
     "fleet": {

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from hitless.lab.probes import capture
-from hitless.lab.scenario import load_scenario
+from hitless_lab.probes import capture
+from hitless_lab.scenario import load_scenario
 from tests.support.lab import SCENARIO_DIRECTORY, describe_scenario
 
 

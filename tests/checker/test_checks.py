@@ -5,7 +5,9 @@ import errno
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import (
+from hitless.orchestrator import records
+from hitless.orchestrator.driver import Blocker
+from hitless_lab.checker.history import (
     ApiCall,
     ArchiveChecksum,
     Attempt,
@@ -21,11 +23,9 @@ from hitless.lab.checker.history import (
     load_history,
     save_history,
 )
-from hitless.lab.checker.history import ExchangeKind as Kind
-from hitless.lab.checker.verdict import build_report
-from hitless.lab.scenario import convert_scenario
-from hitless.orchestrator import records
-from hitless.orchestrator.driver import Blocker
+from hitless_lab.checker.history import ExchangeKind as Kind
+from hitless_lab.checker.verdict import build_report
+from hitless_lab.scenario import convert_scenario
 from tests.checker.histories import (
     SCENARIO,
     add_call,

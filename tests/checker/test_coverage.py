@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import EXCHANGE_ROW, ExchangeKind, Process
-from hitless.lab.checker.verdict import build_report
-from hitless.lab.report import Coverage, format_report
+from hitless_lab.checker.history import EXCHANGE_ROW, ExchangeKind, Process
+from hitless_lab.checker.verdict import build_report
+from hitless_lab.report import Coverage, format_report
 from tests.checker.histories import (
     add_exchange,
     add_maintenance,

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hitless.lab.checker.history import ApiCall, Attempt, DatabasePeriod, Fault, Process
-from hitless.lab.checker.verdict import build_report
-from hitless.lab.scenario import convert_scenario
+from hitless_lab.checker.history import ApiCall, Attempt, DatabasePeriod, Fault, Process
+from hitless_lab.checker.verdict import build_report
+from hitless_lab.scenario import convert_scenario
 from tests.checker.histories import SCENARIO, create_history
 
 PRIMARY, FIRST, SECOND = "control-0", "control-1", "control-2"

@@ -2,7 +2,9 @@
 
 import pytest
 
-from hitless.lab.checker.history import (
+from hitless.orchestrator import records
+from hitless.orchestrator.driver import Blocker
+from hitless_lab.checker.history import (
     ApiCall,
     Attempt,
     Fault,
@@ -11,10 +13,8 @@ from hitless.lab.checker.history import (
     RuleChange,
     ServerState,
 )
-from hitless.lab.checker.verdict import build_report
-from hitless.lab.scenario import convert_scenario
-from hitless.orchestrator import records
-from hitless.orchestrator.driver import Blocker
+from hitless_lab.checker.verdict import build_report
+from hitless_lab.scenario import convert_scenario
 from tests.checker.histories import (
     SCENARIO,
     add_call,

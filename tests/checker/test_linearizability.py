@@ -5,9 +5,9 @@ import random
 
 from msgspec.structs import replace
 
-from hitless.lab.checker.history import ServerState
-from hitless.lab.checker.linearizability import check_linearizability
-from hitless.lab.checker.timeline import Timeline
+from hitless_lab.checker.history import ServerState
+from hitless_lab.checker.linearizability import check_linearizability
+from hitless_lab.checker.timeline import Timeline
 from tests.checker.histories import add_call, create_history
 
 INITIAL = ServerState("a", 1, "", 0)

@@ -10,16 +10,16 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from hitless.cloud.messages import ReportPorts
-from hitless.lab.probes.capture import decode_frames
-from hitless.lab.probes.selection import ProbeSelector
-from hitless.lab.probes.sockets import create_socket, receive_data
-from hitless.lab.probes.tls import Stream, load_secrets
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import PlanStep
-from hitless.releases.build import CODE_ARCHIVE, collect_bundle_files
-from hitless.releases.v2.messages import CODEC
 from hitless.rpc.peer import Frame, FrameKind
+from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
+from hitless_cloud.releases.v2.messages import CODEC
+from hitless_cloud.services.messages import ReportPorts
+from hitless_lab.probes.capture import decode_frames
+from hitless_lab.probes.selection import ProbeSelector
+from hitless_lab.probes.sockets import create_socket, receive_data
+from hitless_lab.probes.tls import Stream, load_secrets
 from tests.checker.histories import create_plan
 
 
@@ -39,7 +39,7 @@ def test_arrival_time_does_not_include_the_readers_delay():
 def test_listing_finds_a_process_that_reuses_a_pid():
     program = """if True:
         import pathlib, subprocess
-        from hitless.lab.processes import ProcessListing
+        from hitless_lab.processes import ProcessListing
         listing = ProcessListing()
         for _ in range(2):
             pathlib.Path("/proc/sys/kernel/ns_last_pid").write_text("99")

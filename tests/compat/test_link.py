@@ -2,11 +2,11 @@ import socket
 
 import msgspec
 
-from hitless.compat.link import ConductorLink
-from hitless.compat.membership import HeartbeatReply, VersionState
 from hitless.node import certificates
 from hitless.rpc.peer import RemoteError, serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import HeartbeatReply, VersionState
 from tests.compat.test_registry import CODEC, build_registration
 from tests.support.waiting import wait_until
 

@@ -4,17 +4,17 @@ import socket
 
 import pytest
 
-from hitless.compat import cap
-from hitless.compat.codec import Codec, Request
-from hitless.compat.dispatch import create_handler
-from hitless.compat.gateway import MembershipGateway
-from hitless.compat.link import ConductorLink
-from hitless.compat.membership import NodeDescription, Registration, RegistrationRefusedError
-from hitless.compat.registry import register_member
 from hitless.database.client import Database
 from hitless.node import certificates
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat import cap
+from hitless_cloud.compat.codec import Codec, Request
+from hitless_cloud.compat.dispatch import create_handler
+from hitless_cloud.compat.gateway import MembershipGateway
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import NodeDescription, Registration, RegistrationRefusedError
+from hitless_cloud.compat.registry import register_member
 from tests.support.waiting import wait_until
 
 CODEC = Codec({1: {}, 2: {}})
@@ -33,7 +33,9 @@ def build_registration(release, name="a", node="host-0", sole=False):
 async def database(database_config):
     database = Database(database_config)
     async with database.transaction(timeout_s=30) as connection:
-        schema = importlib.resources.files("hitless.compat").joinpath("schema.sql").read_text()
+        schema = (
+            importlib.resources.files("hitless_cloud.compat").joinpath("schema.sql").read_text()
+        )
         await connection.execute(schema)
         await connection.execute("INSERT INTO version_state VALUES (true, 1, 1, 1, 1)")
     yield database

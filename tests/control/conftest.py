@@ -1,8 +1,8 @@
 import pytest
 import uvloop
 
-from hitless.drivers.builtin.config import BuiltinConfig
-from hitless.drivers.builtin.driver import BuiltinDriver
+from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.driver import BuiltinDriver
 from tests.support.control_plane import ControlPlane
 
 

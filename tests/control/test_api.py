@@ -5,10 +5,10 @@ import uuid
 import msgspec
 import pytest
 
-from hitless.cloud.api import access, draining, resources
-from hitless.cloud.store import operations
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
 from hitless.rpc.peer import split_address
+from hitless_cloud.services.api import access, draining, resources
+from hitless_cloud.services.store import operations
 from tests.support.control_plane import cordon_node, get_tenant_token, uncordon_node
 from tests.support.waiting import wait_until
 

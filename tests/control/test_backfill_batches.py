@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import types
 
-from hitless.compat.schema import BATCH_SEPARATOR
-from hitless.drivers.builtin.schema_runner import SchemaRunner
+from hitless_cloud.compat.schema import BATCH_SEPARATOR
+from hitless_cloud.driver.schema_runner import SchemaRunner
 
 ROUND_TRIP_S = 0.02  # Longer than a whole batch may take.
 

@@ -6,9 +6,9 @@ import random
 
 import pytest
 
-from hitless.cloud.messages import ReportPorts, ReportRoutes, WatchRoutes
-from hitless.cloud.store import operations
 from hitless.orchestrator.driver import Move
+from hitless_cloud.services.messages import ReportPorts, ReportRoutes, WatchRoutes
+from hitless_cloud.services.store import operations
 from tests.support.control_plane import get_guests, report_guest, uncordon_node
 
 MIGRATION_COUNT = 10

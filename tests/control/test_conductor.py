@@ -2,8 +2,9 @@ import asyncio
 
 import pytest
 
-from hitless.cloud import messages
-from hitless.cloud.messages import (
+from hitless.rpc.peer import RemoteError
+from hitless_cloud.services import messages
+from hitless_cloud.services.messages import (
     GuestReport,
     ReportGuests,
     ReportPorts,
@@ -14,9 +15,8 @@ from hitless.cloud.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless.cloud.store import operations, probes
-from hitless.cloud.store.ledger import change_ledger
-from hitless.rpc.peer import RemoteError
+from hitless_cloud.services.store import operations, probes
+from hitless_cloud.services.store.ledger import change_ledger
 from tests.support.control_plane import cordon_node, get_guests, report_guest, uncordon_node
 
 

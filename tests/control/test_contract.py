@@ -7,8 +7,8 @@ import asyncpg
 import msgspec
 import pytest
 
-from hitless.drivers.builtin import schema_runner
 from hitless.orchestrator.driver import BlockedError, CloudVersion
+from hitless_cloud.driver import schema_runner
 from tests.control.test_releases import retire_old_release, start_client
 from tests.support.releases import create_bundle
 from tests.support.waiting import wait_until

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from hitless.cloud.store import operations
 from hitless.protocol.node_api import StaleEpochError
+from hitless_cloud.services.store import operations
 from tests.support.waiting import wait_until
 
 

@@ -1,6 +1,6 @@
 """When a new guest starts without every network node's confirmation."""
 
-from hitless.cloud.messages import ReportRoutes, WatchRoutes
+from hitless_cloud.services.messages import ReportRoutes, WatchRoutes
 from tests.support.control_plane import cordon_node, get_guests
 
 

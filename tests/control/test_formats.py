@@ -2,9 +2,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.cloud import messages
-from hitless.compat.codec import UnreadableFormatError
-from hitless.releases.build import list_release_numbers
+from hitless_cloud.compat.codec import UnreadableFormatError
+from hitless_cloud.releases.build import list_release_numbers
+from hitless_cloud.services import messages
 from tests.support.control_plane import import_release
 
 VOLUME = messages.VolumeSpec("volume", 2, "10.0.0.1:10809", "volume")

@@ -2,10 +2,10 @@
 
 import json
 
-from hitless.cloud.api import servers
-from hitless.cloud.messages import WatchPorts
 from hitless.database.client import Database
 from hitless.rpc.peer import MAX_FRAME_BYTES
+from hitless_cloud.services.api import servers
+from hitless_cloud.services.messages import WatchPorts
 
 RULES = [
     {"protocol": "tcp", "port_min": port, "port_max": port, "source_network": "198.151.100.128/25"}

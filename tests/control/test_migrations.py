@@ -2,16 +2,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.cloud.messages import (
+from hitless.orchestrator.driver import Move
+from hitless_cloud.services.messages import (
     MigrationReport,
     ReportPorts,
     ReportRoutes,
     WatchPorts,
     WatchRoutes,
 )
-from hitless.cloud.store import operations
-from hitless.cloud.store.migrations import MigrationRow
-from hitless.orchestrator.driver import Move
+from hitless_cloud.services.store import operations
+from hitless_cloud.services.store.migrations import MigrationRow
 from tests.support.control_plane import cordon_node, get_guests, report_guest
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hitless.cloud.messages import MigrationReport
-from hitless.cloud.store.migrations import MigrationRow
+from hitless_cloud.services.messages import MigrationReport
+from hitless_cloud.services.store.migrations import MigrationRow
 
 
 @pytest.mark.parametrize("source_finishes_first", [True, False])

@@ -2,12 +2,12 @@
 
 import pytest
 
-from hitless.compat import cap
-from hitless.lab.launcher.released import build_released_bundles
 from hitless.orchestrator.driver import BlockedError, CloudVersion
 from hitless.protocol.bundle import open_bundle
 from hitless.protocol.manifest import SchemaStep
-from hitless.releases.build import get_initial_schema
+from hitless_cloud.compat import cap
+from hitless_cloud.releases.build import get_initial_schema
+from hitless_lab.launcher.released import build_released_bundles
 from tests.control.test_releases import retire_old_release
 from tests.support.releases import KEYS, create_bundle, edit_bundle
 from tests.upgrade.test_released_cloud import COMMIT

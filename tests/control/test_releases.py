@@ -4,7 +4,9 @@ import importlib.resources
 
 import pytest
 
-from hitless.cloud.messages import (
+from hitless_cloud.compat import cap
+from hitless_cloud.compat.schema import BATCH_SEPARATOR
+from hitless_cloud.services.messages import (
     ReportGuests,
     ReportPorts,
     ReportRoutes,
@@ -13,8 +15,6 @@ from hitless.cloud.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless.compat import cap
-from hitless.compat.schema import BATCH_SEPARATOR
 from tests.support.control_plane import get_tenant_token
 from tests.support.waiting import wait_until
 
@@ -28,7 +28,7 @@ pytestmark = pytest.mark.parametrize("release", [2, 3])
 
 def read_schema_file(release, name):
     return (
-        importlib.resources.files(f"hitless.releases.v{release}") / f"schema/{name}.sql"
+        importlib.resources.files(f"hitless_cloud.releases.v{release}") / f"schema/{name}.sql"
     ).read_text()
 
 

@@ -1,8 +1,8 @@
 import asyncio
 import collections
 
-from hitless.cloud.scheduler import Scheduler
-from hitless.cloud.store import operations, scheduling
+from hitless_cloud.services.scheduler import Scheduler
+from hitless_cloud.services.store import operations, scheduling
 from tests.support.control_plane import cordon_node, get_guests, uncordon_node
 from tests.support.waiting import wait_until
 

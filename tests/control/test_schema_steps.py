@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from hitless.compat import cap, schema
 from hitless.database.config import DatabaseUnavailableError, LockTimeoutError
 from hitless.node.certificates import create_release_keys
 from hitless.protocol.bundle import open_bundle
-from hitless.releases.build import build_release
+from hitless_cloud.compat import cap, schema
+from hitless_cloud.releases.build import build_release
 from tests.control.test_releases import (
     retire_old_release,
     run_backfill,

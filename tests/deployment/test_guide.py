@@ -136,7 +136,7 @@ def create_guest(operator, host):
 
 def disturb_daemons(machines):
     host = machines["host-0"]
-    list_services = "pgrep -f 'hitless[.]releases|^/usr/local/bin/hitless-guest'"
+    list_services = "pgrep -f 'hitless_cloud[.]releases|^/usr/local/bin/hitless-guest'"
     service_pids = host.run_script(list_services)
     for machine in machines.values():
         machine.install_hitless("0.2.0")

@@ -7,13 +7,13 @@ import uuid
 
 import pytest
 
-from hitless.drivers.openstack import cordons
-from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
-from hitless.drivers.openstack.driver import OpenStackDriver
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepOutcome
+from hitless_openstack import cordons
+from hitless_openstack.config import OpenStackConfig, OpenStackNode
+from hitless_openstack.driver import OpenStackDriver
 from tests.drivers.nova_mock import CAPACITY, SHUTDOWN, NovaMock
 
 pytestmark = [pytest.mark.timeout(60), pytest.mark.filterwarnings("ignore:::openstack.*")]

@@ -11,7 +11,7 @@ import pytest
 
 from hitless.database.client import BARRIER_CALL
 from hitless.database.config import NoPrimaryError
-from hitless.lab.description import LabError
+from hitless_lab.description import LabError
 from tests.failover.cluster import POSTGRES_PORT, Cluster
 from tests.failover.load import Load
 from tests.support.waiting import wait_until

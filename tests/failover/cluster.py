@@ -16,17 +16,17 @@ from pathlib import Path
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.failover.client import AgentClient
-from hitless.failover.config import AgentConfig
-from hitless.failover.status import Status
-from hitless.lab.launcher import database
-from hitless.lab.launcher.clock import CLOCK_SKEW_SOURCE
-from hitless.lab.launcher.commands import compile_library, create_namespaces, run_program
-from hitless.lab.launcher.disks import SLOW_DISK_SOURCE
-from hitless.lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
 from hitless.linux import libc
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
 from hitless.rpc.tls import TlsConfig, create_context
+from hitless_cloud.failover.client import AgentClient
+from hitless_cloud.failover.config import AgentConfig
+from hitless_cloud.failover.status import Status
+from hitless_lab.launcher import database
+from hitless_lab.launcher.clock import CLOCK_SKEW_SOURCE
+from hitless_lab.launcher.commands import compile_library, create_namespaces, run_program
+from hitless_lab.launcher.disks import SLOW_DISK_SOURCE
+from hitless_lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
 
 ADDRESSES = {f"control-{index}": f"10.1.0.1{index}" for index in range(3)}
 CLIENT_ADDRESS = "10.1.0.1"

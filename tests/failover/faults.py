@@ -14,7 +14,7 @@ import sys
 import time
 from pathlib import Path
 
-from hitless.failover.status import Status
+from hitless_cloud.failover.status import Status
 from tests.failover.cluster import POSTGRES_PORT, Cluster
 from tests.failover.load import Load
 

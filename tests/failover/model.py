@@ -1,6 +1,6 @@
 """Every interleaving of the failover protocol on three members, within bounds.
 
-It calls the decisions of `hitless.failover.rules`, and models the agent and PostgreSQL around them.
+It calls the decisions of `failover.rules`, and models the agent and PostgreSQL around them.
 Any member may act at any time, which covers lag, pauses, partitions and wrong failure detection.
 A log is the tuple of its records' epochs.
 
@@ -13,8 +13,8 @@ import itertools
 import sys
 from typing import NamedTuple
 
-from hitless.failover import rules
-from hitless.failover.status import EMPTY, Position, PrimaryLog, Status
+from hitless_cloud.failover import rules
+from hitless_cloud.failover.status import EMPTY, Position, PrimaryLog, Status
 
 NAMES = ("a", "b", "c")
 RULES = {

@@ -9,22 +9,6 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.cloud import checks, messages
-from hitless.cloud.config import NetworkConfig
-from hitless.cloud.hypervisor import state as hypervisor_state
-from hitless.cloud.hypervisor.messages import HYPERVISOR_REQUESTS
-from hitless.cloud.hypervisor.migration import record as migration_record
-from hitless.cloud.hypervisor.migration.messages import (
-    STREAM_MESSAGES,
-    UDP_FLOWS_PROTOCOL,
-    UdpFlows,
-)
-from hitless.cloud.network import layout
-from hitless.cloud.network.agent import AppliedView
-from hitless.cloud.network.messages import NETWORK_REQUESTS
-from hitless.cloud.storage.messages import STORAGE_REQUESTS
-from hitless.compat import membership
-from hitless.drivers.openstack import state as openstack_state
 from hitless.node import state as node_state
 from hitless.node.commands import CommandRecord
 from hitless.node.process import ProcessRecord
@@ -32,8 +16,24 @@ from hitless.node.systemd import EnvironmentHeader
 from hitless.orchestrator import records
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
 from hitless.protocol.manifest import Manifest
-from hitless.releases.build import list_release_numbers
 from hitless.rpc.peer import Frame
+from hitless_cloud.compat import membership
+from hitless_cloud.releases.build import list_release_numbers
+from hitless_cloud.services import checks, messages
+from hitless_cloud.services.config import NetworkConfig
+from hitless_cloud.services.hypervisor import state as hypervisor_state
+from hitless_cloud.services.hypervisor.messages import HYPERVISOR_REQUESTS
+from hitless_cloud.services.hypervisor.migration import record as migration_record
+from hitless_cloud.services.hypervisor.migration.messages import (
+    STREAM_MESSAGES,
+    UDP_FLOWS_PROTOCOL,
+    UdpFlows,
+)
+from hitless_cloud.services.network import layout
+from hitless_cloud.services.network.agent import AppliedView
+from hitless_cloud.services.network.messages import NETWORK_REQUESTS
+from hitless_cloud.services.storage.messages import STORAGE_REQUESTS
+from hitless_openstack import state as openstack_state
 from tests.support.control_plane import import_release
 
 FINGERPRINTS_PATH = Path(__file__).with_name("fingerprints.json")

@@ -4,10 +4,10 @@ import hashlib
 import json
 from pathlib import Path
 
-import hitless
+import hitless_cloud
 from tests.formats.test_fingerprints import compute_fingerprints
 
-PACKAGE_DIRECTORY = Path(hitless.__file__).parent
+PACKAGE_DIRECTORY = Path(hitless_cloud.__file__).parent
 RELEASED = json.loads((Path(__file__).parent / "stored/released-fingerprints.json").read_text())
 
 

@@ -2,7 +2,7 @@
 
 _PROGRAM = """
 import os, runpy, signal
-import hitless.cloud.hypervisor.{module} as module
+import hitless_cloud.services.hypervisor.{module} as module
 original = module.{owner}.{method}
 def send_signal_once(*arguments, **keywords):
     if os.path.exists("{trigger}"):
@@ -10,7 +10,7 @@ def send_signal_once(*arguments, **keywords):
         os.kill(os.getpid(), signal.{signal_name})
     return original(*arguments, **keywords)
 module.{owner}.{method} = send_signal_once
-runpy.run_module("hitless.releases.v{release}.hypervisor", run_name="__main__")
+runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__main__")
 """
 _PACKET_PROGRAM = """
 import os, runpy, signal
@@ -28,7 +28,7 @@ def wrap(original, get_packet):
 os.readv = wrap(os.readv, lambda buffers, size: buffers[0][:size])
 os.write = wrap(os.write, lambda content, _: content)
 libc.send_message = wrap(libc.send_message, lambda content, _: content)
-runpy.run_module("hitless.releases.v{release}.hypervisor", run_name="__main__")
+runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__main__")
 """
 ECHO_CALLS = ("inbound read", "inbound write", "outbound read", "outbound write")
 

@@ -14,17 +14,22 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.cloud.config import CloudConfig, ConductorAddress, HypervisorConfig, NetworkConfig
-from hitless.cloud.hypervisor import messages
-from hitless.cloud.messages import GuestSpec, VolumeSpec
-from hitless.compat.membership import HeartbeatReply, NodeDescription, VersionState
 from hitless.linux import libc
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
-from hitless.releases.build import collect_bundle_files
-from hitless.releases.v1.messages import CODEC as CODEC_V1
-from hitless.releases.v3.messages import CODEC as CODEC_V3
 from hitless.rpc.peer import connect_unix, serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat.membership import HeartbeatReply, NodeDescription, VersionState
+from hitless_cloud.releases.build import collect_bundle_files
+from hitless_cloud.releases.v1.messages import CODEC as CODEC_V1
+from hitless_cloud.releases.v3.messages import CODEC as CODEC_V3
+from hitless_cloud.services.config import (
+    CloudConfig,
+    ConductorAddress,
+    HypervisorConfig,
+    NetworkConfig,
+)
+from hitless_cloud.services.hypervisor import messages
+from hitless_cloud.services.messages import GuestSpec, VolumeSpec
 from tests.node.conftest import NodeHarness
 from tests.support.waiting import wait_until
 

@@ -2,17 +2,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.cloud.hypervisor.state import (
+from hitless_cloud.compat.codec import UnreadableFormatError
+from hitless_cloud.releases.v1.handoff import STATE_CODEC as CODEC_V1
+from hitless_cloud.releases.v2.handoff import STATE_CODEC as CODEC_V2
+from hitless_cloud.releases.v3.handoff import STATE_CODEC as CODEC_V3
+from hitless_cloud.services.hypervisor.state import (
     ConnectionPhase,
     GuestInventory,
     GuestRecord,
     VolumeSnapshot,
     VolumeState,
 )
-from hitless.compat.codec import UnreadableFormatError
-from hitless.releases.v1.handoff import STATE_CODEC as CODEC_V1
-from hitless.releases.v2.handoff import STATE_CODEC as CODEC_V2
-from hitless.releases.v3.handoff import STATE_CODEC as CODEC_V3
 from tests.hypervisor.host import build_spec
 
 CODECS = {1: CODEC_V1, 2: CODEC_V2, 3: CODEC_V3}

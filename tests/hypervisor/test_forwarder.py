@@ -10,9 +10,9 @@ import threading
 
 import pytest
 
-from hitless.cloud.hypervisor.packet_memory import WRITE_COUNT_MASK, PacketSlot
-from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.hypervisor.relay import TunPath
+from hitless_cloud.services.hypervisor.packet_memory import WRITE_COUNT_MASK, PacketSlot
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.hypervisor.relay import TunPath
 from tests.support.waiting import wait_until
 
 PACKET_COUNT = 20_000
@@ -155,8 +155,8 @@ async def test_bursts_record_each_write_and_leave_no_packet_to_recover(poller):
 def test_unexpected_error_in_the_thread_ends_the_process():
     program = """
 import os, time
-from hitless.cloud.hypervisor.forwarder import PacketForwarder
-from hitless.cloud.hypervisor.packet_memory import PacketSlot
+from hitless_cloud.services.hypervisor.forwarder import PacketForwarder
+from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
 forwarder = PacketForwarder()
 forwarder.add_path(os.eventfd(1), "not a descriptor", PacketSlot(memoryview(bytearray(2048))))
 forwarder.start()

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from hitless.cloud.hypervisor.messages import DeleteGuest, StartGuest
+from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
 from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
 from tests.hypervisor.host import build_spec
 from tests.hypervisor.load import collect_replies_across_crash, run_checked_load

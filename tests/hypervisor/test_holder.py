@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from hitless.cloud.hypervisor.messages import DeleteGuest
 from hitless.protocol import supervision
+from hitless_cloud.services.hypervisor.messages import DeleteGuest
 from tests.hypervisor.host import build_spec
 from tests.hypervisor.load import run_checked_load
 from tests.support.waiting import wait_until

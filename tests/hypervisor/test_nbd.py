@@ -10,11 +10,11 @@ from unittest import mock
 
 import pytest
 
-from hitless.cloud import nbd_protocol
-from hitless.cloud.hypervisor.nbd import NbdClient
-from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.messages import VolumeSpec
 from hitless.linux.fuse import MAX_TRANSFER_BYTES
+from hitless_cloud.services import nbd_protocol
+from hitless_cloud.services.hypervisor.nbd import NbdClient
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.messages import VolumeSpec
 from tests.hypervisor.host import NBD_PORT, build_spec
 from tests.support.postgres import find_free_port
 from tests.support.waiting import wait_until

@@ -11,14 +11,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.cloud.checks import GUESTS_QUERY, CheckReply
-from hitless.cloud.config import HypervisorConfig
-from hitless.cloud.hypervisor.launcher import QEMU_NICE
-from hitless.cloud.hypervisor.messages import DeleteGuest
-from hitless.cloud.hypervisor.qemu.priority import BOOST_NICE
-from hitless.lab.guest import image
-from hitless.lab.guest.build import build_guest
-from hitless.lab.guest.protocol import Operation, Workload, decode_reply, encode_request
+from hitless_cloud.services.checks import GUESTS_QUERY, CheckReply
+from hitless_cloud.services.config import HypervisorConfig
+from hitless_cloud.services.hypervisor.launcher import QEMU_NICE
+from hitless_cloud.services.hypervisor.messages import DeleteGuest
+from hitless_cloud.services.hypervisor.qemu.priority import BOOST_NICE
+from hitless_lab.guest import image
+from hitless_lab.guest.build import build_guest
+from hitless_lab.guest.protocol import Operation, Workload, decode_reply, encode_request
 from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
 from tests.hypervisor.load import collect_replies_across_crash
 from tests.migration.clients import Load, connect
@@ -195,14 +195,14 @@ async def test_emulated_machine_is_recognized_although_its_command_mentions_kvm(
 
 STOP_FIRST_SPARE = """
 import runpy, signal
-from hitless.cloud.hypervisor.qemu.sending import Sender
+from hitless_cloud.services.hypervisor.qemu.sending import Sender
 original = Sender._start_logging
 def stop_spare(sender):
     Sender._start_logging = original
     signal.pidfd_send_signal(sender._machine.migration_descriptors[0], signal.SIGSTOP)
     return original(sender)
 Sender._start_logging = stop_spare
-runpy.run_module("hitless.releases.v2.hypervisor", run_name="__main__")
+runpy.run_module("hitless_cloud.releases.v2.hypervisor", run_name="__main__")
 """
 
 

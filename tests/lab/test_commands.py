@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from hitless.lab.description import LabError
-from hitless.lab.launcher import preflight
-from hitless.lab.launcher.configuration import describe_lab
-from hitless.lab.launcher.control import get_supervisor_pid
-from hitless.lab.launcher.credentials import create_credentials
-from hitless.lab.launcher.logs import summarize_logs
-from hitless.lab.layout import expand_scenario
-from hitless.lab.scenario import load_scenario
+from hitless_lab.description import LabError
+from hitless_lab.launcher import preflight
+from hitless_lab.launcher.configuration import describe_lab
+from hitless_lab.launcher.control import get_supervisor_pid
+from hitless_lab.launcher.credentials import create_credentials
+from hitless_lab.launcher.logs import summarize_logs
+from hitless_lab.layout import expand_scenario
+from hitless_lab.scenario import load_scenario
 from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_lab_command, write_scenario
 from tests.support.waiting import block_until
 

@@ -3,9 +3,9 @@ import subprocess
 import sys
 import time
 
-from hitless.lab.description import LabNode
-from hitless.lab.launcher import disks
-from hitless.lab.launcher.commands import compile_library
+from hitless_lab.description import LabNode
+from hitless_lab.launcher import disks
+from hitless_lab.launcher.commands import compile_library
 
 
 def read_files(directory):

@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 
-from hitless.lab.clients import create_operator_client
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.scenario import convert_scenario
+from hitless_lab.clients import create_operator_client
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.scenario import convert_scenario
 from tests.migration.distant import DISTANT_ADDRESS, DistantClients
 from tests.migration.test_connections import ROUND_TRIP_S, check_stream, request_stream
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from hitless.lab.description import LabError
-from hitless.lab.faults.external import DeclaredFault, ExternalFaults, check_declarable
-from hitless.lab.scenario_faults import Fault, Target, Trigger
+from hitless_lab.description import LabError
+from hitless_lab.faults.external import DeclaredFault, ExternalFaults, check_declarable
+from hitless_lab.scenario_faults import Fault, Target, Trigger
 
 TRIGGER = Trigger("upgrade_started")
 STOP = Fault("stop", TRIGGER, "sigstop", Target("compute_agent"))

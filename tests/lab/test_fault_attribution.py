@@ -13,7 +13,7 @@ from tests.support.waiting import block_until
 
 # The network agent's own check passes, because its desired rules have the defect too.
 NETWORK_DEFECT = """
-from hitless.cloud.network import layout
+from hitless_cloud.services.network import layout
 build_base = layout.build_gateway_base
 
 def build_dropping_base(*arguments):
@@ -25,7 +25,7 @@ layout.build_gateway_base = build_dropping_base
 """
 LAB_WITH_NETWORK_DEFECT = f"""
 from hitless.cli.main import main
-from hitless.lab.launcher import bundles
+from hitless_lab.launcher import bundles
 bundles._DEFECTS["drops_packets"] = ("network_agent", {NETWORK_DEFECT!r})
 main()
 """

@@ -4,11 +4,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.faults.catalog import list_faults
-from hitless.lab.faults.events import EventTranslator, LabEvent
-from hitless.lab.faults.schedule import FaultSchedule, Injection
-from hitless.lab.scenario import ScenarioError, load_scenario
-from hitless.lab.scenario_faults import Fault, RandomFaults, Trigger
+from hitless_lab.faults.catalog import list_faults
+from hitless_lab.faults.events import EventTranslator, LabEvent
+from hitless_lab.faults.schedule import FaultSchedule, Injection
+from hitless_lab.scenario import ScenarioError, load_scenario
+from hitless_lab.scenario_faults import Fault, RandomFaults, Trigger
 from tests.support.lab import SCENARIO_DIRECTORY
 
 

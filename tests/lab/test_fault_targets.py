@@ -1,10 +1,10 @@
 import asyncio
 
-from hitless.lab.faults.events import EventTranslator, LabEvent
-from hitless.lab.faults.targets import TargetResolver
-from hitless.lab.scenario import load_scenario
-from hitless.lab.scenario_faults import Fault, Target, Trigger
 from hitless.server.messages import LeaderReply
+from hitless_lab.faults.events import EventTranslator, LabEvent
+from hitless_lab.faults.targets import TargetResolver
+from hitless_lab.scenario import load_scenario
+from hitless_lab.scenario_faults import Fault, Target, Trigger
 from tests.support.lab import SCENARIO_DIRECTORY, describe_scenario
 
 

@@ -13,19 +13,19 @@ import types
 
 import pytest
 
-from hitless.lab.description import load_description
-from hitless.lab.guest.protocol import SERVICE_PORT, Operation, encode_request
-from hitless.lab.guests import build_rules
-from hitless.lab.launcher.commands import open_descriptor
-from hitless.lab.launcher.control import (
+from hitless.linux.namespaces import enter_network_namespace
+from hitless_lab.description import load_description
+from hitless_lab.guest.protocol import SERVICE_PORT, Operation, encode_request
+from hitless_lab.guests import build_rules
+from hitless_lab.launcher.commands import open_descriptor
+from hitless_lab.launcher.control import (
     ControlRequest,
     LinkCut,
     get_supervisor_pid,
 )
-from hitless.lab.launcher.control import send_request as send_control_request
-from hitless.lab.launcher.network import get_link_name
-from hitless.lab.processes import list_processes
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_lab.launcher.control import send_request as send_control_request
+from hitless_lab.launcher.network import get_link_name
+from hitless_lab.processes import list_processes
 from tests.support.lab import LAB_COMMAND, run_lab_command, write_scenario
 from tests.support.waiting import block_until
 

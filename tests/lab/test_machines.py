@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from hitless.lab.launcher.control import get_supervisor_pid
+from hitless_lab.launcher.control import get_supervisor_pid
 from tests.support.lab import run_lab_command, write_scenario
 
 ADDRESSES = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]

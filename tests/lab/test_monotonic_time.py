@@ -6,8 +6,8 @@ import time
 import pytest
 
 from hitless.control_node import MONOTONIC_TIME_SOURCE
-from hitless.lab.launcher.clock import CLOCK_SKEW_SOURCE
-from hitless.lab.launcher.commands import compile_library
+from hitless_lab.launcher.clock import CLOCK_SKEW_SOURCE
+from hitless_lab.launcher.commands import compile_library
 
 # Prints gettimeofday() and time(), after a step of the wall clock by 3,600 s.
 PROGRAM = """

@@ -5,8 +5,8 @@ import json
 
 import pytest
 
-from hitless.lab.launcher.units import count_cpus
-from hitless.lab.scenario import ScenarioError, load_scenario
+from hitless_lab.launcher.units import count_cpus
+from hitless_lab.scenario import ScenarioError, load_scenario
 from tests.lab.test_runs import list_operations
 from tests.support.lab import run_lab_command, run_scenario_file, write_scenario
 

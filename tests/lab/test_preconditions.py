@@ -11,13 +11,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.lab.description import POSTGRES_PORT, load_description
-from hitless.lab.launcher.control import ControlRequest, send_request
-from hitless.lab.launcher.credentials import load_credentials
-from hitless.lab.launcher.node_init import HOLD_FILE_PREFIX
 from hitless.linux.files import write_file
 from hitless.node.certificates import issue_certificate, write_credential
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
+from hitless_lab.description import POSTGRES_PORT, load_description
+from hitless_lab.launcher.control import ControlRequest, send_request
+from hitless_lab.launcher.credentials import load_credentials
+from hitless_lab.launcher.node_init import HOLD_FILE_PREFIX
 from tests.support.lab import run_lab_command, write_scenario
 from tests.support.postgres import PROGRAM_DIRECTORY
 from tests.support.waiting import block_until

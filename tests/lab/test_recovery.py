@@ -12,10 +12,10 @@ from pathlib import Path
 
 import pytest
 
-from hitless.lab.description import load_description
-from hitless.lab.launcher.control import ControlRequest, LinkCut, send_request
-from hitless.lab.launcher.lifecycle import add_host
-from hitless.lab.scenario_faults import AddedHost
+from hitless_lab.description import load_description
+from hitless_lab.launcher.control import ControlRequest, LinkCut, send_request
+from hitless_lab.launcher.lifecycle import add_host
+from hitless_lab.scenario_faults import AddedHost
 from tests.support.lab import run_lab_command, write_scenario
 
 pytestmark = pytest.mark.lab

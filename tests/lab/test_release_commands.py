@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.lab.description import load_description
-from hitless.lab.launcher.credentials import load_credentials
-from hitless.lab.launcher.lifecycle import CREDENTIALS_FILE
 from hitless.protocol.bundle import MANIFEST_PATH, load_bundle, pack_bundle
+from hitless_lab.description import load_description
+from hitless_lab.launcher.credentials import load_credentials
+from hitless_lab.launcher.lifecycle import CREDENTIALS_FILE
 from tests.support.lab import run_lab_command, write_scenario
 
 pytestmark = [pytest.mark.lab, pytest.mark.xdist_group("release_commands")]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hitless.lab.launcher.units import count_cpus
+from hitless_lab.launcher.units import count_cpus
 from tests.support.lab import run_scenario_file, write_scenario
 
 pytestmark = pytest.mark.lab

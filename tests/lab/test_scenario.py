@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.scenario import ScenarioError, convert_scenario, load_scenario
+from hitless_lab.layout import expand_scenario
+from hitless_lab.scenario import ScenarioError, convert_scenario, load_scenario
 from tests.support.lab import run_lab_command, write_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"

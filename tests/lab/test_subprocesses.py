@@ -5,14 +5,14 @@ from pathlib import Path
 
 import pytest
 
-from hitless.lab.description import LabError
-from hitless.lab.launcher.commands import run_program
+from hitless_lab.description import LabError
+from hitless_lab.launcher.commands import run_program
 from tests.support.waiting import wait_until
 
 EXIT_DURING_CALL = """
 import asyncio
-from hitless.lab.launcher.commands import run_program
-from hitless.lab.probes.worker import Worker
+from hitless_lab.launcher.commands import run_program
+from hitless_lab.probes.worker import Worker
 
 async def start_program(iteration_count):
     asyncio.create_task({call})

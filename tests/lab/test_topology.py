@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from hitless.lab.launcher.topology import plan_nodes
-from hitless.lab.layout import expand_scenario
-from hitless.lab.scenario import load_scenario
+from hitless_lab.launcher.topology import plan_nodes
+from hitless_lab.layout import expand_scenario
+from hitless_lab.scenario import load_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 

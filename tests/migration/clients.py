@@ -7,8 +7,8 @@ import random
 import socket
 import time
 
-from hitless.lab.guest import protocol
-from hitless.lab.guest.protocol import Operation
+from hitless_lab.guest import protocol
+from hitless_lab.guest.protocol import Operation
 from tests.support.waiting import wait_until
 
 MAX_DURATION_S = 120

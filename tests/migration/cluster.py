@@ -19,15 +19,15 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.cloud.config import HypervisorConfig
-from hitless.cloud.hypervisor import messages
-from hitless.cloud.messages import GuestSpec, MigrationSpec, VolumeSpec
-from hitless.lab.guest.protocol import Workload, encode_user_data
 from hitless.linux import libc
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.node import certificates
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.services.config import HypervisorConfig
+from hitless_cloud.services.hypervisor import messages
+from hitless_cloud.services.messages import GuestSpec, MigrationSpec, VolumeSpec
+from hitless_lab.guest.protocol import Workload, encode_user_data
 from tests.hypervisor.host import CONDUCTOR_PORT, NBD_PORT, Host, answer_membership, run_ip
 from tests.node.conftest import AGENT_PROGRAM
 from tests.support.waiting import wait_until
@@ -37,8 +37,8 @@ MIGRATION_PORT = 7200
 # Starts the hypervisor of release 1 after PATCH has run.
 PATCHED_PROGRAM = """
 import os, runpy, signal
-from hitless.cloud.hypervisor import guests
-from hitless.cloud.hypervisor.migration import destination, parking, record, sockets
+from hitless_cloud.services.hypervisor import guests
+from hitless_cloud.services.hypervisor.migration import destination, parking, record, sockets
 from hitless.linux import tcp_repair
 
 def intercept(owner, name, action, after=False):
@@ -59,7 +59,7 @@ def fail():
 
 MARKER = {marker!r}
 {patch}
-runpy.run_module("hitless.releases.v1.hypervisor", run_name="__main__")
+runpy.run_module("hitless_cloud.releases.v1.hypervisor", run_name="__main__")
 """
 
 

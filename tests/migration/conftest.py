@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from hitless.lab.guest.build import build_guest
+from hitless_lab.guest.build import build_guest
 from tests.migration.cluster import run_cluster
 
 

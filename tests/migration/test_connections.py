@@ -7,10 +7,10 @@ import socket
 
 import pytest
 
-from hitless.lab.guest import protocol
-from hitless.lab.guest.protocol import Operation, StreamEnding, Workload
 from hitless.linux import packets
 from hitless.linux.tcp_repair import TcpState
+from hitless_lab.guest import protocol
+from hitless_lab.guest.protocol import Operation, StreamEnding, Workload
 from tests.migration.clients import Connection, connect
 from tests.migration.cluster import run_cluster
 from tests.migration.distant import DISTANT_ADDRESS, attach_distant_clients

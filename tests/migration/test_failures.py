@@ -8,14 +8,14 @@ import socket
 
 import pytest
 
-from hitless.cloud.hypervisor.messages import DeleteGuest
-from hitless.cloud.hypervisor.migration.messages import Forward, Hello
-from hitless.cloud.hypervisor.migration.stream import Stream
-from hitless.lab.guest.protocol import Operation, Workload
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.releases.v1.messages import CODEC
 from hitless.rpc.peer import split_address
 from hitless.rpc.tls import create_context
+from hitless_cloud.releases.v1.messages import CODEC
+from hitless_cloud.services.hypervisor.messages import DeleteGuest
+from hitless_cloud.services.hypervisor.migration.messages import Forward, Hello
+from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
 from tests.support.waiting import wait_until

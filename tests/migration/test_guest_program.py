@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from hitless.lab.guest import protocol
-from hitless.lab.guest.protocol import Operation, Workload
+from hitless_lab.guest import protocol
+from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import connect
 
 

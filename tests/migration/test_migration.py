@@ -7,10 +7,10 @@ import time
 
 import pytest
 
-from hitless.lab.guest import protocol
-from hitless.lab.guest.protocol import Operation, StreamEnding, Workload
 from hitless.linux import tcp_diag
 from hitless.linux.tcp_repair import TcpState
+from hitless_lab.guest import protocol
+from hitless_lab.guest.protocol import Operation, StreamEnding, Workload
 from tests.migration.clients import Connection, Load, connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until

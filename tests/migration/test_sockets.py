@@ -13,11 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from hitless.cloud.hypervisor.migration import sockets
-from hitless.cloud.hypervisor.migration.messages import MigrationError, SocketState
 from hitless.linux import libc, tcp_repair, tun
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.tcp_repair import TcpState
+from hitless_cloud.services.hypervisor.migration import sockets
+from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
 
 GUEST_ADDRESS = "10.0.0.2"
 PEER_ADDRESS = "10.0.0.1"

@@ -18,10 +18,10 @@ import msgspec
 import openstack
 import openstack.config
 
-from hitless.drivers.openstack.config import OpenStackConfig, OpenStackNode
-from hitless.drivers.openstack.driver import OpenStackDriver
 from hitless.node import certificates
 from hitless.protocol.bundle import pack_bundle
+from hitless_openstack.config import OpenStackConfig, OpenStackNode
+from hitless_openstack.driver import OpenStackDriver
 from tests.deployment.machines import REPOSITORY, create_control_group
 from tests.openstack.nodes import prepare_boot_loop
 from tests.support.postgres import PostgresServer

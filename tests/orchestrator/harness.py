@@ -6,14 +6,14 @@ import inspect
 
 import msgspec
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.scenario import Scenario
-from hitless.lab.simulator.leaders import Leaders
-from hitless.lab.simulator.loop import run_virtual
-from hitless.lab.simulator.world import World
 from hitless.orchestrator import records
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.policy import Policy
+from hitless_lab.layout import expand_scenario
+from hitless_lab.scenario import Scenario
+from hitless_lab.simulator.leaders import Leaders
+from hitless_lab.simulator.loop import run_virtual
+from hitless_lab.simulator.world import World
 
 ACTOR = "alice"
 

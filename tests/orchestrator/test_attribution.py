@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from hitless.lab.simulator.driver import SimulatedDriver
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
+from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 

@@ -4,13 +4,13 @@ import dataclasses
 import msgspec
 import pytest
 
-from hitless.lab.simulator.driver import SimulatedDriver
-from hitless.lab.simulator.node import SimulatedNode
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.manual import ManualOperations
 from hitless.orchestrator.policy import Policy
+from hitless_lab.simulator.driver import SimulatedDriver
+from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 
 MIXED_FLEET = {

@@ -1,9 +1,9 @@
 import pytest
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.simulator.loop import run_virtual
-from hitless.lab.simulator.run import Simulation
 from hitless.orchestrator.forecast import compute_forecast
+from hitless_lab.layout import expand_scenario
+from hitless_lab.simulator.loop import run_virtual
+from hitless_lab.simulator.run import Simulation
 from tests.support.simulation import build_scenario, run_passing_simulation
 
 

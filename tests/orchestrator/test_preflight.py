@@ -4,12 +4,12 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.simulator.node_api import SimulatedNodeApi
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.manual import ManualOperations
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.readiness import ReadinessReport
+from hitless_lab.simulator.node_api import SimulatedNodeApi
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 ALL_HOSTS = {"reboot_required_ranges": [[0, 7]]}

@@ -14,7 +14,7 @@ from hitless.node.certificates import create_release_keys
 from hitless.protocol import bundle
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
-from hitless.releases.build import CODE_ARCHIVE, build_release, list_release_numbers
+from hitless_cloud.releases.build import CODE_ARCHIVE, build_release, list_release_numbers
 
 KEYS = create_release_keys()
 MANIFEST = b"""format_version = 1
@@ -112,13 +112,13 @@ def test_release_imports_only_from_its_own_bundle(number, tmp_path):
     opened = bundle.open_bundle(content, KEYS.public)
     code = opened.files[CODE_ARCHIVE]
     names = zipfile.ZipFile(io.BytesIO(code)).namelist()
-    assert not [name for name in names if f"/v{number + 1}/" in name or "/lab/" in name]
+    assert not [name for name in names if f"/v{number + 1}/" in name or "_lab/" in name]
     (tmp_path / CODE_ARCHIVE).write_bytes(code)
     modules = ", ".join(component.command[-1] for component in opened.manifest.components)
     program = f"""
 import sys, {modules}
 loaded = [module for name, module in sys.modules.items() if name.startswith("hitless")]
-print({{module.__file__.split("/hitless/")[0] for module in loaded}})
+print({{module.__file__.rpartition("/hitless")[0] for module in loaded}})
 """
     environment = {"PYTHONPATH": str(tmp_path / CODE_ARCHIVE)}
     output = subprocess.check_output([sys.executable, "-P", "-c", program], env=environment)

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from hitless.cloud.config import CloudConfig
-from hitless.failover.config import AgentConfig
 from hitless.protocol.configuration import NodeConfig, decode_toml, load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.server.config import OperatorConfig
 from hitless.server.drivers import load_driver_factory
+from hitless_cloud.failover.config import AgentConfig
+from hitless_cloud.services.config import CloudConfig
 
 REPOSITORY = Path(__file__).parents[2]
 EXAMPLES = REPOSITORY / "deploy/examples"

@@ -7,21 +7,21 @@ import tomllib
 from pathlib import Path
 
 import hitless
-from hitless.releases.build import list_release_numbers
+from hitless_cloud.releases.build import list_release_numbers
 
 PACKAGE_DIRECTORY = Path(hitless.__file__).parent
-COMPONENTS = tomllib.loads((PACKAGE_DIRECTORY / "releases/components.toml").read_text())[
-    "components"
-]
+COMPONENTS = tomllib.loads(
+    (PACKAGE_DIRECTORY.parent / "hitless_cloud/releases/components.toml").read_text()
+)["components"]
 
 
 def test_processes_on_hosts_import_no_large_library():
     release = list_release_numbers()[-1]
     names = [item["name"] for item in COMPONENTS if "host" in item["roles"]]
-    modules = ", ".join(f"hitless.releases.v{release}.{name}" for name in names)
+    modules = ", ".join(f"hitless_cloud.releases.v{release}.{name}" for name in names)
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = set(subprocess.check_output([sys.executable, "-c", program], text=True).split())
-    assert "hitless.cloud.hypervisor.service" in loaded
+    assert "hitless_cloud.services.hypervisor.service" in loaded
     assert not loaded & {"asyncpg", "click", "cryptography", "httpx", "rich", "structlog"}
 
 

@@ -8,9 +8,6 @@ import msgspec
 import pytest
 
 from hitless.cli.durations import parse_duration, parse_window
-from hitless.cloud.hypervisor import state as handoff
-from hitless.compat.codec import UnreadableFormatError
-from hitless.lab.scenario import load_scenario
 from hitless.linux import netlink, packets
 from hitless.node.state import Header, NodeState, NodeStateError, Selection, StepRecord
 from hitless.orchestrator.policy import MAX_DURATION_S
@@ -18,10 +15,13 @@ from hitless.orchestrator.state import JournalError, JournalState, apply_entry
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome
-from hitless.releases.build import collect_bundle_files
-from hitless.releases.v2.handoff import STATE_CODEC as CODEC_V2
-from hitless.releases.v3.handoff import STATE_CODEC as CODEC_V3
 from hitless.server.store import decode_entry
+from hitless_cloud.compat.codec import UnreadableFormatError
+from hitless_cloud.releases.build import collect_bundle_files
+from hitless_cloud.releases.v2.handoff import STATE_CODEC as CODEC_V2
+from hitless_cloud.releases.v3.handoff import STATE_CODEC as CODEC_V3
+from hitless_cloud.services.hypervisor import state as handoff
+from hitless_lab.scenario import load_scenario
 from tests.hypervisor.host import build_spec
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.support.fuzzing import check_parser, generate_mutations

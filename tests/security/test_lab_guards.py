@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from hitless.lab.description import load_description
+from hitless_lab.description import load_description
 from tests.support.lab import LAB_COMMAND, run_lab_command, write_scenario
 
 pytestmark = [pytest.mark.lab, pytest.mark.xdist_group("guards")]

@@ -15,9 +15,9 @@ import httpx
 import pytest
 import pytest_asyncio
 
-from hitless.lab.description import API_PORT
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.scenario import load_scenario
+from hitless_lab.description import API_PORT
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.scenario import load_scenario
 from tests.support.lab import write_scenario
 from tests.support.waiting import wait_until
 

@@ -9,19 +9,19 @@ from types import SimpleNamespace
 
 import msgspec
 
-from hitless.cloud import nbd_protocol
-from hitless.cloud.hypervisor import nbd, transfer
-from hitless.cloud.hypervisor.migration import messages
-from hitless.cloud.hypervisor.migration.stream import Stream
-from hitless.cloud.hypervisor.poller import Poller
-from hitless.cloud.hypervisor.volume import Volume
 from hitless.linux import fuse
 from hitless.node import certificates
 from hitless.protocol import supervision
-from hitless.releases.v2.messages import CODEC
 from hitless.rpc import peer as rpc
 from hitless.rpc.channel import MAX_MESSAGE_BYTES
 from hitless.rpc.tls import create_context
+from hitless_cloud.releases.v2.messages import CODEC
+from hitless_cloud.services import nbd_protocol
+from hitless_cloud.services.hypervisor import nbd, transfer
+from hitless_cloud.services.hypervisor.migration import messages
+from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.hypervisor.volume import Volume
 from tests.hypervisor.host import build_spec
 from tests.node.conftest import node, stopped_node  # noqa: F401
 from tests.support.fuzzing import generate_mutations

@@ -6,12 +6,12 @@ import signal
 
 import pytest
 
-from hitless.lab.clients import create_operator_client
-from hitless.lab.faults.targets import ProcessHandles
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.processes import list_node_processes
-from hitless.lab.scenario import load_scenario
 from hitless.orchestrator.records import ManualCommand
+from hitless_lab.clients import create_operator_client
+from hitless_lab.faults.targets import ProcessHandles
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.processes import list_node_processes
+from hitless_lab.scenario import load_scenario
 from tests.support.lab import write_scenario
 from tests.support.waiting import wait_until
 

@@ -9,16 +9,16 @@ import asyncpg
 import pytest
 
 from hitless.database.client import Database
-from hitless.drivers.builtin.config import BuiltinConfig
-from hitless.drivers.builtin.driver import BuiltinDriver
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
 from hitless.orchestrator.records import Entry, HostDeferred
 from hitless.protocol.node_api import StaleEpochError
-from hitless.releases.build import get_initial_schema
 from hitless.server.config import ServerConfig
 from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.leadership import Leadership
 from hitless.server.store import JournalStore
+from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.driver import BuiltinDriver
+from hitless_cloud.releases.build import get_initial_schema
 from tests.support.postgres import find_free_port
 from tests.support.waiting import wait_until
 

@@ -14,13 +14,13 @@ import pytest_asyncio
 from playwright.async_api import async_playwright, expect
 from prometheus_client.parser import text_string_to_metric_families
 
-from hitless.lab.clients import create_operator_client, get_client_environment
-from hitless.lab.launcher.lifecycle import LaunchOptions, open_lab
-from hitless.lab.scenario import load_scenario
 from hitless.orchestrator.policy import Policy
 from hitless.server.messages import ApplyRequest
 from hitless.server.monitor_routes import Snapshot
 from hitless.server.routing import MAX_BODY_BYTES, REQUESTS_PER_S
+from hitless_lab.clients import create_operator_client, get_client_environment
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.scenario import load_scenario
 from tests.support.waiting import wait_until
 
 pytestmark = [

@@ -7,32 +7,32 @@ import uuid
 import httpx
 import msgspec
 
-from hitless.cloud.api.service import Api
-from hitless.cloud.conductor.service import Conductor
-from hitless.cloud.config import CloudConfig, ControlConfig, NetworkConfig
-from hitless.cloud.messages import (
+from hitless.database.client import Database
+from hitless.node import certificates
+from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.tls import create_context
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import NodeDescription, Registration
+from hitless_cloud.releases.build import get_initial_schema
+from hitless_cloud.services.api.service import Api
+from hitless_cloud.services.conductor.service import Conductor
+from hitless_cloud.services.config import CloudConfig, ControlConfig, NetworkConfig
+from hitless_cloud.services.messages import (
     GuestReport,
     MigrationReport,
     ReportGuests,
     WatchHost,
 )
-from hitless.cloud.scheduler import schedule_guests
-from hitless.cloud.service import LISTENER_KEY
-from hitless.cloud.store import operations
-from hitless.compat.link import ConductorLink
-from hitless.compat.membership import NodeDescription, Registration
-from hitless.database.client import Database
-from hitless.node import certificates
-from hitless.protocol.service import ServiceContext, StoredEntry
-from hitless.releases.build import get_initial_schema
-from hitless.rpc.tls import create_context
+from hitless_cloud.services.scheduler import schedule_guests
+from hitless_cloud.services.service import LISTENER_KEY
+from hitless_cloud.services.store import operations
 from tests.support.postgres import find_free_port
 
 ADMIN_TOKEN = "the-administrator-token"
 
 
 def import_release(release, module):
-    return importlib.import_module(f"hitless.releases.v{release}.{module}")
+    return importlib.import_module(f"hitless_cloud.releases.v{release}.{module}")
 
 
 def get_tenant_token(tenant):

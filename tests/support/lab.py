@@ -8,9 +8,9 @@ from pathlib import Path
 
 import tomli_w
 
-from hitless.lab.launcher.configuration import describe_lab
-from hitless.lab.launcher.credentials import create_credentials
-from hitless.lab.layout import expand_scenario
+from hitless_lab.launcher.configuration import describe_lab
+from hitless_lab.launcher.credentials import create_credentials
+from hitless_lab.layout import expand_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 LAB_COMMAND = (sys.executable, "-m", "hitless", "lab")

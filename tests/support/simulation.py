@@ -1,10 +1,10 @@
 """Small scenarios for the simulator."""
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.scenario import convert_scenario
-from hitless.lab.simulator.loop import run_virtual
-from hitless.lab.simulator.run import Simulation
 from hitless.orchestrator import records
+from hitless_lab.layout import expand_scenario
+from hitless_lab.scenario import convert_scenario
+from hitless_lab.simulator.loop import run_virtual
+from hitless_lab.simulator.run import Simulation
 
 
 def build_scenario(host_count=6, memory_mib=1024, **tables):

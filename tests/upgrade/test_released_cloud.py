@@ -2,13 +2,13 @@
 
 import pytest
 
-from hitless.lab.description import LabError
-from hitless.lab.launcher.released import build_released_bundles
-from hitless.lab.launcher.units import count_cpus
-from hitless.lab.scenario import load_scenario
 from hitless.node.certificates import create_release_keys
 from hitless.protocol.bundle import open_bundle
-from hitless.releases.build import CODE_ARCHIVE, collect_bundle_files
+from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
+from hitless_lab.description import LabError
+from hitless_lab.launcher.released import build_released_bundles
+from hitless_lab.launcher.units import count_cpus
+from hitless_lab.scenario import load_scenario
 from tests.support.lab import SCENARIO_DIRECTORY, run_scenario_file, write_scenario
 
 COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit

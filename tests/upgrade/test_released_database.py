@@ -12,11 +12,11 @@ import time
 import pytest
 
 from hitless.database.config import DatabaseConfig
-from hitless.lab.scenario import load_scenario
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
 from hitless.server.drivers import load_driver_factory
+from hitless_lab.scenario import load_scenario
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
 from tests.failover.load import Load

@@ -6,9 +6,9 @@ import tomllib
 import msgspec
 import pytest
 
-from hitless.lab.launcher.released import build_released_bundles
 from hitless.linux.tcp_repair import TcpState
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
+from hitless_lab.launcher.released import build_released_bundles
 from tests.migration.conftest import cluster, guest_path  # noqa: F401
 from tests.migration.test_connections import (
     ROUND_TRIP_S,

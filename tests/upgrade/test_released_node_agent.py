@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 
-from hitless.lab.scenario import load_scenario
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
+from hitless_lab.scenario import load_scenario
 from tests.node.conftest import stopped_node  # noqa: F401
 from tests.support.lab import SCENARIO_DIRECTORY
 

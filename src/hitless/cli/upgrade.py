@@ -1,6 +1,7 @@
 """The commands that plan, start and steer an upgrade."""
 
 from collections.abc import Callable
+from importlib.metadata import entry_points
 from pathlib import Path
 from typing import Any
 
@@ -208,8 +209,7 @@ async def show_plan(
         command = "rollback" if rollback else "apply"
         click.echo(f"Saved. To run it: hitless {command} --plan {out}", err=True)
     if export_scenario:
-        from hitless.lab.simulator.export import format_scenario  # Other commands need no lab.
-
+        format_scenario = entry_points(group="hitless.plan_exporters")["scenario"].load()
         export_scenario.write_text(format_scenario(plan, await client.get_inventory()))
         click.echo(f"Exported. To rehearse it: hitless lab simulate {export_scenario}", err=True)
     if plan.blockers and not rollback:

@@ -1,14 +1,11 @@
 """Creates the driver that `[server.driver]` selects."""
 
-import importlib.util
 from collections.abc import Callable
+from importlib.metadata import entry_points
 from typing import Protocol, TypeVar
 
 import msgspec
 
-from hitless.drivers.builtin.config import BuiltinConfig
-from hitless.drivers.builtin.driver import BuiltinDriver
-from hitless.drivers.openstack.config import OpenStackConfig
 from hitless.orchestrator.driver import Driver
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.node_api import NodeApi
@@ -32,21 +29,16 @@ DriverFactory = Callable[[NodeApi], ClosableDriver]
 
 def load_driver_factory(config: ServerConfig) -> DriverFactory:
     """Validate the driver's configuration now; each leader's term creates its own driver."""
-    kind = config.driver.get("kind")
-    if kind == "builtin":
-        builtin = _convert_config(config, BuiltinConfig)
-        return lambda nodes: BuiltinDriver(builtin, nodes, config.tls)
-    if kind == "openstack":
-        if importlib.util.find_spec("openstack") is None:
-            raise ConfigurationError("the openstack driver needs the extra hitless[openstack]")
-        from hitless.drivers.openstack.driver import OpenStackDriver
-
-        openstack = _convert_config(config, OpenStackConfig)
-        return lambda nodes: OpenStackDriver(openstack, nodes, config.journal)
-    raise ConfigurationError(f"server.driver.kind={kind!r} is not one of ['builtin', 'openstack']")
+    drivers = entry_points(group="hitless.drivers")
+    if not isinstance(kind := config.driver.get("kind"), str) or kind not in drivers.names:
+        raise ConfigurationError(
+            f"server.driver.kind={kind!r} is not one of {sorted(drivers.names)}"
+        )
+    factory: DriverFactory = drivers[kind].load()(config)
+    return factory
 
 
-def _convert_config(config: ServerConfig, config_type: type[T]) -> T:
+def convert_driver_config(config: ServerConfig, config_type: type[T]) -> T:
     try:
         return msgspec.convert(config.driver, config_type)
     except msgspec.ValidationError as error:

@@ -6,16 +6,16 @@ import tomllib
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.layout import PlannedHost, expand_scenario
-from hitless.lab.scenario import convert_scenario
-from hitless.lab.simulator.driver import SimulatedDriver
-from hitless.lab.simulator.export import format_scenario
-from hitless.lab.simulator.ledger import Ledger
-from hitless.lab.simulator.loop import DeadlockError, get_time, run_virtual
-from hitless.lab.simulator.network import Network
-from hitless.lab.simulator.run import Simulation, simulate_scenario
 from hitless.orchestrator.drain.planner import Planner
 from hitless.placement import rules
+from hitless_lab.layout import PlannedHost, expand_scenario
+from hitless_lab.scenario import convert_scenario
+from hitless_lab.simulator.driver import SimulatedDriver
+from hitless_lab.simulator.export import format_scenario
+from hitless_lab.simulator.ledger import Ledger
+from hitless_lab.simulator.loop import DeadlockError, get_time, run_virtual
+from hitless_lab.simulator.network import Network
+from hitless_lab.simulator.run import Simulation, simulate_scenario
 from tests.support.simulation import build_scenario
 
 
@@ -44,8 +44,8 @@ def ignore_groups(monkeypatch):
     def find_refusal(guest, host, free_mib, occupied_domains):
         return rules.find_refusal(guest, host, free_mib, ())
 
-    for module in ("orchestrator.drain.destinations", "lab.simulator.ledger"):
-        monkeypatch.setattr(f"hitless.{module}.find_refusal", find_refusal)
+    for module in ("hitless.orchestrator.drain.destinations", "hitless_lab.simulator.ledger"):
+        monkeypatch.setattr(f"{module}.find_refusal", find_refusal)
 
 
 def ignore_cordons(monkeypatch):
@@ -74,7 +74,7 @@ def ignore_host_limit(monkeypatch):
         return replace(real(upgrade, **options), max_hosts_in_maintenance=3)
 
     real = type(build_scenario().upgrade).create_policy
-    monkeypatch.setattr("hitless.lab.scenario.Upgrade.create_policy", create_policy)
+    monkeypatch.setattr("hitless_lab.scenario.Upgrade.create_policy", create_policy)
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from hitless.lab.simulator.node import SimulatedNode
-from hitless.lab.simulator.schedules import (
+from hitless_lab.simulator.node import SimulatedNode
+from hitless_lab.simulator.schedules import (
     Schedule,
     draw_schedule,
     list_exhaustive_schedules,

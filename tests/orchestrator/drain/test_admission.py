@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.simulator.migrator import Migrator
+from hitless_lab.simulator.migrator import Migrator
 from tests.support.simulation import build_scenario, run_passing_simulation
 
 

@@ -4,13 +4,13 @@ import collections
 
 import pytest
 
-from hitless.lab.layout import expand_scenario
-from hitless.lab.simulator.loop import run_virtual
-from hitless.lab.simulator.run import Simulation
 from hitless.orchestrator import records
 from hitless.orchestrator.context import DrainSupport
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError
+from hitless_lab.layout import expand_scenario
+from hitless_lab.simulator.loop import run_virtual
+from hitless_lab.simulator.run import Simulation
 from tests.support.simulation import (
     build_scenario,
     list_entries,

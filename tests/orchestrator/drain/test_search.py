@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from hitless.lab.scenario import load_scenario
-from hitless.lab.simulator.driver import SimulatedDriver
 from hitless.orchestrator import driver, records
+from hitless_lab.scenario import load_scenario
+from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.support.lab import SCENARIO_DIRECTORY
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hitless.lab.simulator.migrator import Migrator
 from hitless.orchestrator import records
+from hitless_lab.simulator.migrator import Migrator
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation
 
 

@@ -1,8 +1,0 @@
-"""The tenant API of release 1."""
-
-from hitless.cloud.api.service import Api
-from hitless.protocol.supervised import run_service
-from hitless.releases.v1.rows import ROW_FORMATS
-
-if __name__ == "__main__":
-    run_service(lambda context: Api(context, ROW_FORMATS, features=()))

@@ -1,8 +1,0 @@
-"""The compute agent of release 1."""
-
-from hitless.cloud.compute.agent import ComputeAgent
-from hitless.protocol.supervised import run_service
-from hitless.releases.v1.messages import CODEC
-
-if __name__ == "__main__":
-    run_service(lambda context: ComputeAgent(context, CODEC))

@@ -1,6 +1,0 @@
-"""Message formats of release 1, in which every neutral type is its own wire type."""
-
-from hitless.compat.codec import Codec, Formats
-
-FORMATS: Formats = {}
-CODEC = Codec({1: FORMATS})

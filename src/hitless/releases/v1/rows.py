@@ -1,9 +1,0 @@
-"""The row format of release 1."""
-
-from hitless.cloud.api.rows import FieldFormat, RowFormat
-
-ROW_FORMAT = RowFormat(
-    label=FieldFormat("label", {"label": "{0}"}),
-    priority=FieldFormat("priority::integer", {"priority": "{0}::text"}),
-)
-ROW_FORMATS = {1: ROW_FORMAT}

@@ -1,9 +1,0 @@
-"""The tenant API of release 2."""
-
-from hitless.cloud.api.service import Api
-from hitless.protocol.supervised import run_service
-from hitless.releases.v2.features import FEATURES
-from hitless.releases.v2.rows import ROW_FORMATS
-
-if __name__ == "__main__":
-    run_service(lambda context: Api(context, ROW_FORMATS, FEATURES))

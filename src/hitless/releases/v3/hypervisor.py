@@ -1,9 +1,0 @@
-"""The hypervisor of release 3."""
-
-from hitless.cloud.hypervisor.service import HypervisorService
-from hitless.protocol.supervised import run_service
-from hitless.releases.v3.handoff import STATE_CODEC
-from hitless.releases.v3.messages import CODEC
-
-if __name__ == "__main__":
-    run_service(lambda context: HypervisorService(context, CODEC, STATE_CODEC))

@@ -1,9 +1,0 @@
-"""The network agent of release 3."""
-
-from hitless.cloud.network.service import create_network_agent
-from hitless.protocol.supervised import run_service
-from hitless.releases.v3.flows import LAYOUT
-from hitless.releases.v3.messages import CODEC
-
-if __name__ == "__main__":
-    run_service(lambda context: create_network_agent(context, CODEC, LAYOUT))

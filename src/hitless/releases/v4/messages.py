@@ -1,7 +1,0 @@
-"""Message formats of release 4."""
-
-from hitless.compat.codec import Codec, Formats
-from hitless.releases.v3 import messages as previous
-
-FORMATS: Formats = {**previous.FORMATS}
-CODEC = Codec({3: previous.FORMATS, 4: FORMATS})

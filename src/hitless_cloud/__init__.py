@@ -1,0 +1,1 @@
+"""The built-in cloud: its services, releases, database agent and driver."""

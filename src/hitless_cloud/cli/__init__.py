@@ -1,0 +1,1 @@
+"""The commands that the built-in cloud adds to `hitless`."""

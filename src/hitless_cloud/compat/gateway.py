@@ -1,0 +1,88 @@
+"""Gives agents, which have no database access, the registry through a conductor."""
+
+import weakref
+
+import msgspec
+
+from hitless.database.client import Database
+from hitless.rpc.peer import Frame, Handler, Peer, RemoteError
+from hitless_cloud.compat.membership import (
+    Heartbeat,
+    Registration,
+    RegistrationRefusedError,
+    Retirement,
+)
+from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
+
+# Requests with this prefix change nothing, so an idle successor may send them unregistered.
+READ_ONLY_PREFIX = "Watch"
+
+
+def _check_owner(node: str, incarnation: str) -> None:
+    if incarnation.partition(":")[0] != node:
+        raise RemoteError("refused", f"incarnation {incarnation!r} is not one of node {node}")
+
+
+class MembershipGateway:
+    def __init__(self, database: Database) -> None:
+        self._registry = Registry(database)
+        self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
+
+    async def close(self) -> None:
+        await self._registry.close()
+
+    def wrap(self, handler: Handler) -> Handler:
+        """Serve membership frames, and pass the others to `handler` if their sender may act."""
+
+        async def handle_frame(peer: Peer, frame: Frame) -> bytes:
+            if peer.identity is None:
+                raise RemoteError("refused", "the connection has no client certificate")
+            if frame.version == 0:
+                return await self._serve_membership(peer, frame)
+            incarnation = self._incarnations.get(peer)
+            if incarnation is None or self._registry.is_fenced(incarnation):
+                raise RemoteError("unregistered", f"member {incarnation} is unknown or fenced")
+            if not frame.method.startswith(READ_ONLY_PREFIX) and not (
+                await self._registry.is_registered(peer.identity.name, incarnation)
+            ):
+                raise RemoteError("unregistered", f"member {incarnation} is not registered")
+            return await handler(peer, frame)
+
+        return handle_frame
+
+    async def _serve_membership(self, peer: Peer, frame: Frame) -> bytes:
+        try:
+            return msgspec.msgpack.encode(await self._dispatch(peer, frame))
+        except (RegistrationRefusedError, msgspec.DecodeError) as error:
+            raise RemoteError("refused", str(error)) from None
+        except RegistryIsolatedError as error:
+            raise RemoteError("isolated", str(error)) from None
+
+    async def _dispatch(self, peer: Peer, frame: Frame) -> object:
+        node, role = peer.identity or ("", "")
+        match frame.method:
+            case "heartbeat":
+                heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
+                _check_owner(node, heartbeat.incarnation)
+                return await self._registry.send_heartbeat(heartbeat)
+            case "identify":
+                incarnation = msgspec.msgpack.decode(frame.body, type=str)
+                _check_owner(node, incarnation)
+                self._incarnations[peer] = incarnation
+                return None
+            case "register":
+                registration = msgspec.msgpack.decode(frame.body, type=Registration)
+                _check_owner(node, registration.incarnation)
+                if (registration.node.name, registration.node.role) != (node, role):
+                    raise RemoteError(
+                        "refused",
+                        f"the certificate of {role} {node} cannot register"
+                        f" {registration.node.role} {registration.node.name}",
+                    )
+                return await self._registry.register(registration)
+            case "retire":
+                incarnation = msgspec.msgpack.decode(frame.body, type=Retirement).incarnation
+                _check_owner(node, incarnation)
+                await self._registry.retire(Retirement(node, incarnation))
+                return None
+        raise RemoteError("refused", f"unknown membership method {frame.method!r}")

@@ -1,0 +1,188 @@
+"""An agent's connection to the conductors: its membership, and its calls at the cap."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+import time
+from collections.abc import Mapping
+from typing import TypeVar, cast
+
+import msgspec
+
+from hitless.rpc.peer import Peer, RemoteError, connect_tls
+from hitless_cloud.compat.codec import Codec, Request
+from hitless_cloud.compat.member import Member, retry_until_answered
+from hitless_cloud.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    HeartbeatReply,
+    Registration,
+    RegistrationRefusedError,
+    Retirement,
+    VersionState,
+)
+
+ReplyT = TypeVar("ReplyT")
+CALL_TIMEOUT_S = 30.0
+_CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 2.5
+_MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
+# A second isolated conductor suggests that the database is down, which no reconnection repairs.
+# The handshakes of all members would only delay the recovery (journal/many-machines.md).
+_ISOLATED_SWITCH_INTERVAL_RANGE_S = (10.0, 30.0)
+_RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
+
+
+class _RemoteRegistry:
+    """The registry behind one conductor at a time; a silent conductor is replaced."""
+
+    def __init__(self, addresses: Mapping[str, str], context: ssl.SSLContext, member: str) -> None:
+        self._addresses = list(addresses.items())
+        self._index = random.randrange(len(addresses))
+        self._context = context
+        self._incarnation = member
+        self._peer: Peer | None = None
+        self._has_failed = False
+        self._next_isolated_switch_at = 0.0
+        self._connect_timeout_s = _CONNECT_TIMEOUT_S
+        self._connect_lock = asyncio.Lock()
+        self.answered_at = time.monotonic()  # Of the last heartbeat.
+
+    async def get_peer(self) -> Peer:
+        """Return to the same conductor unless it failed, which keeps members spread evenly."""
+        async with self._connect_lock:
+            if self._peer is None or self._peer.closed.is_set():
+                if self._has_failed and len(self._addresses) > 1:
+                    self._index += random.randrange(1, len(self._addresses))
+                    self._index %= len(self._addresses)
+                elif self._peer is not None:  # Its other members are reconnecting too.
+                    self._connect_timeout_s = _MAX_CONNECT_TIMEOUT_S
+                self._has_failed = True
+                self._peer = await self._connect(*self._addresses[self._index])
+                self._has_failed = False
+            return self._peer
+
+    async def _connect(self, node: str, address: str) -> Peer:
+        # When all members reconnect at once, a fixed timeout abandons each handshake in the queue.
+        timeout_s = self._connect_timeout_s
+        try:
+            peer = await connect_tls(address, node, self._context, timeout_s)
+        except TimeoutError:
+            self._connect_timeout_s = min(timeout_s * 1.5, _MAX_CONNECT_TIMEOUT_S)
+            raise
+        self._connect_timeout_s = _CONNECT_TIMEOUT_S
+        try:
+            await self._call_on(peer, "identify", self._incarnation)
+        except BaseException:
+            peer.close()
+            raise
+        return peer
+
+    async def register(self, registration: Registration) -> VersionState:
+        reply = await self._call_on(await self.get_peer(), "register", registration)
+        return msgspec.msgpack.decode(reply, type=VersionState)
+
+    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        self.answered_at = time.monotonic()
+        self._next_isolated_switch_at = 0.0
+        return msgspec.msgpack.decode(reply, type=HeartbeatReply)
+
+    async def retire(self, retirement: Retirement) -> None:
+        await self._call_on(await self.get_peer(), "retire", retirement)
+
+    def close(self) -> None:
+        if self._peer is not None:
+            self._peer.close()
+
+    async def _call_on(self, peer: Peer, method: str, message: object) -> bytes:
+        body = msgspec.msgpack.encode(message)
+        try:
+            return await peer.call(method, body, timeout_s=_MEMBERSHIP_TIMEOUT_S)
+        except TimeoutError:
+            self._abandon(peer)
+            raise
+        except RemoteError as error:
+            if error.code == "refused":
+                raise RegistrationRefusedError(str(error)) from None
+            if error.code == "isolated" and time.monotonic() >= self._next_isolated_switch_at:
+                interval_s = random.uniform(*_ISOLATED_SWITCH_INTERVAL_RANGE_S)
+                self._next_isolated_switch_at = time.monotonic() + interval_s
+                self._abandon(peer)
+            raise ConnectionError(str(error)) from None
+
+    def _abandon(self, peer: Peer) -> None:
+        self._has_failed |= peer is self._peer
+        peer.close()
+
+
+class ConductorLink(Member):
+    def __init__(
+        self,
+        addresses: Mapping[str, str],
+        context: ssl.SSLContext,
+        registration: Registration,
+        codec: Codec,
+    ) -> None:
+        """`addresses` maps each conductor's node to its HOST:PORT."""
+        self._remote = _RemoteRegistry(addresses, context, registration.incarnation)
+        super().__init__(self._remote, registration)
+        self._codec = codec
+        self._attempts: set[asyncio.Timeout] = set()
+
+    def get_silence_s(self) -> float:
+        """Return the time since a conductor last answered a heartbeat."""
+        return time.monotonic() - self._remote.answered_at
+
+    async def close(self) -> None:
+        await super().close()
+        self._remote.close()
+
+    async def call(self, request: Request[ReplyT]) -> ReplyT:
+        """Repeat the idempotent `request` until a conductor answers. Never returns once fenced."""
+
+        async def attempt() -> ReplyT:
+            if self.fenced.is_set():
+                await asyncio.Event().wait()
+            try:
+                return await self.call_peer(await self._remote.get_peer(), request)
+            except RemoteError as error:
+                if error.code in _RETRYABLE_CODES:
+                    raise ConnectionError(str(error)) from None
+                raise
+
+        return await retry_until_answered(attempt)
+
+    async def call_peer(
+        self, peer: Peer, request: Request[ReplyT], timeout_s: float = CALL_TIMEOUT_S
+    ) -> ReplyT:
+        """Send the idempotent `request` at the cap, and again if the cap changes meanwhile."""
+        await self.state_known.wait()
+        while True:
+            if self.state.cap not in self._codec.formats_by_version:
+                raise ConnectionError(f"this release cannot send version {self.state.cap}")
+            attempt = asyncio.timeout(None)
+            try:
+                async with attempt:
+                    self._attempts.add(attempt)
+                    return await self._send(peer, request, timeout_s)
+            except TimeoutError:
+                if not attempt.expired():
+                    raise
+            finally:
+                self._attempts.discard(attempt)
+
+    async def _send(self, peer: Peer, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        with self.pin_version() as state:
+            body = self._codec.encode(request, state.cap)
+            method = type(request).__name__
+            reply = await peer.call(method, body, version=state.cap, timeout_s=timeout_s)
+            return cast(ReplyT, self._codec.decode(reply, request.reply_type, state.cap))
+
+    def _apply_state(self, state: VersionState) -> None:
+        if state.epoch > self.state.epoch:
+            # A long poll in the previous format would delay the acknowledgement.
+            for attempt in self._attempts:
+                with contextlib.suppress(RuntimeError):  # It is already expiring.
+                    attempt.reschedule(0)
+        super()._apply_state(state)

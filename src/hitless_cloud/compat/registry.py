@@ -1,0 +1,189 @@
+"""The member registry in the database.
+
+Registration takes `REGISTRY_LOCK` shared and a cap change takes it exclusively; each then reads in
+a separate statement, under READ COMMITTED. So either the cap change sees the new member, or the
+member sees the new floor. The lock is advisory because shared row locks overtake a waiting writer.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable
+
+import asyncpg
+import msgspec
+
+from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.rpc.tasks import TaskSet, wait_for_event
+from hitless_cloud.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    HeartbeatReply,
+    Registration,
+    RegistrationRefusedError,
+    Retirement,
+    VersionState,
+)
+
+REGISTRY_LOCK = 0x6869_746C
+VERSION_CHANNEL = "version_state"
+STATE_SQL = "SELECT epoch, cap, floor, contracted FROM version_state"
+_FLUSH_INTERVAL_S = 0.5
+_MIN_FLUSH_INTERVAL_S = 0.02
+_MAX_STATE_AGE_S = 3.0
+_REPLY_SLOT_S = 0.02  # Heartbeats that are due in one slot share a timer and a wake-up.
+
+_REGISTER_SQL = f"""
+SELECT *, {BARRIER_CALL} FROM register_member({REGISTRY_LOCK}, $1, $2::text::jsonb, $3, $4, $5)"""
+# A removed node takes no guest and holds no cap, but the orchestrator can find it and update it.
+_RECORD_REFUSED_NODE_SQL = f"""
+WITH recorded AS (
+    INSERT INTO nodes
+    SELECT * FROM jsonb_populate_record(NULL::nodes, $1::text::jsonb || '{{"removed": true}}')
+    ON CONFLICT (name) DO UPDATE SET agent_address = excluded.agent_address
+    WHERE nodes.agent_address <> excluded.agent_address
+) SELECT {BARRIER_CALL}"""
+_RETIRE_SQL = f"SELECT retire_member($1, $2), {BARRIER_CALL}"
+# SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
+_FLUSH_SQL = """
+WITH received AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS received(incarnation, epoch)),
+acknowledged AS (
+    UPDATE members SET acknowledged_epoch = received.epoch FROM received
+    WHERE members.incarnation = received.incarnation AND members.incarnation IN (
+        SELECT incarnation FROM members JOIN received USING (incarnation)
+        WHERE acknowledged_epoch < epoch FOR NO KEY UPDATE OF members SKIP LOCKED)
+), refreshed AS (
+    UPDATE heartbeats SET received_at = now() WHERE incarnation IN (
+        SELECT incarnation FROM heartbeats WHERE incarnation = ANY($1) FOR UPDATE SKIP LOCKED)
+), restored AS (
+    INSERT INTO heartbeats SELECT incarnation, now() FROM members
+    WHERE incarnation = ANY($1)
+    AND NOT EXISTS (SELECT FROM heartbeats WHERE heartbeats.incarnation = members.incarnation)
+    ORDER BY incarnation ON CONFLICT DO NOTHING
+)
+SELECT epoch, cap, floor, contracted,
+    ARRAY(SELECT incarnation FROM received WHERE NOT EXISTS (
+        SELECT FROM members WHERE members.incarnation = received.incarnation)),
+    ARRAY(SELECT incarnation FROM fenced_incarnations WHERE incarnation = ANY($1))
+FROM version_state
+"""
+
+
+class RegistryIsolatedError(ConnectionError):
+    """This process has not reached the database lately, so its version state may be stale."""
+
+
+async def register_member(connection: Connection, registration: Registration) -> VersionState:
+    """Insert the member inside the caller's transaction. Raises RegistrationRefusedError."""
+    return await _run_registration(connection.fetch, registration)
+
+
+async def _run_registration(
+    fetch: Callable[..., Awaitable[list[asyncpg.Record]]], registration: Registration
+) -> VersionState:
+    [(*fields, refusal, _)] = await fetch(
+        _REGISTER_SQL,
+        registration.incarnation,
+        msgspec.json.encode(registration.node).decode(),
+        registration.component,
+        registration.release,
+        registration.sole,
+    )
+    if refusal:
+        raise RegistrationRefusedError(refusal)
+    return VersionState(*fields)
+
+
+class Registry:
+    """Serves members, and writes their heartbeats to the database in batches."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        self._state: VersionState | None = None
+        self._refreshed_at = time.monotonic()
+        self._reply_slots: dict[int, asyncio.Event] = {}
+        self._received: dict[str, int] = {}
+        self._unregistered: set[str] = set()
+        self._fenced: set[str] = set()
+        self._flush_requested = asyncio.Event()
+        self._acknowledged_epochs: dict[str, int] = {}
+        self._tasks = TaskSet()
+        self._tasks.spawn(self._flush_heartbeats())
+        database.listen(VERSION_CHANNEL, lambda _: self._flush_requested.set())
+
+    async def close(self) -> None:
+        await self._tasks.cancel()
+
+    async def register(self, registration: Registration) -> VersionState:
+        try:
+            state = await _run_registration(self._database.execute_with_barrier, registration)
+        except RegistrationRefusedError:
+            node = msgspec.json.encode(registration.node).decode()
+            await self._database.execute_with_barrier(_RECORD_REFUSED_NODE_SQL, node)
+            raise
+        self._unregistered.discard(registration.incarnation)
+        return state
+
+    async def retire(self, retirement: Retirement) -> None:
+        await self._database.execute_with_barrier(
+            _RETIRE_SQL, retirement.node, retirement.incarnation
+        )
+
+    async def is_registered(self, node: str, incarnation: str) -> bool:
+        sql = "SELECT FROM members WHERE node = $1 AND incarnation = $2"
+        return bool(await self._database.fetch(sql, node, incarnation))
+
+    def is_fenced(self, incarnation: str) -> bool:
+        return incarnation in self._fenced
+
+    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
+        self._received[incarnation] = epoch
+        if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
+            self._acknowledged_epochs[incarnation] = epoch
+            self._flush_requested.set()
+        if self._state is None or self._state.epoch <= heartbeat.known_epoch or self._is_isolated():
+            await self._get_reply_slot().wait()
+        if self._state is None or self._is_isolated():
+            raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
+        if incarnation in self._fenced:
+            return HeartbeatReply(self._state, "fenced")
+        if incarnation in self._unregistered:
+            self._unregistered.discard(incarnation)
+            return HeartbeatReply(self._state, "unregistered")
+        return HeartbeatReply(self._state, "registered")
+
+    def _is_isolated(self) -> bool:
+        return time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S
+
+    def _get_reply_slot(self) -> asyncio.Event:
+        """Return an event that is set within `HEARTBEAT_INTERVAL_S`, or by a new version state."""
+        loop = asyncio.get_running_loop()
+        index = int((loop.time() + HEARTBEAT_INTERVAL_S) / _REPLY_SLOT_S)
+        if index not in self._reply_slots:
+            self._reply_slots[index] = asyncio.Event()
+            loop.call_at(index * _REPLY_SLOT_S, lambda: self._reply_slots.pop(index).set())
+        return self._reply_slots[index]
+
+    async def _flush_heartbeats(self) -> None:
+        while True:
+            self._flush_requested.clear()
+            received, self._received = self._received, {}
+            with contextlib.suppress(ConnectionError):
+                await self._flush(received)
+            await asyncio.sleep(_MIN_FLUSH_INTERVAL_S)
+            await wait_for_event(self._flush_requested, _FLUSH_INTERVAL_S)
+
+    async def _flush(self, received: dict[str, int]) -> None:
+        [(*fields, unregistered, fenced)] = await self._database.execute(
+            _FLUSH_SQL, list(received), list(received.values())
+        )
+        self._refreshed_at = time.monotonic()
+        self._unregistered.difference_update(received)
+        self._unregistered.update(unregistered)
+        self._fenced.update(fenced)
+        if (state := VersionState(*fields)) != self._state:
+            self._state = state
+            for index, slot in self._reply_slots.items():
+                slot.set()
+                self._reply_slots[index] = asyncio.Event()

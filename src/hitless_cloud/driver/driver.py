@@ -1,0 +1,286 @@
+"""The built-in cloud behind the driver protocol."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
+from typing import Any
+
+import asyncpg
+import httpx
+import msgspec
+
+from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.orchestrator.driver import (
+    BlockedError,
+    Blocker,
+    CloudVersion,
+    Guarantees,
+    Member,
+    Migration,
+    Move,
+    Node,
+    PauseReason,
+    RemovedNode,
+    SchemaProgress,
+)
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+from hitless.protocol.node_api import NodeApi, StaleEpochError
+from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
+from hitless_cloud.compat import cap, release_names
+from hitless_cloud.driver.acknowledgements import wait_for_acknowledgements
+from hitless_cloud.driver.bundle_checks import find_bundle_problems
+from hitless_cloud.driver.checks import Checks
+from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.schema_runner import SchemaRunner
+from hitless_cloud.failover.client import AgentClient, SwitchoverError
+from hitless_cloud.services.store import ledger, operations
+
+DRAIN_TIMEOUT_S = 20.0
+_TRANSACTION_TIMEOUT_S = 10.0
+_POLL_INTERVAL_S = 0.02
+_FENCE_LOCK = 0x6665_6E63
+_REMOVED_NODES_SQL = f"""
+SELECT json_build_object(
+    'name', name, 'role', role, 'agent_address', agent_address, 'rack', rack,
+    'guests', ARRAY(
+        SELECT {ledger.GUEST_JSON} FROM guests g WHERE host = name AND {ledger.HOLDS_CLAIM}))
+FROM nodes WHERE removed ORDER BY name
+"""
+_OTHER_GATEWAYS_SQL = """
+SELECT FROM nodes JOIN node_state USING (name)
+WHERE role = 'network' AND name <> $1 AND NOT removed AND cordons = '{}'
+AND applied_route_revision >= (
+    SELECT coalesce(drain_route_revision, 0) FROM node_state WHERE name = $1)
+AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
+"""
+
+
+class BuiltinDriver:
+    guarantees = Guarantees(
+        atomic_reservations=True, fenced_effects=True, rollback_after_activation=True
+    )
+
+    def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
+        context = create_anonymous_context(tls.authority)
+        self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
+        self._database = Database(config.database)
+        self._nodes = nodes
+        self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
+        self._schema = SchemaRunner(self._database, self._change, self._checks.measure_api_latency)
+        self._database_agents = AgentClient(
+            config.database_agents, create_context(tls, server_side=False)
+        )
+        self._epoch = 0
+        self._roles: dict[str, str] = {}
+        self._changed = asyncio.Event()
+        self._database.listen(operations.CHANGE_CHANNEL, lambda _: self._changed.set())
+
+    async def warm_up(self) -> None:
+        await self._database.keep_warm()
+
+    async def close(self) -> None:
+        await self._http.aclose()
+        await self._database.close()
+
+    async def fence(self, epoch: int) -> None:
+        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            # Waits for every effect in flight, each of which holds the lock shared.
+            await connection.execute(
+                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {release_names.CREATE_TABLE_SQL}"
+            )
+            await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
+            await _hold_fence(connection, epoch)
+        self._epoch = epoch
+
+    async def list_nodes(self) -> list[Node]:
+        sql = "SELECT name, role, agent_address, rack FROM nodes WHERE NOT removed ORDER BY name"
+        nodes = [Node(*row) for row in await self._database.fetch(sql)]
+        self._roles |= {node.name: node.role for node in nodes}
+        return nodes
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        rows = await self._database.fetch(_REMOVED_NODES_SQL)
+        nodes = [msgspec.json.decode(row[0], type=RemovedNode) for row in rows]
+        self._roles |= {node.name: node.role for node in nodes}
+        return nodes
+
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        rows = await self._database.fetch(
+            f"SELECT node, component, incarnation, {release_names.MEMBER_RELEASE_SQL}, reachable,"
+            " exited OR acknowledged_epoch >= epoch FROM member_status, version_state"
+            " WHERE NOT (reachable AND $1) ORDER BY 1, 2",
+            unreachable_only,
+        )
+        return [Member(*row) for row in rows]
+
+    async def get_version(self) -> CloudVersion:
+        [names] = await self._database.fetch(release_names.NAMES_SQL)
+        return CloudVersion(*names)
+
+    async def set_cap(self, release: str) -> None:
+        with _convert_refusal("member_version_mismatch"):
+            async with self._change() as connection:
+                await release_names.move_cap(connection, release)
+        await wait_for_acknowledgements(self._database, self._nodes, self._change)
+        with _convert_refusal("member_unreachable"):
+            async with self._change() as connection:
+                await release_names.lower_floor(connection)
+
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        version = await self._database.fetch_value("SELECT contracted FROM version_state")
+        return list(find_bundle_problems(bundle, version))
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        with _convert_refusal("member_unreachable"):
+            await self._schema.commit_contract(bundle)
+
+    async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        return await self._schema.advance(bundle, step)
+
+    async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        await self._schema.undo(bundle, step)
+
+    async def cordon(self, node: str, owner: str) -> Host | None:
+        content = await self._change_once(operations.CORDON_AND_DESCRIBE_SQL, [node], None, owner)
+        return operations.decode_cordoned_host(content, owner)
+
+    async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        await self._change_once(operations.SET_CORDON_SQL, node, owner, False, preferred)
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        async with self._change() as connection:
+            await operations.set_preferred(connection, hosts)
+
+    async def prepare_reboot(self, node: str) -> None:
+        deadline = time.monotonic() + DRAIN_TIMEOUT_S
+        while blocker := await self._find_drain_blocker(node):
+            if time.monotonic() > deadline:
+                raise BlockedError(blocker)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        try:
+            await self._database_agents.release_member(node)
+        except SwitchoverError as error:
+            raise BlockedError(Blocker("member_unreachable", node, str(error))) from None
+
+    async def record_baseline(self, node: str) -> bytes:
+        return await self._checks.record_baseline(node, await self._get_role(node))
+
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        return await self._checks.check_node(node, await self._get_role(node), baseline)
+
+    async def check_cloud(self) -> list[Blocker]:
+        return await self._checks.check_api()
+
+    async def measure_api_latency(self) -> float | None:
+        return await self._checks.measure_api_latency()
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            return await operations.list_hosts(connection, known_revisions)
+
+    async def get_host(self, name: str) -> Host | None:
+        async with self._database.transaction() as connection:
+            return await operations.get_host(connection, name)
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        async with self._change() as connection:
+            return await operations.reserve(connection, moves, cordon=cordon, owner=owner)
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        async with self._change() as connection:
+            await operations.start_migration(
+                connection, migration_id, link_mib_per_s, max_throttle_ratio
+            )
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        async with self._change() as connection:
+            await operations.cancel_migration(connection, migration_id)
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        async with self._database.transaction() as connection:
+            rows = await operations.list_migrations(connection, migration_ids)
+        return [
+            Migration(
+                Move(row.id, row.guest_id, row.source, row.destination),
+                operations.get_migration_state(row),
+                row.copied_mib,
+                row.link_mib_per_s,
+                row.reason,
+                row.detail,
+                has_switched=row.phase in ("switched", "completed"),
+            )
+            for row in rows
+        ]
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        await wait_for_event(self._changed, timeout_s)
+        self._changed.clear()
+
+    async def remove_member(self, node: str, component: str) -> None:
+        async with self._change() as connection:
+            await cap.remove_members(connection, node, component)
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        async with self._change() as connection:
+            await cap.remove_members(connection, host, None)
+            return await operations.remove_host(connection, host, powered_off=powered_off)
+
+    @contextlib.asynccontextmanager
+    async def _change(self, timeout_s: float = _TRANSACTION_TIMEOUT_S) -> AsyncIterator[Connection]:
+        """A transaction that cannot commit after a newer leader's `fence` has returned."""
+        async with self._database.transaction(timeout_s) as connection:
+            await _hold_fence(connection, self._epoch)
+            yield connection
+
+    async def _change_once(self, sql: str, *arguments: object) -> Any:
+        """Like `_change`, in one round trip. Return the single value that `sql` selects."""
+        fence = f"hold_leader_fence({_FENCE_LOCK}, ${len(arguments) + 1})"
+        with _convert_stale_epoch():
+            [(value, _)] = await self._database.execute_with_barrier(
+                f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", *arguments, self._epoch
+            )
+        return value
+
+    async def _find_drain_blocker(self, node: str) -> Blocker | None:
+        role = await self._get_role(node)
+        async with self._database.transaction() as connection:
+            if role == "network" and not await connection.fetch(_OTHER_GATEWAYS_SQL, node):
+                detail = "no other network node is reachable and uncordoned to take its traffic"
+                return Blocker("insufficient_capacity", node, detail)
+            if await operations.is_drained(connection, node):
+                return None
+        reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
+        return Blocker(reason, node, f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s")
+
+    async def _get_role(self, node: str) -> str:
+        if node not in self._roles:
+            await self.list_nodes()
+        return self._roles.get(node, "")
+
+
+@contextlib.contextmanager
+def _convert_refusal(member_reason: PauseReason) -> Iterator[None]:
+    try:
+        yield
+    except cap.VersionChangeRefusedError as error:
+        blockers = [Blocker(member_reason, "/".join(item), str(error)) for item in error.members]
+        raise BlockedError(*blockers or [Blocker("step_failed", "cap", str(error))]) from None
+
+
+@contextlib.contextmanager
+def _convert_stale_epoch() -> Iterator[None]:
+    try:
+        yield
+    except asyncpg.AssertError as error:
+        raise StaleEpochError(str(error)) from None
+
+
+async def _hold_fence(connection: Connection, epoch: int) -> None:
+    with _convert_stale_epoch():
+        await connection.execute(f"SELECT hold_leader_fence({_FENCE_LOCK}, $1)", epoch)

@@ -1,0 +1,155 @@
+"""Paces schema steps so that tenants do not notice them."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from typing import TypeVar
+
+import asyncpg
+
+from hitless.database.client import Connection, Database
+from hitless.database.config import LockTimeoutError
+from hitless.orchestrator.driver import BlockedError, Blocker, SchemaProgress
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+from hitless_cloud.compat import release_names, schema, table_locks
+from hitless_cloud.releases.build import format_verification
+
+LOCK_RETRY_DURATION_S = 10.0
+# Between two waits for a lock, which stall the table, tenants get ten times as long.
+_LOCK_RETRY_INTERVAL_S = schema.LOCK_TIMEOUT_MS * 10 / 1000
+_BATCH_DURATION_S = 0.015  # A tenant's write to a row of the batch waits for this and the commit.
+_SLICE_DURATION_S = 0.25
+_MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 200, 20_000
+_API_LATENCY_LIMIT_S = 0.010
+_TRANSACTION_TIMEOUT_S = 3 * schema.STATEMENT_TIMEOUT_S
+_VALIDATION_TIMEOUT_S = 3600.0
+_COMMIT_STEP = "commit_contract"
+
+T = TypeVar("T")
+Transaction = Callable[[float], AbstractAsyncContextManager[Connection]]  # Takes a timeout.
+
+
+class SchemaRunner:
+    def __init__(
+        self,
+        database: Database,
+        fenced_transaction: Transaction,
+        measure_api_latency: Callable[[], Awaitable[float | None]],
+    ) -> None:
+        self._database = database
+        self._transaction = functools.partial(fenced_transaction, _TRANSACTION_TIMEOUT_S)
+        self._measure_api_latency = measure_api_latency
+        self._batch_size = _MIN_BATCH_SIZE
+
+    async def advance(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        sql = _read_files(bundle, step.file)
+        if step.phase == "migrate":
+            return await self._run_with_lock_retries(
+                step.name, sql, lambda: self._migrate_slice(bundle, step)
+            )
+
+        async def apply_step() -> None:
+            async with self._transaction() as connection:
+                await schema.apply_step(connection, bundle, step)
+            # Not fenced: it changes no data, and a new leader must not wait for its scan.
+            async with self._database.transaction(_VALIDATION_TIMEOUT_S) as connection:
+                await schema.validate_constraints(connection, bundle, step)
+
+        await self._run_with_lock_retries(step.name, sql, apply_step)
+        return SchemaProgress(done=True)
+
+    async def undo(self, bundle: Bundle, step: SchemaStep) -> None:
+        async def undo_step() -> None:
+            async with self._transaction() as connection:
+                await schema.undo_step(connection, bundle, step)
+
+        await self._run_with_lock_retries(step.name, _read_files(bundle, step.undo_file), undo_step)
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        """The contract files share the commit's transaction, so rollback outlives their failure."""
+        manifest = bundle.manifest
+        contracted = await self._database.fetch_value("SELECT contracted FROM version_state")
+        steps = []
+        if schema.get_format_version(manifest) == contracted + 1:
+            steps = [step for step in manifest.schema_steps if step.phase == "contract"]
+        sql = _read_files(bundle, *(step.file for step in steps))
+
+        async def commit_steps() -> None:
+            async with self._transaction() as connection:
+                await table_locks.stop_vacuums(connection, sql)  # Before registrations are locked.
+                await release_names.commit_contract(connection, manifest.release)
+                for step in steps:
+                    await schema.apply_step(connection, bundle, step)
+
+        if steps:
+            await self._run_with_lock_retries(
+                _COMMIT_STEP, sql, lambda: self._verify_conversion(bundle, contracted + 1)
+            )
+        await self._run_with_lock_retries(_COMMIT_STEP, sql, commit_steps)
+
+    async def _verify_conversion(self, bundle: Bundle, version: int) -> None:
+        # A bundle of hitless 0.1.0 lacks the file.
+        sql = _read_files(bundle, schema.VERIFICATION_PATH) or format_verification(version)
+        if not sql:
+            return
+        last_key_sql, batch_sql = sql.split(schema.BATCH_SEPARATOR)
+        last_key = await self._database.fetch_value(last_key_sql) or 0
+        for key in range(0, last_key + 1, _MAX_BATCH_SIZE):
+            if rows := await self._database.fetch(batch_sql, key, key + _MAX_BATCH_SIZE):
+                raise schema.SchemaStepError(
+                    "the old and the new columns differ in the rows with the keys"
+                    f" {sorted(row[0] for row in rows)[:10]}, and possibly in more; write the"
+                    " right value to the old column again, and its trigger converts it"
+                )
+
+    async def _run_with_lock_retries(
+        self, subject: str, sql: str, attempt: Callable[[], Awaitable[T]]
+    ) -> T:
+        """`sql` names the tables that `attempt` locks."""
+        deadline = time.monotonic() + LOCK_RETRY_DURATION_S
+        holders: dict[str, str] = {}
+        while True:
+            try:
+                return await attempt()
+            except (asyncpg.PostgresError, schema.SchemaStepError) as error:
+                raise BlockedError(Blocker("step_failed", subject, str(error))) from None
+            except LockTimeoutError:
+                previous, holders = (
+                    holders,
+                    await table_locks.list_lock_holders(self._database, sql),
+                )
+            if time.monotonic() > deadline:
+                break
+            await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
+        # A tenant's request holds a lock too, but not across two attempts.
+        causes = sorted(holders[key] for key in holders.keys() & previous.keys())
+        cause = "; ".join(causes[:3]) or "no single transaction held it across two attempts"
+        detail = f"got no lock in {LOCK_RETRY_DURATION_S:g} s: {cause}"
+        raise BlockedError(Blocker("schema_lock_timeout", subject, detail))
+
+    async def _migrate_slice(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        latency_s = await self._measure_api_latency()
+        is_api_slow = latency_s is None or latency_s > _API_LATENCY_LIMIT_S
+        deadline = time.monotonic() + _SLICE_DURATION_S
+        while True:
+            started_at = time.monotonic()
+            async with self._transaction() as connection:
+                position, conversion_s = await schema.migrate_batch(
+                    connection, bundle, step, self._batch_size
+                )
+            # Round trips do not count, or a distant database would get only the smallest batches.
+            ratio = _BATCH_DURATION_S / max(conversion_s, _BATCH_DURATION_S / 2)
+            batch_size = int(self._batch_size * ratio)
+            self._batch_size = max(_MIN_BATCH_SIZE, min(batch_size, _MAX_BATCH_SIZE))
+            if is_api_slow and not position.done:
+                # Halves the backfill's share of the database, in pauses that let queues drain.
+                await asyncio.sleep(started_at + 2 * conversion_s - time.monotonic())
+            if position.done or time.monotonic() > deadline:
+                return SchemaProgress(*position)
+
+
+def _read_files(bundle: Bundle, *paths: str) -> str:
+    return "\n".join(bundle.files.get(path, b"").decode(errors="replace") for path in paths)

@@ -1,0 +1,237 @@
+"""The local PostgreSQL server: stops its log, makes it follow, promotes it and replaces its data.
+
+Each method may be cancelled, and raises OSError if the server fails. `freeze` recovers from both.
+"""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+from pathlib import Path
+from typing import Any
+
+import asyncpg
+
+from hitless.database.primary import Connection
+from hitless.linux.files import read_secret
+from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
+from hitless_cloud.failover.disk import Disk
+from hitless_cloud.failover.postmaster import Postmaster
+from hitless_cloud.failover.programs import run_program
+from hitless_cloud.failover.settings import SLOT_PREFIX, Settings, get_slot_name
+from hitless_cloud.failover.status import EMPTY, Position, PrimaryLog
+from hitless_cloud.failover.wal import WalDirectory
+
+SQL_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError)
+_POLL_INTERVAL_S = 0.01
+_CONNECT_INTERVAL_S = 0.05
+_QUERY_TIMEOUT_S = 5.0  # A server that exceeds it is restarted.
+_CLEAN_STOP_TIMEOUT_S = 3.0
+_STARTUP_SQL = """SELECT pid, wait_event = 'RecoveryRetrieveRetryInterval' AS is_idle,
+current_setting('primary_conninfo') = '' AS has_no_upstream
+FROM pg_stat_activity WHERE backend_type = 'startup'"""
+_CREATE_SLOTS_SQL = """SELECT pg_create_physical_replication_slot(name, true)
+FROM unnest($1::name[]) name WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"""
+# Such a backend does not notice that its client has left, so they would use up max_connections.
+_TERMINATE_WAITERS_SQL = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')
+AND query_start < clock_timestamp() - interval '5 s'"""
+
+
+class Postgres:
+    def __init__(self, config: AgentConfig, disk: Disk) -> None:
+        self._config = config
+        self._disk = disk
+        self._data_directory = Path(config.data_directory)
+        self._bin_directory = Path(config.bin_directory)
+        self._settings = Settings(config)
+        self._settings.write_access_files()
+        self._connection: Connection | None = None
+        self._is_standby = False  # False from the request for a promotion.
+        self.wal = WalDirectory(self._data_directory, self._bin_directory)
+        self.postmaster = Postmaster.find(self._data_directory)
+
+    async def adopt(self) -> bool:
+        """Return whether the running server, which no agent is promoting, is a primary."""
+        await self.wal.read_control_data()
+        self._is_standby = await self._fetch_value("SELECT pg_is_in_recovery()")
+        return not self._is_standby
+
+    def publish_wait_reason(self, reason: str) -> None:
+        self._settings.wait_reason = reason
+        self._reload()
+
+    async def freeze(self) -> Position:
+        """Return the end of the log, once it can neither grow nor be acknowledged."""
+        self._settings.upstream = None
+        self._reload()
+        while True:
+            if not self._is_usable_standby():
+                await self.stop()
+                await asyncio.to_thread(self._disk.install_replacement)
+                if not self._disk.has_data():
+                    return EMPTY
+                await self._start()
+            await self._stop_receiver()
+            await self.wal.read_control_data()
+            timeline = self.wal.get_newest_timeline()
+            if not await self.wal.is_timeline_reached(timeline):
+                await self.stop()  # Only a restart makes it forget that timeline.
+            elif self.wal.has_split_record(position := await self._replay_log(timeline)):
+                await self.stop()
+                self.wal.erase_split_record(position)
+            else:
+                return position
+
+    def follow(self, member: str, epoch: int) -> None:
+        self._settings.upstream = (member, epoch)
+        self._reload()
+
+    async def promote(self, epoch: int) -> None:
+        self._is_standby = False
+        self.wal.reserve_timelines(epoch)
+        await self._fetch_value("SELECT pg_promote(false)")
+        while await self._fetch_value("SELECT pg_is_in_recovery()"):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def accept_standbys(self, epoch: int) -> None:
+        if (timeline := self.wal.get_newest_timeline()) != epoch:
+            raise OSError(f"the primary of epoch {epoch} is on timeline {timeline}")
+        config = self._config
+        names = [
+            get_slot_name(config, name, epoch) for name in config.members.keys() - {config.name}
+        ]
+        await self._fetch_value(_CREATE_SLOTS_SQL, names)
+
+    async def describe_log(self, epoch: int) -> PrimaryLog:
+        await self._fetch_value(_TERMINATE_WAITERS_SQL)
+        return PrimaryLog(self.wal.read_ancestors(epoch), self.wal.get_oldest_lsn())
+
+    async def get_replayed_lsn(self) -> int:
+        lsn: int = await self._fetch_value("SELECT pg_last_wal_replay_lsn()")
+        return lsn
+
+    async def stop(self, *, is_clean: bool = False) -> None:
+        if is_clean and self._is_running():
+            with contextlib.suppress(OSError):  # Shortens the stop's own checkpoint.
+                await self._fetch_value("CHECKPOINT")
+        self._is_standby = False
+        self._disconnect()
+        if self.postmaster is not None:
+            await self.postmaster.stop(_CLEAN_STOP_TIMEOUT_S if is_clean else 0)
+            self.postmaster = None
+
+    async def clone(self, member: str, epoch: int, directory: Path) -> None:
+        """The result has the WAL that makes it consistent, so it needs its source no longer."""
+        await run_program(
+            *(self._bin_directory / "pg_basebackup", f"--pgdata={directory}", "--no-password"),
+            *("--checkpoint=fast", "--wal-method=stream", "--no-manifest"),
+            f"--slot={get_slot_name(self._config, self._config.name, epoch)}",
+            f"--dbname={self._settings.format_connection(member, connect_timeout=5)}",
+        )
+
+    async def initialize(self, directory: Path) -> None:
+        options = ("--encoding=UTF8", "--locale=C", "--data-checksums", "--auth=reject")
+        await run_program(self._bin_directory / "initdb", f"--pgdata={directory}", *options)
+        password = read_secret(self._config.replication_password_file).replace("'", "''")
+        sql = f"CREATE ROLE {REPLICATION_USER} LOGIN REPLICATION PASSWORD '{password}'"
+        await run_program(
+            *(self._bin_directory / "postgres", "--single", "-D", directory),
+            *("--exit_on_error=on", "--log_min_error_statement=panic", "postgres"),
+            standard_input=sql,
+        )
+
+    def _is_running(self) -> bool:
+        return self.postmaster is not None and self.postmaster.is_running()
+
+    def _is_usable_standby(self) -> bool:
+        return self._is_standby and self._is_running() and not self._disk.has_replacement()
+
+    def _reload(self) -> None:
+        # A postmaster that has not answered yet may have no handler for the signal.
+        if self._connection is not None and self.postmaster and self._settings.write():
+            self.postmaster.send_signal(signal.SIGHUP)
+
+    async def _start(self) -> None:
+        """Always as a standby, which writes no WAL."""
+        directory = self._data_directory
+        await self.wal.read_control_data()
+        await self.wal.remove_unreached_timelines()
+        for slot in directory.glob(f"pg_replslot/{SLOT_PREFIX}*"):
+            shutil.rmtree(slot)
+        (directory / "promote").unlink(missing_ok=True)
+        (directory / "standby.signal").touch()
+        self._settings.write()
+        program = str(self._bin_directory / "postgres")
+        self.postmaster = Postmaster.start([program, *self._settings.list_arguments()], directory)
+        self._is_standby = True
+
+    async def _stop_receiver(self) -> None:
+        """The startup process idles only without a receiver, and reloads before it starts one.
+
+        The signal is sent directly, because the postmaster may be slow to pass it on.
+        """
+        (startup,) = await self._fetch(_STARTUP_SQL)
+        os.kill(startup["pid"], signal.SIGHUP)
+        deadline = asyncio.get_running_loop().time() + _QUERY_TIMEOUT_S
+        replayed_lsn = 0
+        while not all((await self._fetch(_STARTUP_SQL))[0]):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            now = asyncio.get_running_loop().time()
+            if replayed_lsn != (replayed_lsn := await self.get_replayed_lsn()):
+                deadline = now + _QUERY_TIMEOUT_S
+            elif now > deadline:
+                self._is_standby = False
+                raise OSError("replication does not stop; is primary_conninfo set by ALTER SYSTEM?")
+
+    async def _replay_log(self, timeline: int) -> Position:
+        """The receiver flushes as it exits, so the startup process can idle before the end."""
+        ancestors = self.wal.read_ancestors(timeline)
+        while True:
+            position = Position(timeline, await self.get_replayed_lsn())
+            is_on_timeline = not ancestors or position.lsn > ancestors[-1].lsn
+            if is_on_timeline and not await self.wal.has_record(position):
+                return position
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.terminate()
+            self._connection = None
+
+    async def _connect(self) -> Connection:
+        """Wait for as long as the server replays its WAL."""
+        while self._connection is None:
+            if not self._is_running():
+                raise OSError("PostgreSQL has exited; its log has the cause")
+            try:
+                self._connection = await asyncpg.connect(
+                    host=self._config.runtime_directory,
+                    port=self._config.postgres_port,
+                    user="postgres",
+                    database="postgres",
+                    ssl=False,
+                    timeout=_QUERY_TIMEOUT_S,
+                )
+            except (ConnectionError, FileNotFoundError, asyncpg.CannotConnectNowError):
+                await asyncio.sleep(_CONNECT_INTERVAL_S)
+            else:
+                self._reload()
+        return self._connection
+
+    async def _fetch(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
+        try:
+            connection = await self._connect()
+            async with asyncio.timeout(_QUERY_TIMEOUT_S):
+                return await connection.fetch(sql, *arguments)
+        except asyncio.CancelledError:
+            self._disconnect()  # Otherwise the cancellation could hit the next query.
+            raise
+        except SQL_ERRORS as error:
+            self._is_standby = False  # So that `freeze` restarts it.
+            raise OSError(str(error) or f"PostgreSQL is silent for {_QUERY_TIMEOUT_S} s") from error
+
+    async def _fetch_value(self, sql: str, *arguments: object) -> Any:
+        rows = await self._fetch(sql, *arguments)
+        return rows[0][0] if rows else None

@@ -1,0 +1,126 @@
+"""PostgreSQL's configuration. It is in the runtime directory, where a full disk cannot block it."""
+
+import os
+import re
+from collections.abc import Mapping
+from pathlib import Path
+
+from hitless.database.config import WAIT_REASON_SETTING
+from hitless.linux.files import read_secret, write_file
+from hitless_cloud.failover.config import FIXED_PARAMETERS, REPLICATION_USER, AgentConfig
+from hitless_cloud.failover.rules import get_majority
+
+SLOT_PREFIX = "hitless_"
+_DEFAULT_PARAMETERS: dict[str, str | int | float] = {
+    "max_connections": 400,
+    "jit": "off",
+    "timezone": "UTC",
+    "log_timezone": "UTC",
+    # A standby that falls further behind is cloned.
+    "wal_keep_size": "256MB",
+    "max_slot_wal_keep_size": "1GB",
+    "checkpoint_timeout": "1min",  # Bounds the replay after a restart.
+    "log_checkpoints": "off",
+    # A backfill needs new segments, and filling one with zeros stalls every commit.
+    "wal_init_zero": "off",
+    "wal_retrieve_retry_interval": "100ms",
+    # A query on a standby must not delay its promotion.
+    "max_standby_streaming_delay": 0,
+    "max_standby_archive_delay": 0,
+    # A client that vanishes must release its locks soon.
+    "tcp_keepalives_idle": 5,
+    "tcp_keepalives_interval": 1,
+    "tcp_keepalives_count": 5,
+    "tcp_user_timeout": 10_000,
+}
+
+
+def _quote(value: object) -> str:
+    """For both postgresql.conf and a connection string."""
+    return "'" + re.sub(r"['\\]", r"\\\g<0>", str(value)).replace("\n", " ") + "'"
+
+
+def _format_pairs(values: Mapping[str, object], separator: str) -> str:
+    return separator.join(f"{name}={_quote(value)}" for name, value in values.items())
+
+
+def get_slot_name(config: AgentConfig, member: str, epoch: int) -> str:
+    """A slot exists only while `epoch`'s primary runs, so it binds a connection to that epoch."""
+    return f"{SLOT_PREFIX}{epoch}_{sorted(config.members).index(member)}"
+
+
+class Settings:
+    def __init__(self, config: AgentConfig) -> None:
+        self._config = config
+        self._directory = Path(config.runtime_directory)
+        self._content = b""
+        self.upstream: tuple[str, int] | None = None  # The primary's name and epoch.
+        self.wait_reason = ""
+
+    def format_connection(self, member: str, **options: object) -> str:
+        config = self._config
+        values = {
+            "host": config.members[member],
+            "port": config.postgres_port,
+            "user": REPLICATION_USER,
+            "passfile": self._directory / "pgpass",
+            "sslmode": "verify-ca",
+            "sslrootcert": config.tls.authority,
+            "keepalives_idle": 1,
+            "keepalives_interval": 1,
+            "tcp_user_timeout": 2000,
+        }
+        return _format_pairs(values | options, " ")
+
+    def write_access_files(self) -> None:
+        config = self._config
+        password = re.sub(r"[:\\]", r"\\\g<0>", read_secret(config.replication_password_file))
+        write_file(self._directory / "pgpass", f"*:*:*:*:{password}\n".encode(), sync=False)
+        lines = ["local all all peer"]
+        lines += (f"hostssl all all {network} scram-sha-256" for network in config.client_networks)
+        lines += (
+            f"hostssl replication,postgres {REPLICATION_USER} {address}/32 scram-sha-256"
+            for address in config.members.values()
+        )
+        write_file(self._directory / "pg_hba.conf", "\n".join([*lines, ""]).encode(), sync=False)
+
+    def write(self) -> bool:
+        """Return whether PostgreSQL needs a reload."""
+        config = self._config
+        values: dict[str, object] = {**_DEFAULT_PARAMETERS, **config.parameters}
+        values[WAIT_REASON_SETTING] = self.wait_reason
+        # So that PostgreSQL loads a renewed certificate.
+        values["hitless.certificate_time"] = os.stat(config.tls.certificate).st_mtime_ns
+        if self.upstream is not None:
+            member, epoch = self.upstream
+            values["primary_slot_name"] = get_slot_name(config, config.name, epoch)
+            values["primary_conninfo"] = self.format_connection(
+                member,
+                application_name=config.name,
+                # The sender of a lost connection must release the slot soon.
+                options="-c tcp_user_timeout=2000",
+            )
+        content = f"{_format_pairs(values, chr(10))}\n".encode()
+        if content == self._content:
+            return False
+        write_file(self._directory / "postgresql.conf", content, sync=False)
+        self._content = content
+        return True
+
+    def list_arguments(self) -> list[str]:
+        config = self._config
+        others = ", ".join(f'"{name}"' for name in sorted(config.members.keys() - {config.name}))
+        quorum = others and f"ANY {get_majority(config.members) - 1} ({others})"
+        values = FIXED_PARAMETERS | {
+            "synchronous_standby_names": quorum,
+            "config_file": self._directory / "postgresql.conf",
+            "hba_file": self._directory / "pg_hba.conf",
+            "ident_file": os.devnull,
+            "unix_socket_directories": self._directory,
+            "listen_addresses": config.members[config.name],
+            "port": config.postgres_port,
+            "ssl": "on",
+            "ssl_cert_file": config.tls.certificate,
+            "ssl_key_file": config.tls.key,
+        }
+        return ["-D", config.data_directory, *(f"--{key}={value}" for key, value in values.items())]

@@ -1,0 +1,9 @@
+"""The hypervisor of release 4."""
+
+from hitless.protocol.supervised import run_service
+from hitless_cloud.releases.v4.handoff import STATE_CODEC
+from hitless_cloud.releases.v4.messages import CODEC
+from hitless_cloud.services.hypervisor.service import HypervisorService
+
+if __name__ == "__main__":
+    run_service(lambda context: HypervisorService(context, CODEC, STATE_CODEC))

@@ -1,0 +1,112 @@
+"""Health checks, tenants, and the administrator's view of guests."""
+
+import asyncpg
+import msgspec
+
+from hitless.protocol.configuration import Name
+from hitless_cloud.services.api.access import hash_token
+from hitless_cloud.services.api.draining import DrainMonitor
+from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.resources import (
+    GuestMobility,
+    GuestPlacement,
+    Health,
+    MobilityUpdate,
+    Page,
+    PageQuery,
+    Tenant,
+    TenantUpdate,
+)
+
+_HEALTHY = '{"status":"ok"}'
+_PUT_TENANT_SQL = f"""
+INSERT INTO tenants (name, token_hash) VALUES ($1, $2)
+ON CONFLICT (name) DO UPDATE SET token_hash = $2 RETURNING {render_json("name")}"""
+_GUEST_JSON = render_json("""
+    id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
+    host(address) AS address, host(floating_address) AS floating_address""")
+_GUESTS_SQL = f"SELECT {_GUEST_JSON}, id FROM guests WHERE $1 IN ('', tenant)"
+_UPDATE_MOBILITY_SQL = f"""
+g AS (
+    UPDATE guests SET migratable = coalesce($3, migratable), handoff = coalesce($4, handoff)
+    WHERE $1 IN ('', tenant) AND id = $2 AND NOT deleted RETURNING *
+), result AS (
+    SELECT {render_json("id, migratable, handoff")} AS body,
+           advance_revisions(NULL, ARRAY[host, spare_host])
+    FROM g
+)"""
+
+
+async def get_database_health(call: Call) -> str:
+    """Check that this process reaches a database primary that has a quorum."""
+    await call.database.fetch_value("SELECT 1")
+    return _HEALTHY
+
+
+async def put_tenant(call: Call) -> str:
+    """Create a tenant, or replace its token."""
+    token_hash = hash_token(call.body.token)
+    try:
+        rows = await call.database.execute(_PUT_TENANT_SQL, call.resource_id, token_hash)
+    except asyncpg.UniqueViolationError:
+        raise ApiError("conflict", "another tenant has this token") from None
+    body: str = rows[0][0]
+    return body
+
+
+async def get_guest(call: Call) -> str:
+    """Get the host of a guest."""
+    return await call.read(f"{_GUESTS_SQL} AND id = $2", call.resource_id)
+
+
+async def update_guest(call: Call) -> str:
+    """Pin or unpin a guest, or allow or forbid its handoff. A move that has started goes on."""
+    fields = (call.body.migratable, call.body.handoff)
+    values = [None if value is msgspec.UNSET else value for value in fields]
+    return await call.write(_UPDATE_MOBILITY_SQL, call.resource_id, *values)
+
+
+async def list_guests(call: Call) -> str:
+    """List guests and their hosts in ID order."""
+    return await call.read_page(f"{_GUESTS_SQL} AND id > $2 ORDER BY id LIMIT $3")
+
+
+def list_operations(drain: DrainMonitor) -> list[Operation]:
+    async def get_health(call: Call) -> str:
+        """Check that a load balancer should send requests to this process."""
+        if drain.is_draining:
+            raise ApiError("unavailable", "this control node is cordoned")
+        return _HEALTHY
+
+    return [
+        Operation("GET", "/health", get_health, Health, access="public"),
+        Operation("GET", "/health/database", get_database_health, Health, access="public"),
+        Operation(
+            "PUT",
+            "/admin/tenants/{id}",
+            put_tenant,
+            Tenant,
+            200,
+            TenantUpdate,
+            id_type=Name,
+            access="admin",
+        ),
+        Operation(
+            "GET",
+            "/admin/guests",
+            list_guests,
+            Page[GuestPlacement],
+            query_type=PageQuery,
+            access="admin",
+        ),
+        Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
+        Operation(
+            "PATCH",
+            "/admin/guests/{id}",
+            update_guest,
+            GuestMobility,
+            200,
+            MobilityUpdate,
+            access="admin",
+        ),
+    ]

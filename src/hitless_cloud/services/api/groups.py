@@ -1,0 +1,44 @@
+"""Anti-affinity groups."""
+
+import asyncpg
+
+from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.resources import Group, GroupCreation, Page, PageQuery
+
+_GROUP_JSON = render_json("id, name, scope")
+_READ_SQL = f"SELECT {_GROUP_JSON}, id FROM groups WHERE tenant = $1"
+_CREATE_SQL = f"""result AS (
+    INSERT INTO groups (id, tenant, name, scope) VALUES (gen_random_uuid(), $1, $2, $3)
+    RETURNING {_GROUP_JSON} AS body)"""
+_DELETE_SQL = "result AS (DELETE FROM groups WHERE tenant = $1 AND id = $2 RETURNING '' AS body)"
+
+
+async def create_group(call: Call) -> str:
+    """Create an anti-affinity group."""
+    return await call.write(_CREATE_SQL, call.body.name, call.body.scope)
+
+
+async def get_group(call: Call) -> str:
+    """Get an anti-affinity group."""
+    return await call.read(f"{_READ_SQL} AND id = $2", call.resource_id)
+
+
+async def list_groups(call: Call) -> str:
+    """List anti-affinity groups in ID order."""
+    return await call.read_page(f"{_READ_SQL} AND id > $2 ORDER BY id LIMIT $3")
+
+
+async def delete_group(call: Call) -> str:
+    """Delete an anti-affinity group that has no members."""
+    try:
+        return await call.write(_DELETE_SQL, call.resource_id)
+    except asyncpg.ForeignKeyViolationError:
+        raise ApiError("conflict", f"group {call.resource_id} has members") from None
+
+
+OPERATIONS = [
+    Operation("POST", "/v1/groups", create_group, Group, 201, GroupCreation),
+    Operation("GET", "/v1/groups", list_groups, Page[Group], query_type=PageQuery),
+    Operation("GET", "/v1/groups/{id}", get_group, Group),
+    Operation("DELETE", "/v1/groups/{id}", delete_group, None, 204),
+]

@@ -1,0 +1,242 @@
+"""Servers and their security rules, read and written in the row format of the cap."""
+
+import asyncio
+import contextlib
+import random
+import uuid
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from hitless.database.client import Database, add_barrier
+from hitless_cloud.services.api import resources
+from hitless_cloud.services.api.operation import (
+    ApiError,
+    Call,
+    Operation,
+    render_json,
+    render_write,
+)
+from hitless_cloud.services.api.rows import RowFormat
+from hitless_cloud.services.config import NetworkConfig
+from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
+
+LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
+_DEFAULT_VOLUME_SIZE_GB = 1
+_NOTIFY_INTERVAL_S = 0.05
+MAX_PAGE_RULE_COUNT = 100_000  # About 9 MB.
+
+# After a switchover, packets pass the source's rules until every network node has the new route.
+_RULE_COLUMNS = """
+    rules, rules_revision, applied_rules_revision = rules_revision AND (
+        migration_id IS NULL OR spare_applied_rules_revision = rules_revision OR NOT EXISTS (
+            SELECT FROM migrations m WHERE m.id = migration_id AND m.phase = 'switched')
+    ) AS rules_applied"""
+_SERVER_JSON = render_json(f"""
+    s.id, name, label, priority, revision, state AS status, memory_mib, user_data, pool,
+    migratable, handoff, group_id, volume_id, host(address) AS address,
+    host(floating_address) AS floating_address, {_RULE_COLUMNS}""")
+
+_CREATE_SQL = """
+request AS (
+    SELECT $2::uuid AS id WHERE $6::uuid IS NULL
+        OR EXISTS (SELECT FROM groups WHERE id = $6 AND tenant = $1 FOR KEY SHARE)
+), attached_volume AS (
+    UPDATE volumes SET server_id = request.id FROM request
+    WHERE volumes.id = $7 AND tenant = $1 AND server_id IS NULL AND NOT deleted RETURNING volumes.id
+), new_volume AS (
+    INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id, delete_with_server)
+    SELECT gen_random_uuid(), $1, '', $8, $9, id, true FROM request WHERE $7 IS NULL RETURNING id
+), g AS (
+    INSERT INTO guests (id, tenant, group_id, volume_id, memory_mib, pool, migratable, handoff,
+                        user_data, rules, requested_host, address, floating_address)
+    SELECT $2, $1, $6, id, $10, $11, $12, $13, $14, $15, $16,
+           set_masklen($17::cidr::inet, 32) + address_offset,
+           set_masklen($18::cidr::inet, 32) + address_offset
+    FROM (TABLE attached_volume UNION ALL TABLE new_volume) volume,
+         allocate_address_offset($17) address_offset
+    RETURNING *
+), s AS (
+    INSERT INTO servers (id, tenant, name, {columns}) SELECT id, $1, $3, {values} FROM g
+    RETURNING {select_list}
+), result AS (SELECT {server_json} AS body FROM s, g)"""
+
+_DELETE_SQL = f"""
+s AS (UPDATE servers SET deleted_at = now() WHERE {LIVE_SERVERS} AND id = $2 RETURNING id),
+g AS (UPDATE guests SET deleted = true FROM s WHERE guests.id = s.id RETURNING host, spare_host),
+result AS (SELECT '' AS body, advance_revisions(ARRAY[host, spare_host], NULL) FROM g)"""
+
+_LIVE_GUEST = "tenant = $1 AND id = $2 AND NOT deleted"
+_GET_RULES_SQL = f"SELECT {render_json(_RULE_COLUMNS)} FROM guests WHERE {_LIVE_GUEST}"
+_REPLACE_RULES_SQL = f"""
+g AS (
+    UPDATE guests SET rules = $3, rules_revision = rules_revision + 1
+    WHERE {_LIVE_GUEST} RETURNING *
+), result AS (
+    SELECT {render_json(_RULE_COLUMNS)} AS body, advance_revisions(ARRAY[host, spare_host], NULL)
+    FROM g
+)"""
+
+_REFERENCES_SQL = """
+SELECT EXISTS (SELECT FROM groups WHERE tenant = $1 AND id = $2),
+       EXISTS (SELECT FROM volumes WHERE tenant = $1 AND id = $3 AND NOT deleted)"""
+
+
+class _Statements:
+    """Each names only the columns of its format, so it survives the expansion and contraction."""
+
+    def __init__(self, row_format: RowFormat) -> None:
+        select_list = f"id, name, revision, {row_format.get_select_list()}"
+        assignments = row_format.get_assignments("$4::text", "$5::integer")
+        read = f"SELECT {{}}, s.id FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
+        read += " JOIN guests g USING (id) ORDER BY s.id"
+        self.get = read.format(_SERVER_JSON, f"{LIVE_SERVERS} AND id = $2")
+        rule_count = "sum(jsonb_array_length(rules)) OVER (ORDER BY s.id)"
+        self.list = read.format(
+            f"CASE WHEN {rule_count} <= {MAX_PAGE_RULE_COUNT} THEN {_SERVER_JSON} END",
+            f"{LIVE_SERVERS} AND id > $2 ORDER BY id LIMIT $3",
+        )
+        self.create = _CREATE_SQL.format(
+            columns=", ".join(assignments),
+            values=", ".join(assignments.values()),
+            select_list=select_list,
+            server_json=_SERVER_JSON,
+        )
+        updates = ", ".join(
+            f"{column} = coalesce({value}, {column})" for column, value in assignments.items()
+        )
+        self.update = f"""
+            s AS (
+                UPDATE servers SET revision = revision + 1, name = coalesce($3, name), {updates}
+                WHERE {LIVE_SERVERS} AND id = $2 RETURNING {select_list}
+            ), result AS (SELECT {_SERVER_JSON} AS body FROM s JOIN guests g USING (id))"""
+
+
+class Servers:
+    def __init__(
+        self,
+        row_formats: Mapping[int, RowFormat],
+        network: NetworkConfig,
+        storage_addresses: Sequence[str],
+    ) -> None:
+        self._statements = {cap: _Statements(item) for cap, item in row_formats.items()}
+        self._network = network
+        self._storage_addresses = storage_addresses
+        self._created = asyncio.Event()
+
+    def list_operations(self) -> list[Operation]:
+        server, page = resources.Server, resources.Page[resources.Server]
+        path, rule_set = "/v1/servers/{id}", resources.RuleSet
+        return [
+            Operation("GET", path, self.get_server, server),
+            Operation("PATCH", path, self.update_server, server, 200, resources.ServerUpdate),
+            Operation("DELETE", path, delete_server, None, 204),
+            Operation(
+                "GET", "/v1/servers", self.list_servers, page, query_type=resources.PageQuery
+            ),
+            Operation(
+                "POST", "/v1/servers", self.create_server, server, 202, resources.ServerCreation
+            ),
+            Operation("GET", f"{path}/rules", get_rules, rule_set),
+            Operation("PUT", f"{path}/rules", replace_rules, rule_set, 200, resources.RulesUpdate),
+        ]
+
+    async def warm_up(self, database: Database, cap: int) -> None:
+        """Prepare the frequent statements. They match no row, as no tenant has an empty name."""
+        if (statements := self._statements.get(cap)) is None:
+            return  # This release will be refused registration.
+        server_id = uuid.UUID(int=0)
+        await database.warm_up_statement(add_barrier(statements.get), "", server_id)
+        await database.warm_up_statement(statements.list, "", server_id, 1)
+        arguments = (server_id, None, None, None)
+        update_sql = render_write(statements.update, len(arguments))
+        await database.warm_up_statement(update_sql, "", *arguments, "", b"")
+
+    async def notify_schedulers(self, database: Database) -> None:
+        """Transactions with a NOTIFY commit one at a time, so creates share a separate one."""
+        while True:
+            await self._created.wait()
+            self._created.clear()
+            with contextlib.suppress(ConnectionError):  # Schedulers also poll.
+                await database.execute("SELECT pg_notify($1, '')", SCHEDULER_CHANNEL)
+            await asyncio.sleep(_NOTIFY_INTERVAL_S)
+
+    async def get_server(self, call: Call) -> str:
+        """Get a server."""
+        return await call.read(self._statements[call.cap].get, call.resource_id)
+
+    async def list_servers(self, call: Call) -> str:
+        """List servers in ID order."""
+        return await call.read_page(self._statements[call.cap].list)
+
+    async def update_server(self, call: Call) -> str:
+        """Change the given fields of a server."""
+        update: resources.ServerUpdate = call.body
+        fields = (update.name, update.label, update.priority)
+        values = [None if value is msgspec.UNSET else value for value in fields]
+        return await call.write(self._statements[call.cap].update, call.resource_id, *values)
+
+    async def create_server(self, call: Call) -> str:
+        """Create a server, which is pending until a host can take it."""
+        server: resources.ServerCreation = call.body
+        if server.host is not None and not call.is_admin:
+            raise ApiError("forbidden", "only the administrator may set host")
+        try:
+            body = await call.write(
+                self._statements[call.cap].create,
+                *(uuid.uuid4(), server.name, server.label, server.priority),
+                *(server.group_id, server.volume_id),
+                server.volume_size_gb or _DEFAULT_VOLUME_SIZE_GB,
+                random.choice(self._storage_addresses),
+                *(server.memory_mib, server.pool, server.migratable, server.handoff),
+                *(server.user_data, msgspec.json.encode(server.rules).decode(), server.host),
+                *(self._network.private_network, self._network.floating_network),
+            )
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            raise await _explain_refused_creation(call, server) from None
+        self._created.set()
+        return body
+
+
+async def _explain_refused_creation(call: Call, server: resources.ServerCreation) -> ApiError:
+    rows = await call.database.fetch(
+        _REFERENCES_SQL, call.tenant, server.group_id, server.volume_id
+    )
+    group_exists, volume_exists = rows[0]
+    if server.group_id is not None and not group_exists:
+        return ApiError("not_found", f"group {server.group_id} does not exist")
+    if not volume_exists:
+        return ApiError("not_found", f"volume {server.volume_id} does not exist")
+    return ApiError("conflict", f"volume {server.volume_id} is attached to another server")
+
+
+async def delete_server(call: Call) -> str:
+    """Delete a server."""
+    return await call.write(_DELETE_SQL, call.resource_id)
+
+
+async def get_rules(call: Call) -> str:
+    """Get a server's security rules, and whether its host enforces them."""
+    return await call.read(_GET_RULES_SQL, call.resource_id)
+
+
+async def replace_rules(call: Call) -> str:
+    """Replace all security rules of a server."""
+    rules = msgspec.json.encode(call.body.rules).decode()
+    return await call.write(_REPLACE_RULES_SQL, call.resource_id, rules)
+
+
+async def read_server_column(call: Call, column: str) -> str:
+    """Return `column` of the server in the path, as a JSON object with that one key."""
+    sql = f"SELECT {render_json(column)} FROM servers WHERE {LIVE_SERVERS} AND id = $2"
+    return await call.read(sql, call.resource_id)
+
+
+async def write_server_column(call: Call, column: str) -> str:
+    """Store the body's field `column` in the column of that name, and return it as JSON."""
+    sql = f"""result AS (
+        UPDATE servers SET {column} = $3 WHERE {LIVE_SERVERS} AND id = $2
+        RETURNING {render_json(column)} AS body)"""
+    return await call.write(sql, call.resource_id, getattr(call.body, column))

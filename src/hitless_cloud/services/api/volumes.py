@@ -1,0 +1,52 @@
+"""Volumes."""
+
+import random
+from collections.abc import Sequence
+
+from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.resources import Page, PageQuery, Volume, VolumeCreation
+
+_VOLUME_JSON = render_json("id, name, size_gb, server_id")
+_READ_SQL = f"SELECT {_VOLUME_JSON}, id FROM volumes WHERE tenant = $1 AND NOT deleted"
+_CREATE_SQL = f"""result AS (
+    INSERT INTO volumes (id, tenant, name, size_gb, server_address)
+    VALUES (gen_random_uuid(), $1, $2, $3, $4) RETURNING {_VOLUME_JSON} AS body)"""
+_DELETE_SQL = """result AS (
+    UPDATE volumes SET deleted = true
+    WHERE tenant = $1 AND id = $2 AND NOT deleted AND server_id IS NULL RETURNING '' AS body)"""
+
+
+def list_operations(storage_addresses: Sequence[str]) -> list[Operation]:
+    async def create_volume(call: Call) -> str:
+        """Create a detached volume."""
+        volume: VolumeCreation = call.body
+        address = random.choice(storage_addresses)
+        return await call.write(_CREATE_SQL, volume.name, volume.size_gb, address)
+
+    return [
+        Operation("POST", "/v1/volumes", create_volume, Volume, 201, VolumeCreation),
+        Operation("GET", "/v1/volumes", list_volumes, Page[Volume], query_type=PageQuery),
+        Operation("GET", "/v1/volumes/{id}", get_volume, Volume),
+        Operation("DELETE", "/v1/volumes/{id}", delete_volume, None, 204),
+    ]
+
+
+async def get_volume(call: Call) -> str:
+    """Get a volume."""
+    return await call.read(f"{_READ_SQL} AND id = $2", call.resource_id)
+
+
+async def list_volumes(call: Call) -> str:
+    """List volumes in ID order."""
+    return await call.read_page(f"{_READ_SQL} AND id > $2 ORDER BY id LIMIT $3")
+
+
+async def delete_volume(call: Call) -> str:
+    """Delete a detached volume and its data."""
+    try:
+        return await call.write(_DELETE_SQL, call.resource_id)
+    except ApiError as error:
+        if error.code != "not_found":
+            raise
+    await get_volume(call)
+    raise ApiError("conflict", f"volume {call.resource_id} is attached to a server")

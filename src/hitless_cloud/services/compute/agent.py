@@ -1,0 +1,192 @@
+"""The compute agent's service: it follows the conductor and the hypervisor, and reports changes.
+
+It keeps nothing on disk. A guest that the desired state does not list is left as it is.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.peer import RemoteError
+from hitless.rpc.tasks import wait_for_event
+from hitless_cloud.compat.codec import Codec
+from hitless_cloud.compat.member import retry_until_answered
+from hitless_cloud.services.checks import CONVERGENCE_TIMEOUT_S, GUESTS_QUERY, answer_check
+from hitless_cloud.services.compute.guest import GuestController
+from hitless_cloud.services.compute.host import HostServices
+from hitless_cloud.services.hypervisor.messages import WatchGuests
+from hitless_cloud.services.messages import (
+    GuestReport,
+    HostState,
+    ReportGuests,
+    VolumeSpec,
+    WatchHost,
+)
+from hitless_cloud.services.retry import repeat_forever
+from hitless_cloud.services.service import AgentBase
+from hitless_cloud.services.storage.messages import EraseVolume
+
+
+class ComputeAgent(AgentBase):
+    def __init__(self, context: ServiceContext, codec: Codec) -> None:
+        super().__init__(context, codec)
+        self._host = HostServices(self)
+        self._revision = -1
+        self._state_known = asyncio.Event()
+        self._controllers: dict[str, GuestController] = {}
+        self._published: dict[str, GuestReport] = {}
+        self._unreported: dict[str, GuestReport] = {}
+        self._volumes_to_erase: dict[str, VolumeSpec] = {}
+        self._erased_volume_ids: set[str] = set()
+        self._unreported_volume_ids: set[str] = set()
+        self._report_due = asyncio.Event()
+        self._cleanup_due = asyncio.Event()
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        # Not loaded in `prepare`: an older view could launch a guest that has been deleted since.
+        for iteration in (
+            self._receive_state,
+            self._watch_hypervisor,
+            self._watch_storage,
+            self._send_report,
+            self._clean_storage,
+        ):
+            self.tasks.spawn(repeat_forever(iteration))
+
+    async def stop(self) -> None:
+        await self.tasks.cancel()
+
+    async def answer_query(self, name: str, argument: bytes) -> bytes:
+        if name != GUESTS_QUERY:
+            return await super().answer_query(name, argument)
+        return await answer_check(self._find_problems)
+
+    async def _find_problems(self) -> list[str]:
+        if not await wait_for_event(self._state_known, CONVERGENCE_TIMEOUT_S):
+            return ["no conductor has sent the desired state"]
+        specs = [item.spec for item in self._controllers.values() if not item.retired]
+        expected_guests = [spec for spec in specs if spec.state == "running" and not spec.migration]
+        try:
+            async with asyncio.timeout(CONVERGENCE_TIMEOUT_S):
+                return await self._host.find_problems(expected_guests)
+        except (OSError, RemoteError) as error:
+            return [f"a service of this host does not answer: {error!r}"]
+
+    async def _receive_state(self) -> None:
+        state = await self.link.call(WatchHost(self._revision))
+        if state.revision > self._revision:
+            self._revision = state.revision
+            self._apply_state(state)
+            self._state_known.set()
+
+    def _apply_state(self, state: HostState) -> None:
+        specs = {spec.guest_id: spec for spec in state.guests}
+        for guest_id, controller in list(self._controllers.items()):
+            if guest_id not in specs:
+                controller.retired = True
+                self._published.pop(guest_id, None)
+                self._unreported.pop(guest_id, None)
+                if not controller.busy:
+                    del self._controllers[guest_id]
+        for guest_id, spec in specs.items():
+            existing = self._controllers.get(guest_id)
+            if existing is None:
+                node = self.context.node
+                existing = GuestController(node, spec, self._host, self.tasks, self._publish)
+                self._controllers[guest_id] = existing
+            elif existing.spec == spec and not existing.retired:
+                continue
+            # The conductor accepts an abort's reports only in certain phases, and a destination's
+            # exit only after the switch, so those are sent again.
+            if spec.migration and (published := self._published.get(guest_id)):
+                is_aborted = spec.migration.phase in ("aborting", "aborted")
+                if is_aborted or published.state == "exited":
+                    del self._published[guest_id]
+            existing.spec, existing.retired = spec, False
+            existing.schedule()
+        self._volumes_to_erase = {volume.volume_id: volume for volume in state.erased_volumes}
+        self._erased_volume_ids &= self._volumes_to_erase.keys()
+        self._cleanup_due.set()
+
+    async def _watch_hypervisor(self) -> None:
+        """Follow one connection, since the revision has no meaning on the next."""
+        peer = await retry_until_answered(self._host.hypervisor.get_peer)
+        revision = -1
+        while True:
+            try:
+                listing = await self.link.call_peer(peer, WatchGuests(revision))
+            except ConnectionError:
+                if not peer.closed.is_set():
+                    raise
+                return
+            previous_guests = self._host.guests or {}
+            self._host.guests = guests = {report.guest_id: report for report in listing.guests}
+            for guest_id, controller in self._controllers.items():
+                if revision < 0:
+                    controller.repeat_requests()
+                if revision < 0 or previous_guests.get(guest_id) != guests.get(guest_id):
+                    controller.schedule()
+            if revision < 0:
+                self._cleanup_due.set()
+            revision = listing.revision
+
+    async def _watch_storage(self) -> None:
+        """Compare the attachments with each new storage agent, whose state may be old or empty."""
+        peer = await retry_until_answered(self._host.storage.get_peer)
+        self._host.attachments = await self._host.fetch_attachments()
+        for controller in self._controllers.values():
+            controller.schedule()
+        self._cleanup_due.set()
+        await peer.closed.wait()
+        self._host.attachments = None
+
+    async def _clean_storage(self) -> None:
+        await self._cleanup_due.wait()
+        self._cleanup_due.clear()
+        try:
+            await self._detach_orphans()
+            await self._erase_volumes()
+        except Exception:
+            self._cleanup_due.set()
+            raise
+
+    async def _detach_orphans(self) -> None:
+        """Drop attachments of guests that neither the conductor nor the hypervisor has here."""
+        if not self._state_known.is_set() or self._host.guests is None:
+            return
+        for volume_id, attachment in list((self._host.attachments or {}).items()):
+            guest_id = attachment.guest_id
+            if guest_id not in self._controllers and guest_id not in self._host.guests:
+                await self._host.detach_volume(guest_id, volume_id)
+
+    async def _erase_volumes(self) -> None:
+        """One volume's failure does not keep the others from being erased."""
+        pending = self._volumes_to_erase.keys() - self._erased_volume_ids
+        erasures = [self._erase_volume(self._volumes_to_erase[key]) for key in pending]
+        for outcome in await asyncio.gather(*erasures, return_exceptions=True):
+            if outcome is not None:
+                raise outcome
+
+    async def _erase_volume(self, volume: VolumeSpec) -> None:
+        await self._host.storage.call(EraseVolume(volume))
+        self._erased_volume_ids.add(volume.volume_id)
+        self._unreported_volume_ids.add(volume.volume_id)
+        self._report_due.set()
+
+    def _publish(self, report: GuestReport) -> None:
+        guest_id = report.guest_id
+        if self._published.get(guest_id) != report and not self._controllers[guest_id].retired:
+            self._published[guest_id] = self._unreported[guest_id] = report
+            self._report_due.set()
+
+    async def _send_report(self) -> None:
+        if not (self._unreported or self._unreported_volume_ids):
+            self._report_due.clear()
+            await self._report_due.wait()
+            return
+        reports, volume_ids = dict(self._unreported), set(self._unreported_volume_ids)
+        await self.link.call(ReportGuests(tuple(reports.values()), tuple(volume_ids)))
+        self._unreported_volume_ids -= volume_ids
+        for guest_id, report in reports.items():
+            if self._unreported.get(guest_id) is report:
+                del self._unreported[guest_id]

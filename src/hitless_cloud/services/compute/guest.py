@@ -1,0 +1,171 @@
+"""Brings one guest to its desired state. Every step is idempotent, and all are repeated on failure.
+
+create      attach, start, connect the port                        -> running
+delete      delete, detach                                         -> deleted
+preparing   destination: attach as standby, listen, connect        -> listening
+copying...  pass each phase on; the attachments follow the switch  -> the hypervisor's report
+completed, aborted   wait for the hypervisor's cleanup; the spare end detaches  -> finished
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from hitless.rpc.peer import RemoteError
+from hitless.rpc.tasks import TaskSet, wait_for_event
+from hitless_cloud.services.compute.host import HostServices
+from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
+from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
+from hitless_cloud.services.network.messages import ConnectPort
+
+PREPARATION_TIMEOUT_S = 10.0
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
+_log = logging.getLogger(__name__)
+
+
+class GuestController:
+    def __init__(
+        self,
+        node: str,
+        spec: GuestSpec,
+        host: HostServices,
+        tasks: TaskSet,
+        publish: Callable[[GuestReport], None],
+    ) -> None:
+        self.spec = spec
+        self.retired = False  # The desired state no longer lists the guest.
+        self._node = node
+        self._host = host
+        self._tasks = tasks
+        self._publish = publish
+        self._changed = asyncio.Event()
+        self._task: asyncio.Task[None] | None = None
+        self._executed_spec: GuestSpec | None = None
+        self._preparation_deadlines: dict[str, float] = {}  # By migration ID.
+
+    @property
+    def busy(self) -> bool:
+        return self._task is not None and not self._task.done()
+
+    def schedule(self) -> None:
+        self._changed.set()
+        if not self.busy and self._host.guests is not None:
+            self._task = self._tasks.spawn(self._run())
+
+    def repeat_requests(self) -> None:
+        """A new hypervisor process may have lost what its predecessor acknowledged."""
+        self._executed_spec = None
+
+    async def _run(self) -> None:
+        delay_s = _MIN_RETRY_DELAY_S
+        while self._changed.is_set() and not self.retired:
+            self._changed.clear()
+            try:
+                await self._reconcile(self.spec)
+            except Exception as error:
+                if delay_s < _MAX_RETRY_DELAY_S <= delay_s * 2:  # Once, when it keeps failing.
+                    _log.warning("guest %s: %r; retrying", self.spec.guest_id, error)
+                await wait_for_event(self._changed, delay_s)
+                delay_s = min(delay_s * 2, _MAX_RETRY_DELAY_S)
+                self._changed.set()
+
+    def _get_observed(self) -> GuestReport | None:
+        return (self._host.guests or {}).get(self.spec.guest_id)
+
+    async def _reconcile(self, spec: GuestSpec) -> None:
+        if spec.migration is not None:
+            await self._migrate(spec, spec.migration)
+        elif spec.state == "deleted":
+            await self._delete(spec)
+        elif spec.state == "starting":
+            await self._start(spec)
+        else:
+            await self._adopt(spec)
+
+    async def _delete(self, spec: GuestSpec) -> None:
+        if self._executed_spec != spec:
+            await self._host.hypervisor.call(DeleteGuest(spec.guest_id))
+            self._executed_spec = spec
+        await self._host.detach_volume(spec.guest_id, spec.volume.volume_id)
+        self._publish(GuestReport(spec.guest_id, "deleted"))
+
+    async def _start(self, spec: GuestSpec) -> None:
+        await self._host.attach_volume(spec, "writer")
+        if self._executed_spec != spec:
+            await self._host.hypervisor.call(StartGuest(spec))
+            await self._host.network.call(ConnectPort(spec.guest_id))
+            self._executed_spec = spec
+        if (observed := self._get_observed()) is not None:
+            self._publish(observed)
+
+    async def _adopt(self, spec: GuestSpec) -> None:
+        # The watch can lag, so only a fresh listing shows that a guest is absent.
+        observed = self._get_observed() or (await self._host.fetch_guests()).get(spec.guest_id)
+        if observed is None:
+            self._publish(GuestReport(spec.guest_id, "exited"))
+            return
+        self._publish(msgspec.structs.replace(observed, migration=None))
+        if observed.state == "running" and self._host.attachments is not None:
+            await self._host.attach_volume(spec, "writer")
+
+    async def _migrate(self, spec: GuestSpec, migration: MigrationSpec) -> None:
+        is_destination = migration.destination == self._node
+        if self._executed_spec != spec:
+            if is_destination and migration.phase == "preparing":
+                if not await self._prepare_destination(spec, migration):
+                    return
+            else:
+                await self._host.hypervisor.call(AdvanceMigration(spec))
+            self._executed_spec = spec
+        if migration.phase in ("completed", "aborted"):
+            await self._finish_migration(spec, migration)
+        elif (observed := self._get_observed()) is not None:
+            self._publish(observed)
+            runs_here = observed.state in ("running", "exited")
+            await self._host.attach_volume(spec, "writer" if runs_here else "standby")
+
+    async def _prepare_destination(self, spec: GuestSpec, migration: MigrationSpec) -> bool:
+        """Return whether the guest can be received. A lasting failure aborts the migration."""
+        deadline = self._preparation_deadlines.setdefault(
+            migration.migration_id, time.monotonic() + PREPARATION_TIMEOUT_S
+        )
+        try:
+            await self._host.attach_volume(spec, "standby")
+            await self._host.hypervisor.call(AdvanceMigration(spec))
+            observed = (await self._host.fetch_guests()).get(spec.guest_id)
+            if observed and observed.migration and observed.migration.status == "aborted":
+                return True  # There is no interface; the hypervisor's report says why.
+            await self._host.network.call(ConnectPort(spec.guest_id))
+        except (OSError, RemoteError) as error:
+            transient = isinstance(error, OSError) or error.code in ("unavailable", "overloaded")
+            if transient and time.monotonic() < deadline:
+                raise
+            report = MigrationReport(migration.migration_id, "aborted", 0, "failed", str(error))
+            self._publish(GuestReport(spec.guest_id, "departed", migration=report))
+            return False
+        return True
+
+    async def _finish_migration(self, spec: GuestSpec, migration: MigrationSpec) -> None:
+        observed = (await self._host.fetch_guests()).get(spec.guest_id)
+        observed = observed or GuestReport(spec.guest_id, "departed")
+        progress = observed.migration
+        aborted_here = migration.phase == "aborted" and migration.destination == self._node
+        if aborted_here and observed.state == "running":
+            # The source switched and was then removed, before either end had reported it.
+            switched = MigrationReport(migration.migration_id, "switched")
+            self._publish(msgspec.structs.replace(observed, migration=switched))
+            return
+        finished = MigrationReport(migration.migration_id, "finished")
+        if progress and progress.migration_id == migration.migration_id:
+            if progress.status != "finished":
+                self._publish(observed)  # The hypervisor's next change schedules this again.
+                return
+            finished = progress
+        if observed.state == "departed":
+            await self._host.detach_volume(spec.guest_id, spec.volume.volume_id)
+        else:
+            await self._host.attach_volume(spec, "writer")
+        self._publish(msgspec.structs.replace(observed, migration=finished))

@@ -1,0 +1,96 @@
+"""Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
+
+import asyncio
+import contextlib
+import weakref
+
+from hitless.database.client import Database
+from hitless.rpc.peer import Peer, RemoteError
+from hitless.rpc.tasks import TaskSet
+from hitless_cloud.compat.dispatch import RequestHandlers
+from hitless_cloud.services import messages
+from hitless_cloud.services.conductor.revisions import RevisionTracker
+from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
+from hitless_cloud.services.store import desired_state
+from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store.reports import (
+    Report,
+    ReportBatch,
+    is_already_recorded,
+    record_reports,
+)
+
+
+def _authorize_node(peer: Peer, role: str) -> str:
+    if peer.identity is None or peer.identity.role != role:
+        raise RemoteError("refused", f"this request needs the role {role}, not {peer.identity}")
+    return peer.identity.name
+
+
+class AgentRequests:
+    def __init__(self, database: Database, tasks: TaskSet) -> None:
+        self._database = database
+        self._tracker = RevisionTracker(database)
+        self._open_batch: tuple[ReportBatch, asyncio.Task[None]] | None = None
+        self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
+        self._commit_lock = asyncio.Lock()
+        tasks.spawn(self._tracker.follow_revisions())
+        self.handlers: RequestHandlers = {
+            messages.WatchHost: self._watch_host,
+            messages.WatchPorts: self._watch_ports,
+            messages.WatchRoutes: self._watch_routes,
+            messages.ReportGuests: self._accept_report,
+            messages.ReportPorts: self._accept_report,
+            messages.ReportRoutes: self._accept_report,
+        }
+
+    async def _watch_host(self, peer: Peer, request: messages.WatchHost) -> HostState:
+        host = _authorize_node(peer, "host")
+        if await self._wait_for_change(host, request.after_revision):
+            return await desired_state.load_host_state(self._database, host)
+        return HostState(request.after_revision, ())
+
+    async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
+        host = _authorize_node(peer, "host")
+        if await self._wait_for_change(host, request.after_revision):
+            known_ports = self._sent_ports.get(peer, ())
+            state = await desired_state.load_port_state(self._database, host, known_ports)
+            self._sent_ports[peer] = state.ports
+            return state
+        return PortState(request.after_revision, (), ())
+
+    async def _watch_routes(self, peer: Peer, request: messages.WatchRoutes) -> RouteState:
+        node = _authorize_node(peer, "network")
+        await self._wait_for_change(desired_state.ROUTES_TOPIC, request.after_revision)
+        return await desired_state.load_route_state(self._database, node, request.after_revision)
+
+    async def _wait_for_change(self, topic: str, after_revision: int) -> bool:
+        return await self._tracker.wait_for_revision(
+            topic, after_revision, messages.WATCH_TIMEOUT_S
+        )
+
+    async def _accept_report(self, peer: Peer, report: Report) -> Acknowledgement:
+        """Reports that arrive during a commit share the next transaction."""
+        role = "network" if isinstance(report, messages.ReportRoutes) else "host"
+        node = _authorize_node(peer, role)
+        try:
+            if await is_already_recorded(self._database, node, report):
+                return Acknowledgement()
+        except ValueError as error:
+            raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
+        batch, commit = self._open_batch or (ReportBatch(), None)
+        batch.add_report(node, report)
+        if commit is None:
+            commit = asyncio.create_task(self._commit_batch(batch))
+            self._open_batch = (batch, commit)
+        await asyncio.shield(commit)
+        return Acknowledgement()
+
+    async def _commit_batch(self, batch: ReportBatch) -> None:
+        async with self._commit_lock, contextlib.AsyncExitStack() as stack:
+            try:
+                connection = await stack.enter_async_context(self._database.transaction())
+                change = await stack.enter_async_context(change_ledger(connection))
+            finally:
+                self._open_batch = None  # Only now: under load, most time is spent on the lock.
+            await record_reports(change, batch)

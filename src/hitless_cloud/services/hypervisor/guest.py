@@ -1,0 +1,104 @@
+"""One process guest: its descriptors, packet paths and volume."""
+
+import asyncio
+import contextlib
+import signal
+import socket
+from collections.abc import Mapping, Sequence
+
+from hitless.linux import tun
+from hitless.linux.namespaces import enter_network_namespace
+from hitless.protocol.service import DescriptorStore
+from hitless.rpc.channel import close_descriptors
+from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE
+from hitless_cloud.services.hypervisor.messages import get_interface_name
+from hitless_cloud.services.hypervisor.packet_memory import PacketMemory
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.hypervisor.relay import PacketPath, TunPath
+from hitless_cloud.services.hypervisor.state import GuestRecord
+from hitless_cloud.services.hypervisor.volume import Volume
+
+DESCRIPTOR_COUNT = 7  # Those of a migration follow.
+
+
+class Guest:
+    """Owns `descriptors`. Its packet paths start held; `GuestTable.save` publishes a change."""
+
+    def __init__(
+        self,
+        record: GuestRecord,
+        descriptors: Sequence[int],
+        poller: Poller,
+        store: DescriptorStore,
+        packet_memory: PacketMemory,
+    ) -> None:
+        self.spec = record.spec
+        self.state = record.state
+        self.deleting = record.deleting
+        self.pid = record.pid  # As /proc shows it.
+        self.slot_index = record.slot_index
+        self.dirty_mib_per_s = record.dirty_mib_per_s
+        self.working_set_mib = record.working_set_mib
+        self.migration_report = record.migration_report
+        self.migration_state = record.migration_state
+        self.migration_descriptors = list(descriptors[DESCRIPTOR_COUNT:])
+        self.pidfd, self.network_namespace, self.host_tun, self.guest_tun = descriptors[:4]
+        self._fuse, self.memory, control = descriptors[4:DESCRIPTOR_COUNT]
+        self.control = socket.socket(fileno=control)
+        self.control.setblocking(False)
+        self.volume = Volume(record.spec, self._fuse, poller, store)
+        self.exited = asyncio.Event()
+        self._poller = poller
+        self._slots = packet_memory.get_slots(record.slot_index)
+        self._connect_process()
+
+    def _connect_process(self) -> None:
+        poller, (inbound_slot, outbound_slot) = self._poller, self._slots
+        self.inbound: PacketPath = TunPath(poller, self.host_tun, self.guest_tun, inbound_slot)
+        self.outbound: PacketPath = TunPath(poller, self.guest_tun, self.host_tun, outbound_slot)
+
+    def _read_inbound_write_count(self) -> int:
+        with enter_network_namespace(self.network_namespace):
+            return tun.read_write_counts().get(GUEST_INTERFACE, 0)
+
+    def get_descriptors(self) -> list[int]:
+        devices = (self.host_tun, self.guest_tun, self._fuse, self.memory, self.control.fileno())
+        return [self.pidfd, self.network_namespace, *devices, *self.migration_descriptors]
+
+    def build_record(self) -> GuestRecord:
+        return GuestRecord(
+            1,
+            self.spec,
+            self.state,
+            self.deleting,
+            self.pid,
+            DESCRIPTOR_COUNT + len(self.migration_descriptors),
+            self.slot_index,
+            self.dirty_mib_per_s,
+            self.working_set_mib,
+            self.migration_report,
+            self.migration_state,
+        )
+
+    def release_packets(self) -> None:
+        self.inbound.release()
+        self.outbound.release()
+
+    def recover_packets(self, host_write_counts: Mapping[str, int]) -> None:
+        """Deliver the packets that a dead hypervisor had read. A deleted interface has no count."""
+        interface = get_interface_name(self.spec.address)
+        self.inbound.recover_packet(self._read_inbound_write_count())
+        self.outbound.recover_packet(host_write_counts.get(interface, 0))
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, number)
+
+    def close(self) -> None:
+        """Close this process's descriptors. The guest does not notice while others hold copies."""
+        self.volume.client.close()
+        descriptors = self.get_descriptors()
+        for descriptor in descriptors:
+            self._poller.unregister(descriptor)
+        self.control.detach()
+        close_descriptors(descriptors)

@@ -1,0 +1,161 @@
+"""The destination of a migration. Only its source or the conductor starts or discards a guest."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import socket
+import ssl
+
+from hitless.rpc.peer import split_address
+from hitless.rpc.tls import Identity, create_context
+from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.messages import (
+    UDP_FLOWS_PROTOCOL,
+    Forward,
+    Hello,
+    Refused,
+    UdpFlows,
+)
+from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
+from hitless_cloud.services.hypervisor.migration.pages import receive_rounds
+from hitless_cloud.services.hypervisor.migration.record import get_record, save_stage
+from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.messages import MigrationReport
+from hitless_cloud.services.network import udp_flows
+
+MAX_HANDSHAKE_COUNT = 32
+_MAX_HELLO_BYTES = 1024
+_STAGES_BY_PURPOSE = {
+    "copy": ["listening"],
+    "pages": ["receiving"],
+    "forward": ["ready", "running"],
+}
+_log = logging.getLogger(__name__)
+
+
+def start_incoming_guest(table: GuestTable, method: MigrationMethod, guest: Guest) -> None:
+    """Act on the source's decision to switch. Repeating this has no effect."""
+    record = get_record(guest)
+    if record is None or record.stage != "ready":
+        return
+    guest.state = "running"
+    guest.migration_report = MigrationReport(record.migration_id, "switched")
+    save_stage(table, guest, "running")
+    method.resume_guest(guest)
+    guest.outbound.release()
+    guest.inbound.release()
+
+
+def _receive_packets(stream: Stream, guest: Guest) -> list[bytes]:
+    """Accept the last request, and return the permitted packets of the next `Forward`."""
+    while isinstance(request := stream.accept_and_receive(), UdpFlows):
+        udp_flows.import_flows(guest.spec.address, request.flows)
+    if not isinstance(request, Forward):
+        raise ValueError(f"expected Forward, received {type(request).__name__}")
+    return udp_flows.filter_forwarded_packets(request.packets)
+
+
+class Receiver:
+    """Listens while this host is the destination of a migration."""
+
+    def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
+        self._table = table
+        self._method = method
+        self._listeners: dict[str, socket.socket] = {}
+        self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
+        self._tls_context: ssl.SSLContext | None = None
+
+    def listen(self, addresses: set[str]) -> None:
+        """Accept connections on exactly `addresses`."""
+        loop = asyncio.get_running_loop()
+        for address in self._listeners.keys() - addresses:
+            listener = self._listeners.pop(address)
+            loop.remove_reader(listener.fileno())
+            listener.close()
+        for address in addresses - self._listeners.keys():
+            listener = self._listeners[address] = socket.create_server(split_address(address))
+            listener.setblocking(False)
+            loop.add_reader(listener.fileno(), self._accept_connection, listener)
+
+    async def disconnect(self, guest_id: str | None = None) -> None:
+        """End the streams of `guest_id`, or all, and return once none can touch a guest."""
+        tasks = [
+            task for task, served_id in self._guest_ids.items() if guest_id in (None, served_id)
+        ]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _accept_connection(self, listener: socket.socket) -> None:
+        try:
+            connection, _ = listener.accept()
+        except OSError:
+            return
+        handshakes = [
+            task
+            for task, guest_id in self._guest_ids.items()
+            if guest_id is None and not task.cancelling()
+        ]
+        if len(handshakes) >= MAX_HANDSHAKE_COUNT:
+            handshakes[0].cancel()  # Refusing the newest would let silent clients exclude a source.
+        stream = Stream(connection, self._table.context.message_codec)
+        task = asyncio.create_task(self._serve(stream))
+        self._guest_ids[task] = None
+        task.add_done_callback(self._guest_ids.pop)
+        task.add_done_callback(lambda _: stream.close())
+
+    async def _serve(self, stream: Stream) -> None:
+        try:
+            identity, hello = await stream.run(functools.partial(self._receive_hello, stream))
+            guest = self._authorize(identity, hello)
+            if hello.purpose != "pages":
+                await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
+                guest = self._authorize(identity, hello)
+            self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
+            stream.disable_timeout()
+            if hello.purpose == "pages":
+                request = await stream.run(functools.partial(receive_rounds, stream, guest))
+                raise ValueError(f"expected Pages, received {type(request).__name__}")
+            if hello.purpose == "copy":
+                save_stage(self._table, guest, "receiving")
+                await self._method.receive_guest(stream, guest)
+                save_stage(self._table, guest, "ready")
+            while True:
+                packets = await stream.run(functools.partial(_receive_packets, stream, guest))
+                start_incoming_guest(self._table, self._method, guest)
+                for packet in packets:
+                    guest.inbound.inject(packet)
+        except ConnectionError as error:
+            _log.debug("a migration stream ended: %s", error)
+        except Exception as error:
+            detail = f"{type(error).__name__}: {error}"
+            _log.warning("refusing a migration stream: %s", detail)
+            with contextlib.suppress(OSError, ValueError):
+                await stream.run(functools.partial(stream.send, Refused(detail)))
+
+    def _receive_hello(self, stream: Stream) -> tuple[Identity, Hello]:
+        if self._tls_context is None:
+            context = create_context(self._table.context.config.tls, server_side=True)
+            context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
+            self._tls_context = context
+        identity = stream.accept(self._tls_context)
+        hello = stream.receive(_MAX_HELLO_BYTES)
+        if not isinstance(hello, Hello):
+            raise ValueError(f"expected Hello, received {type(hello).__name__}")
+        return identity, hello
+
+    def _authorize(self, identity: Identity, hello: Hello) -> Guest:
+        guest = self._table.guests.get(hello.guest_id)
+        record = None if guest is None else get_record(guest)
+        if (
+            guest is None
+            or record is None
+            or (record.migration_id, record.role) != (hello.migration_id, "destination")
+            or identity != Identity(record.peer, "host")
+        ):
+            raise PermissionError(f"no migration {hello.migration_id} from {identity.name}")
+        if record.stage not in _STAGES_BY_PURPOSE[hello.purpose]:
+            raise ValueError(f"cannot open a {hello.purpose} stream in stage {record.stage}")
+        return guest

@@ -1,0 +1,157 @@
+"""The source of a migration: it copies, and it alone decides between switching and aborting."""
+
+import asyncio
+import logging
+import time
+
+from hitless.rpc.channel import close_descriptors
+from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.forwarding import Forwarder
+from hitless_cloud.services.hypervisor.migration.link import Link
+from hitless_cloud.services.hypervisor.migration.messages import (
+    AbortReason,
+    Hello,
+    MigrationError,
+    UdpFlows,
+)
+from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
+from hitless_cloud.services.hypervisor.migration.record import Decision, Record, save_stage
+from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.messages import MigrationReport, MigrationSpec
+from hitless_cloud.services.network import udp_flows
+
+CONNECT_TIMEOUT_S = 3.0  # Covers a handoff or a restart of the destination's hypervisor.
+_CONNECT_INTERVAL_S = 0.05
+_FLOWS_TIMEOUT_S = 0.45  # From the start of the pause, which may last 500 ms.
+_log = logging.getLogger(__name__)
+
+
+class Source:
+    def __init__(
+        self, table: GuestTable, link: Link, method: MigrationMethod, guest: Guest, record: Record
+    ) -> None:
+        self.guest = guest
+        self.link = link
+        self.forwarder = Forwarder(link, guest, record)
+        self.decision = Decision(table, record.migration_id)
+        self.copied_mib = 0.0
+        self._table = table
+        self._method = method
+        self._record = record
+        self._streams: list[Stream] = []
+        self._share_mib_per_s = 0.0
+
+    async def migrate(self, spec: MigrationSpec) -> None:
+        """End with the guest departed or the abort reported, even if cancelled."""
+        self._share_mib_per_s = spec.link_mib_per_s
+        self.report_progress(0)
+        try:
+            await self._method.send_guest(self, spec)
+        except asyncio.CancelledError:
+            self.abort("cancelled", "")
+            raise
+        except MigrationError as error:
+            self.abort(error.reason, str(error))
+        except Exception as error:
+            if not isinstance(error, OSError):
+                _log.exception("migration %s failed", spec.migration_id)
+            self.abort("failed", f"{type(error).__name__}: {error}")
+        finally:
+            for stream in self._streams:
+                stream.close()
+
+    def abort(self, reason: AbortReason, detail: str) -> None:
+        """Report that this migration will never switch, unless it already has."""
+        if self.guest.state == "departed":
+            return
+        _log.warning("migration of %s aborted: %s %s", self.guest.spec.guest_id, reason, detail)
+        self.guest.migration_report = MigrationReport(
+            self._record.migration_id, "aborted", self.copied_mib, reason, detail
+        )
+        orphans, self.guest.migration_descriptors = self.guest.migration_descriptors, []
+        save_stage(self._table, self.guest, "aborted")
+        close_descriptors(orphans)
+
+    def recover(self) -> None:
+        """Settle a migration whose hypervisor died between its start and its saved outcome."""
+        if self.decision.is_switched():
+            self._mark_departed()
+        else:
+            self._method.recover_source(self.guest)
+            self.abort("failed", "the source's hypervisor restarted")
+
+    async def connect(self, stream_count: int = 1) -> Stream:
+        """Return the next of `stream_count` streams; all but the first carry only pages.
+
+        `migrate` closes them.
+        """
+        guest_id, migration_id = self.guest.spec.guest_id, self._record.migration_id
+        hello = Hello(guest_id, migration_id, "pages" if self._streams else "copy")
+        deadline = time.monotonic() + CONNECT_TIMEOUT_S
+        while True:
+            try:
+                stream = await self.link.open_stream(self._record, hello)
+                break
+            except (ConnectionRefusedError, ConnectionResetError):
+                if time.monotonic() > deadline:
+                    raise
+                await asyncio.sleep(_CONNECT_INTERVAL_S)
+        self._streams.append(stream)
+        if hello.purpose == "copy":
+            await stream.run(self.decision.create)
+        host_mib_per_s = self._table.context.config.node.migration_mib_per_s
+        stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
+        return stream
+
+    async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
+        """Switch to a destination that is ready, and send it `packets` ahead of those held."""
+        if stream.is_extended():
+            await self._send_udp_flows(stream, pause_start_time + _FLOWS_TIMEOUT_S)
+        ready_time = time.monotonic()
+        try:
+            await stream.run(self.decision.record_switch)
+        except OSError as error:
+            _log.error("cannot record the decision of %s: %s", self._record.migration_id, error)
+        finally:
+            # Even after an error or a cancellation the file may say "switched", and so the guest
+            # must never run here again.
+            self._mark_departed()
+            self._streams.remove(stream)
+            self.forwarder.start(stream, packets)
+        _log.info(
+            "migrated %s to %s: copied_mib=%.1f transfer_ms=%.1f decision_ms=%.1f",
+            self.guest.spec.guest_id,
+            self._record.peer,
+            self.copied_mib,
+            (ready_time - pause_start_time) * 1000,
+            (time.monotonic() - ready_time) * 1000,
+        )
+
+    async def _send_udp_flows(self, stream: Stream, deadline: float) -> None:
+        def send_flows() -> None:
+            if flows := udp_flows.export_flows(self.guest.spec.address):
+                stream.call(UdpFlows(flows))
+
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await stream.run(send_flows)
+        except TimeoutError:
+            raise TimeoutError(f"the switchover took over {_FLOWS_TIMEOUT_S} s") from None
+
+    def _mark_departed(self) -> None:
+        guest = self.guest
+        guest.state = "departed"
+        guest.inbound.hold()
+        guest.outbound.hold()  # For good: the dying process resets its connections.
+        migration_id = self._record.migration_id
+        guest.migration_report = MigrationReport(migration_id, "switched", self.copied_mib)
+        save_stage(self._table, guest, "switched")
+        self._table.tasks.spawn(asyncio.to_thread(self.decision.persist_switch))
+
+    def report_progress(self, copied_mib: float) -> None:
+        self.copied_mib = copied_mib
+        self.guest.migration_report = MigrationReport(
+            self._record.migration_id, "copying", copied_mib
+        )
+        self._table.context.report_change()

@@ -1,0 +1,174 @@
+"""The source's part of the pause, up to the point at which the destination is ready."""
+
+import asyncio
+import time
+
+import msgspec
+
+from hitless.linux import tcp_diag
+from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration import handshakes, sockets
+from hitless_cloud.services.hypervisor.migration.dirty import MIB, WriteTracker
+from hitless_cloud.services.hypervisor.migration.interception import Interceptor
+from hitless_cloud.services.hypervisor.migration.messages import Checkpoint, SocketState
+from hitless_cloud.services.hypervisor.migration.orphans import Orphans
+from hitless_cloud.services.hypervisor.migration.parking import park_guest, resume_guest
+from hitless_cloud.services.hypervisor.migration.precopy import Precopy
+from hitless_cloud.services.hypervisor.migration.sockets import NotTransferableError
+from hitless_cloud.services.hypervisor.migration.stream import Stream
+
+# Of the 500 ms that a guest may be paused, the rest is for the decision and its delivery.
+PAUSE_TIMEOUT_S = 0.35
+_MAX_PREDICTED_PAUSE_S = 0.2
+_SETTLE_TIMEOUT_S = 4.0  # Covers a retransmission, and the two ignored SYN-ACKs of a flood.
+_SETTLE_INTERVAL_S = 0.01
+_HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without them.
+_ORPHAN_TIMEOUT_S = 0.1  # In the pause.
+_MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
+_PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
+
+
+class Switchover:
+    """One attempt. NotTransferableError means that it should be closed and repeated."""
+
+    def __init__(
+        self,
+        table: GuestTable,
+        guest: Guest,
+        tracker: WriteTracker,
+        stream: Stream,
+        precopy: Precopy,
+    ):
+        self.pause_start_time = 0.0
+        self._guest = guest
+        self._tracker = tracker
+        self._stream = stream
+        self._precopy = precopy
+        self._interceptor = Interceptor(guest)
+        self._orphans = Orphans(table, guest, self._interceptor)
+        self._queued_size = 0
+        self._states_without_descriptor: list[SocketState] = []
+        self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
+
+    async def settle(self) -> bool:
+        """Wait, while the guest runs, until every connection can move. Return whether it waited."""
+        start_time = time.monotonic()
+        self._interceptor.start()
+        entries = await self._list_connections()
+        # These handshakes began before the interceptor, so they may have negotiated timestamps.
+        earlier = {item[:2] for item in handshakes.select_pending(entries)}
+        while True:
+            obstacle = await self._find_obstacle(entries)
+            elapsed_s = time.monotonic() - start_time
+            if obstacle and elapsed_s > _SETTLE_TIMEOUT_S:
+                raise NotTransferableError(obstacle)
+            earlier &= {
+                item[:2] for item in handshakes.select_pending(entries) if not item.retry_count
+            }
+            if not obstacle and (not earlier or elapsed_s > _HANDSHAKE_TIMEOUT_S):
+                self._queued_size = sum(entry.queued_size for entry in entries)
+                return elapsed_s > 2 * _SETTLE_INTERVAL_S
+            await asyncio.sleep(_SETTLE_INTERVAL_S)
+            entries = await self._list_connections()
+
+    async def pause(self) -> None:
+        """Park the guest, hold its packets, and read the connections that have no descriptor."""
+        guest = self._guest
+        self._interceptor.holds_connection_requests = True
+        self._check_size(await self._stream.run(self._tracker.get_written_size))
+        try:
+            async with asyncio.timeout(_PARK_TIMEOUT_S):
+                await park_guest(guest)
+                self.pause_start_time = time.monotonic()
+        except TimeoutError:
+            detail = f"the guest did not park in {_PARK_TIMEOUT_S} s; its volume may be stalled"
+            raise NotTransferableError(detail) from None
+        guest.inbound.drain()
+        guest.inbound.hold()
+        guest.volume.hold()
+        await self._read_connections_without_descriptor()
+        guest.outbound.drain()
+        guest.outbound.hold()
+
+    async def transfer_state(self) -> None:
+        """Send the rest, and return once the destination could start the guest."""
+        deadline = self.pause_start_time + PAUSE_TIMEOUT_S
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await self._guest.volume.disconnect()  # The storage may admit one writer.
+                await self._stream.run(lambda: self._send_checkpoint(deadline))
+        except TimeoutError:
+            raise TimeoutError(f"the switchover took over {PAUSE_TIMEOUT_S} s") from None
+
+    def list_first_packets(self) -> list[bytes]:
+        """Return the packets that the destination must inject ahead of the held ones."""
+        return self._forwarded_replay + self._interceptor.connection_requests
+
+    async def close(self) -> None:
+        """Resume the guest, unless it has departed. The caller must not cancel this."""
+        guest = self._guest
+        if is_staying := guest.state != "departed":
+            guest.volume.release()
+            self._interceptor.start()
+            resume_guest(guest)
+        await self._orphans.close()
+        if is_staying:
+            self._interceptor.stop()
+
+    async def _list_connections(self) -> list[tcp_diag.TableEntry]:
+        return await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
+
+    async def _find_obstacle(self, entries: list[tcp_diag.TableEntry]) -> str:
+        """Replace the orphans among `entries`, and describe what cannot move yet."""
+        if remaining := await self._orphans.replace(entries):
+            return f"a closed connection of port {remaining[0].local[1]} has unknown data in flight"
+        pending, limit = handshakes.select_pending(entries), handshakes.MAX_PENDING_COUNT
+        if len(pending) > limit:
+            self._interceptor.holds_connection_requests = True
+            return f"{len(pending)} connections wait to be accepted, and at most {limit} can move"
+        if not self._stream.is_extended():
+            for entry in pending:
+                if entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES:
+                    return f"a connection of port {entry.local[1]} waits to be accepted"
+        return ""
+
+    async def _read_connections_without_descriptor(self) -> None:
+        entries = await self._list_connections()
+        try:
+            async with asyncio.timeout(_ORPHAN_TIMEOUT_S):
+                obstacle = await self._find_obstacle(entries)
+        except TimeoutError:
+            obstacle = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
+        if obstacle:
+            raise NotTransferableError(obstacle)
+        states = self._orphans.read_finished(entries)
+        if pending := handshakes.select_pending(entries):
+            listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
+            try:
+                states += handshakes.read_pending(
+                    self._guest, self._interceptor, listeners, pending
+                )
+            finally:
+                for listener in listeners:
+                    listener.close()
+        if not self._stream.is_extended():
+            self._forwarded_replay = [packet for state in states for _, packet in state.datagrams]
+            states = [msgspec.structs.replace(state, datagrams=()) for state in states]
+        self._states_without_descriptor = states
+
+    def _check_size(self, written_size: int) -> None:
+        size = written_size + self._queued_size
+        if size / self._precopy.bytes_per_s > _MAX_PREDICTED_PAUSE_S:
+            raise NotTransferableError(
+                f"{written_size / MIB:.1f} MiB of RAM and {self._queued_size / MIB:.1f} MiB of TCP "
+                f"queues take over {_MAX_PREDICTED_PAUSE_S} s to copy"
+            )
+
+    def _send_checkpoint(self, deadline: float) -> None:
+        # No reset: if this attempt is cancelled, the next round still sees these pages.
+        ranges = self._tracker.scan(reset=False)
+        self._check_size(sum(size for _, size in ranges))
+        self._precopy.send_last_round(ranges)
+        states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline)
+        self._stream.call(Checkpoint(states + self._states_without_descriptor))

@@ -1,0 +1,186 @@
+"""Drives QEMU's own migration, for a local or a remote destination, without losing a packet.
+
+QEMU stops the guest at a moment of its own choice, and then still reads a frame that the guest
+never receives. So the inbound frames are logged, and the index of the guest's receive queue tells
+how many of them it got. The rest are delivered again at the destination.
+"""
+
+import asyncio
+import contextlib
+import socket
+import time
+from collections.abc import AsyncIterator
+from typing import Any
+
+from hitless_cloud.services.hypervisor.migration.messages import MigrationError
+from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME
+from hitless_cloud.services.hypervisor.qemu.machines import (
+    ENDED_STATUSES,
+    NETWORK_DEVICE_PATH,
+    MachineTable,
+    VirtualMachine,
+)
+from hitless_cloud.services.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
+from hitless_cloud.services.hypervisor.qemu.priority import boost_process
+
+_DRAIN_TIMEOUT_S = 0.01
+_DISK_IDLE_TIMEOUT_S = 0.5
+_STEP_TIMEOUT_S = 5.0
+_RECEIVING_TIMEOUT_S = 8.0
+_RECEIVING_INTERVAL_S = 0.2
+_QUEUE_INDEX_MODULUS = 1 << 16
+_UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
+_DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
+_MAX_PASS_COUNT = 30
+
+
+class Outcome:
+    """The end of one side of a migration."""
+
+    def __init__(self) -> None:
+        self._status = ""
+        self._ended = asyncio.Event()
+
+    def handle_event(self, name: str, data: dict[str, Any]) -> None:
+        status = "exited" if name == CLOSED_EVENT else data.get("status", "")
+        if status in (*ENDED_STATUSES, "exited") and not self._status:
+            self._status = status
+            self._ended.set()
+
+    async def wait_until_completed(self) -> None:
+        await self._ended.wait()
+        if self._status != "completed":
+            raise ConnectionError(f"QEMU's migration ended with status={self._status}")
+
+
+async def _prepare_channel(monitor: Monitor, channel: socket.socket, *, local: bool) -> None:
+    states = {"events": True, "x-ignore-shared": local}
+    capabilities = [{"capability": name, "state": state} for name, state in states.items()]
+    await monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
+    with channel:
+        await monitor.execute("getfd", {"fdname": "migration"}, [channel.fileno()])
+
+
+@contextlib.asynccontextmanager
+async def receive_state(
+    monitor: Monitor, channel: socket.socket, *, local: bool
+) -> AsyncIterator[Outcome]:
+    """Make a waiting QEMU load from `channel`, which this closes. The guest stays stopped."""
+    await _prepare_channel(monitor, channel, local=local)
+    outcome = Outcome()
+    with monitor.subscribe(outcome.handle_event):
+        await monitor.execute("migrate-incoming", {"uri": "fd:migration"})
+        yield outcome
+
+
+class Sender:
+    """One attempt. It ends with `cancel`, or with the guest in another QEMU process."""
+
+    def __init__(
+        self, table: MachineTable, machine: VirtualMachine, pause_timeout_s: float
+    ) -> None:
+        self.pause_start_time = 0.0
+        self._table = table
+        self._machine = machine
+        self._pause_timeout_s = pause_timeout_s
+        self._outcome = Outcome()
+        self._first_index = 0
+        self._timeout = asyncio.timeout(None)
+
+    @contextlib.asynccontextmanager
+    async def send_state(self, channel: socket.socket, *, local: bool) -> AsyncIterator[None]:
+        """Make QEMU save to `channel`, which this closes. The block ends at the pause's timeout."""
+        monitor = self._machine.monitor
+        if self._machine.continuation is not None:  # It would cancel this migration.
+            done, _ = await asyncio.wait([self._machine.continuation], timeout=_STEP_TIMEOUT_S)
+            if not done:
+                raise TimeoutError(f"QEMU did not resume the guest in {_STEP_TIMEOUT_S:g} s")
+        await _prepare_channel(monitor, channel, local=local)
+        limits = {
+            "max-bandwidth": _UNLIMITED_BYTES_PER_S,
+            "downtime-limit": _DOWNTIME_MS_BY_PASS[1],
+        }
+        await monitor.execute("migrate-set-parameters", limits)
+        await self._start_logging()
+        if local:
+            # QEMU stops the guest within milliseconds, and then waits for its disk requests.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._machine.volume.wait_until_idle(), _DISK_IDLE_TIMEOUT_S)
+        # The migration's set-up blocks the guest's I/O.
+        boost_process(self._machine.pid, self._machine.pidfd)
+        try:
+            async with self._timeout:
+                if local:  # The conductor aborts a remote copy that makes no progress.
+                    self._timeout.reschedule(asyncio.get_running_loop().time() + _STEP_TIMEOUT_S)
+                with monitor.subscribe(self._handle_event):
+                    await monitor.execute("migrate", {"uri": "fd:migration"})
+                    yield
+        except TimeoutError:
+            if not self._timeout.expired():
+                raise
+            if self.pause_start_time:
+                raise TimeoutError(f"the pause took over {self._pause_timeout_s} s") from None
+            if local:
+                raise TimeoutError(f"QEMU did not save in {_STEP_TIMEOUT_S:g} s") from None
+            detail = f"the guest's RAM did not converge in {_MAX_PASS_COUNT} passes"
+            raise MigrationError("not_converging", detail) from None
+
+    async def collect_unreceived_packets(self) -> list[bytes]:
+        """Wait until the state is saved, and return the packets that the guest did not get."""
+        await self._outcome.wait_until_completed()
+        self._machine.outbound.drain()
+        self._machine.outbound.hold()
+        received_count = await self._query_queue_index() - self._first_index
+        inbound = self._machine.inbound
+        return inbound.get_last_packets(
+            (inbound.frame_count - received_count) % _QUEUE_INDEX_MODULUS
+        )
+
+    def cancel(self) -> None:
+        self._machine.inbound.set_logging(False)
+        self._table.continue_machine(self._machine)
+        self._machine.release_packets()
+
+    async def _start_logging(self) -> None:
+        """Wait for a guest that is booting. One that never receives has no packets to lose."""
+        deadline = time.monotonic() + _RECEIVING_TIMEOUT_S
+        while not await self._align_log() and time.monotonic() < deadline:
+            await asyncio.sleep(_RECEIVING_INTERVAL_S)
+
+    async def _align_log(self) -> bool:
+        """Start the log at the queue's index. Return whether the guest has every earlier frame."""
+        machine = self._machine
+        earlier_index = await self._query_queue_index()
+        machine.inbound.hold()
+        machine.outbound.hold()  # An ARP request would cause an inbound frame.
+        machine.inbound.send_frame(PADDING_FRAME)  # Moves the index even if the link is idle.
+        deadline = time.monotonic() + _DRAIN_TIMEOUT_S
+        while machine.inbound.has_unread_frames() and time.monotonic() < deadline:
+            await asyncio.sleep(0.001)
+        is_drained = not machine.inbound.has_unread_frames()
+        self._first_index = await self._query_queue_index()
+        machine.inbound.set_logging(True)
+        machine.release_packets()
+        return is_drained and self._first_index != earlier_index
+
+    async def _query_queue_index(self) -> int:
+        arguments = {"path": NETWORK_DEVICE_PATH, "queue": 0}
+        status = await self._machine.monitor.execute("x-query-virtio-queue-status", arguments)
+        return int(status["last-avail-idx"])
+
+    def _handle_event(self, name: str, data: dict[str, Any]) -> None:
+        self._outcome.handle_event(name, data)
+        if self._timeout.expired():
+            return
+        now = asyncio.get_running_loop().time()
+        if name == "STOP":
+            self.pause_start_time = time.monotonic()
+            self._machine.inbound.hold()
+            self._timeout.reschedule(now + self._pause_timeout_s)
+        elif name == "MIGRATION_PASS" and not self.pause_start_time:
+            if downtime_ms := _DOWNTIME_MS_BY_PASS.get(data["pass"]):
+                self._machine.monitor.post(
+                    "migrate-set-parameters", {"downtime-limit": downtime_ms}
+                )
+            elif data["pass"] > _MAX_PASS_COUNT:
+                self._timeout.reschedule(now)

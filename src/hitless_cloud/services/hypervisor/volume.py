@@ -1,0 +1,105 @@
+"""Serves a guest's FUSE mount from NBD. Nothing is cached, in the kernel or here."""
+
+import contextlib
+import errno
+import os
+
+from hitless.linux import fuse
+from hitless.protocol.service import DescriptorStore
+from hitless_cloud.services import nbd_protocol
+from hitless_cloud.services.hypervisor import nbd
+from hitless_cloud.services.hypervisor.launcher import get_user_id
+from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.messages import GuestSpec
+
+_buffer = memoryview(bytearray(fuse.REQUEST_BUFFER_BYTES))  # Shared: one thread serves all volumes.
+
+
+class Volume:
+    def __init__(
+        self, spec: GuestSpec, descriptor: int, poller: Poller, store: DescriptorStore
+    ) -> None:
+        self.client = nbd.NbdClient(spec.guest_id, spec.volume, poller, store, self._complete)
+        self._address = spec.address
+        self._descriptor = descriptor
+        self._poller = poller
+        self._aborted = False
+        self.release()
+
+    def hold(self) -> None:
+        """Stop reading the guest's requests, which then wait in the kernel."""
+        self._poller.unregister(self._descriptor)
+
+    def release(self) -> None:
+        self._poller.register(self._descriptor, self._serve_request)
+
+    async def wait_until_idle(self) -> None:
+        await self.client.wait_until_idle()
+
+    async def disconnect(self) -> None:
+        """Close the NBD connection once it is idle. The next request opens a new one."""
+        await self.client.wait_until_idle()
+        await self._poller.wait_until_running()
+        self.client.disconnect()
+
+    def abort(self) -> None:
+        """Fail every present and future request: a killed guest cannot exit while one is open."""
+        self._aborted = True
+        self.release()
+        for unique in self.client.abandon_requests():
+            self._reply(unique, error=errno.EIO)
+
+    def recover(self, connection: int | None) -> None:
+        """Take over from a server that died with requests in any state, on `connection`."""
+        if connection is not None:
+            self.client.adopt_connection(connection)
+            self.client.fence()
+        fuse.resend_requests(self._descriptor)
+
+    def _serve_request(self) -> None:
+        try:
+            os.readv(self._descriptor, (_buffer,))
+        except OSError as error:
+            if error.errno in (errno.ENODEV, errno.ECONNABORTED):  # The mount is gone.
+                self.hold()
+            return
+        opcode, unique = fuse.REQUEST_HEADER.unpack_from(_buffer)
+        if opcode in fuse.OPCODES_WITHOUT_REPLY:
+            return
+        if self._aborted:
+            self._reply(unique, error=errno.EIO)
+        elif opcode in (fuse.READ, fuse.WRITE):
+            self._submit_transfer(opcode, unique)
+        elif opcode == fuse.GETATTR:
+            self._reply(unique, fuse.pack_attributes(self.client.size, get_user_id(self._address)))
+        elif opcode == fuse.INIT:
+            self._reply(unique, fuse.INIT_REPLY)
+        elif opcode == fuse.OPEN:
+            self._reply(unique, fuse.OPEN_REPLY)
+        elif opcode == fuse.RELEASE:
+            self._reply(unique)
+        else:
+            # Includes FSYNC, which the kernel then completes by itself: each write was durable
+            # when it returned.
+            self._reply(unique, error=errno.EPERM if opcode == fuse.SETATTR else errno.ENOSYS)
+
+    def _submit_transfer(self, opcode: int, unique: int) -> None:
+        offset, length = fuse.TRANSFER_REQUEST.unpack_from(_buffer)
+        length = min(length, self.client.size - offset)  # As on a block device.
+        if length <= 0:
+            self._reply(unique, error=errno.ENOSPC if opcode == fuse.WRITE else 0)
+        elif opcode == fuse.READ:
+            self.client.submit(unique, nbd_protocol.READ, offset, length, b"")
+        else:
+            start = fuse.TRANSFER_REQUEST.size
+            data = bytes(_buffer[start : start + length])
+            self.client.submit(unique, nbd_protocol.WRITE, offset, length, data)
+
+    def _complete(self, unique: int, command: int, length: int, data: bytes) -> None:
+        self._reply(
+            unique, fuse.WRITE_REPLY.pack(length) if command == nbd_protocol.WRITE else data
+        )
+
+    def _reply(self, unique: int, payload: bytes = b"", error: int = 0) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            fuse.send_reply(self._descriptor, unique, payload, error)

@@ -1,0 +1,343 @@
+"""What the network agent does on every node: follow the desired state and replace generations.
+
+    prepare   load an inactive generation, compare it, and keep it current; change nothing in use
+    start     apply the node's settings and activate the generation, in one small transaction
+    later     delete the predecessor's generation; repair whatever differs from the desired state
+
+The installed rules and routes stay as they are until a view is known to be complete and no older
+than the one that they were built from.
+"""
+
+import abc
+import asyncio
+import logging
+import os
+import random
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hitless.linux.files import write_file
+from hitless.linux.netlink import Netlink
+from hitless.linux.nftables import Nftables
+from hitless.linux.nftables_netlink import NftablesError
+from hitless.linux.routes import NextHop, PolicyRule, Routes, RouteTable
+from hitless.protocol.configuration import Strict
+from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.channel import close_descriptors
+from hitless.rpc.tasks import Signal, wait_for_event
+from hitless_cloud.compat.codec import Codec
+from hitless_cloud.services.checks import FLOWS_QUERY, answer_check
+from hitless_cloud.services.messages import Gateway
+from hitless_cloud.services.network.generation import Generation
+from hitless_cloud.services.network.layout import OVERLAY, FlowLayout
+from hitless_cloud.services.network.ruleset import TABLE, TABLE_ID, Ruleset, build_commands
+from hitless_cloud.services.network.settings import (
+    GUEST_TABLE_ID,
+    OVERLAY_NEXT_HOP,
+    ChangeMonitor,
+    Drift,
+    NodeSettings,
+    build_interface_sysctls,
+    find_sysctl_drift,
+)
+from hitless_cloud.services.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY, Tracer
+from hitless_cloud.services.retry import repeat_forever
+from hitless_cloud.services.service import AgentBase
+
+# VXLAN discards frames from the device's own address. A tunnel joins a host and a network node.
+HOST_MAC, GATEWAY_MAC = bytes.fromhex("02686c000001"), bytes.fromhex("02686c000002")
+AUDIT_INTERVAL_S = 15.0
+LOAD_TIMEOUT_S = 0.1  # Then the event loop runs before a generation's further rules are loaded.
+# Subscribing to nftables' notifications would make each transaction send one for every element.
+_COMMIT_POLL_INTERVAL_S = 0.5
+_REPAIR_INTERVAL_S = 0.1  # Bounds the cost of changes that keep coming, and of retries.
+_SOCKETS_KEY = "netfilter_sockets"
+_log = logging.getLogger(__name__)
+
+
+# What `_apply` compares with the kernel: nothing; settings and routes; or the generation too.
+_Scope = Literal["changes", "settings", "everything"]
+
+
+class AppliedView(Strict, frozen=True):
+    """Kept in the runtime directory, so that it lasts exactly as long as the kernel's rules."""
+
+    format_version: Literal[1]
+    revision: int
+    gateways: tuple[Gateway, ...]
+
+
+class UnusableViewError(OSError):
+    """The desired state is missing, stale or incomplete."""
+
+
+class NetworkAgent(AgentBase, abc.ABC):
+    own_mac: bytes
+    peer_mac: bytes
+    audit_delay_s: float  # Keeps the read-back and the deletion out of maintenance.
+
+    def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
+        super().__init__(context, codec)
+        self.layout = layout
+        self.netlink = Netlink()
+        self.nftables = Nftables()
+        self.settings = NodeSettings(self.netlink, self.own_mac, self.peer_mac)
+        self.guest_table = RouteTable(self.netlink, GUEST_TABLE_ID, self.config.node.tunnel_address)
+        self.revision = -1
+        self.gateways: tuple[Gateway, ...] = ()
+        self.serving = False
+        self.applied_revision = -1  # What packets see; set only while serving.
+        self.failure = ""  # Why the view is not applied.
+        self.converged = Signal()
+        self._generation = self._create_generation()
+        self._ruleset_outdated = True
+        self._loaded = asyncio.Event()
+        self._kernel_changed = asyncio.Event()
+        self._audit_at = time.monotonic() + AUDIT_INTERVAL_S
+        self._polled_commit_count = 0
+        self._monitor: ChangeMonitor | None = None
+        self._tracer = Tracer((OVERLAY, self.config.network.public_interface))
+        self._view_path = Path(context.runtime_directory, "network-view")
+
+    @abc.abstractmethod
+    async def receive_state(self) -> None:
+        """Wait for one reply of a conductor, and call `converge` if the view changed."""
+
+    @abc.abstractmethod
+    async def report_state(self) -> None:
+        """Wait for applied state that no conductor knows of, and report it."""
+
+    @abc.abstractmethod
+    def list_policy_rules(self) -> list[PolicyRule]: ...
+
+    @abc.abstractmethod
+    def list_sysctls(self) -> dict[str, int]:
+        """Return those that only this role needs."""
+
+    @abc.abstractmethod
+    def build_base(self, prefix: str) -> Ruleset:
+        """Return base chains that lead to the generation with `prefix`, or with "" to none."""
+
+    @abc.abstractmethod
+    def update_rules(self, generation: Generation) -> bool:
+        """Load the view's rules into `generation`, which may be new. False: call again."""
+
+    @abc.abstractmethod
+    def find_omitted_routes(self) -> list[str]:
+        """Return the installed guest routes that the view neither contains nor marks deleted."""
+
+    @abc.abstractmethod
+    def apply_routes(self, *, reread: bool) -> None:
+        """Install the desired routes. Without `reread`, assume that nothing else changed them."""
+
+    @abc.abstractmethod
+    def find_route_problems(self) -> list[str]: ...
+
+    def refresh_view(self) -> bool:
+        """Update what the view derives from the kernel. Return whether the rules must change."""
+        return False
+
+    def delete_unused_sets(self, generation: Generation) -> None:
+        """Delete the sets outside the generations that the view no longer needs."""
+
+    def find_table_drift(self) -> Iterator[Drift]:
+        """Yield what differs in the nftables objects outside the generations."""
+        netlink, commit = self.nftables.netlink, self.nftables.commit
+        if not netlink.is_enabled(TABLE_ID):
+            problem = f"table {TABLE} is missing or dormant"
+            yield Drift(problem, lambda: commit([f"add table {TABLE}"]))
+        if "dispatch" not in netlink.list_chains(TABLE_ID):
+            denial = build_commands(Ruleset(), self.build_base(""))
+            yield Drift("chain dispatch is missing", lambda: commit(denial))
+
+    async def prepare(self) -> None:
+        self.tasks.spawn(repeat_forever(self.receive_state))
+        self.tasks.spawn(repeat_forever(self._audit))
+        await asyncio.gather(super().prepare(), wait_for_event(self._loaded, self.conductor_wait_s))
+        while self._is_loading():
+            await wait_for_event(self._loaded, LOAD_TIMEOUT_S)
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        self.serving = True
+        self._monitor = ChangeMonitor(self.settings, self.netlink, self._kernel_changed)
+        self.converge(rules_changed=False)
+        self.tasks.spawn(repeat_forever(self.report_state))
+        self.tasks.spawn(self._store_sockets(stored.get(_SOCKETS_KEY)))
+
+    async def stop(self) -> None:
+        if self._monitor is not None:
+            self._monitor.close()
+        await self.tasks.cancel()
+
+    async def answer_query(self, name: str, argument: bytes) -> bytes:
+        if name in (START_TRACE_QUERY, FINISH_TRACE_QUERY):
+            return self._tracer.answer_query(name, argument)
+        if name != FLOWS_QUERY:
+            return await super().answer_query(name, argument)
+        return await answer_check(self._find_problems)
+
+    def converge(self, *, rules_changed: bool) -> None:
+        """Bring the kernel to the current view. After a failure the audit tries again."""
+        self._ruleset_outdated |= rules_changed
+        self._apply("changes")
+
+    def build_overlay_hop(self, tunnel_address: str) -> NextHop:
+        return NextHop(self.settings.overlay_index, OVERLAY_NEXT_HOP, tunnel_address)
+
+    def read_applied_view(self) -> AppliedView:
+        try:
+            return msgspec.json.decode(self._view_path.read_bytes(), type=AppliedView)
+        except (FileNotFoundError, ValueError):
+            return AppliedView(1, -1, ())
+
+    async def _store_sockets(self, previous: StoredEntry | None) -> None:
+        """Leave the last close of each netfilter socket to the node agent, which uses a thread.
+
+        After a rule change it waits for an RCU grace period. In this process's exit, that would
+        keep the node in maintenance for up to 400 ms (journal/flow-generations.md).
+        """
+        await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.
+        close_descriptors(previous.descriptors if previous else ())
+        copies = [os.dup(descriptor) for descriptor in self.nftables.socket_descriptors]
+        self.context.descriptors.store(_SOCKETS_KEY, b"", copies)
+
+    def _create_generation(self) -> Generation:
+        return Generation(self.nftables, self.codec.newest_version, self.build_base)
+
+    def _is_loading(self) -> bool:
+        return self._ruleset_outdated and self.revision >= 0 and not self.failure
+
+    def _find_drift(self) -> Iterator[Drift]:
+        """In this order, a new node denies everything before it forwards anything."""
+        yield from self.find_table_drift()
+        yield from self.settings.find_overlay_drift()
+        yield from self.settings.find_rule_drift(self.list_policy_rules())
+        sysctls = build_interface_sysctls("all", "default", OVERLAY)
+        yield from find_sysctl_drift(sysctls | self.list_sysctls())
+
+    def _repair_settings(self) -> None:
+        for drift in self._find_drift():
+            _log.info("correcting: %s", drift.problem)
+            try:
+                drift.repair()
+            except OSError as error:
+                raise OSError(f"{drift.problem}, and cannot be corrected: {error}") from None
+
+    def _apply(self, scope: _Scope) -> None:
+        try:
+            self._apply_view(scope)
+        except OSError as error:
+            if isinstance(error, NftablesError):
+                # The damaged generation keeps serving until its replacement is activated.
+                self._generation.abandon()
+                self._generation = self._create_generation()
+                self._ruleset_outdated = True
+            if str(error) != self.failure and self.revision >= 0:
+                _log.warning("the desired state is not applied: %s", error)
+            self.failure = str(error)
+        else:
+            self.failure = ""
+            self.converged.notify()
+        if self._is_loading():
+            self._kernel_changed.set()
+        elif scope != "everything" and self._generation.needs_audit():
+            self._schedule_audit(self.audit_delay_s)
+
+    def _apply_view(self, scope: _Scope) -> None:
+        generation = self._generation
+        if self.serving and (scope != "changes" or not generation.active):
+            self._repair_settings()
+        if self.revision < 0:
+            raise UnusableViewError("no conductor has sent the desired state")
+        if self._ruleset_outdated:
+            if not self.nftables.netlink.is_enabled(TABLE_ID) and not self.serving:
+                self.nftables.commit([f"create table {TABLE}"])
+            self._ruleset_outdated = not self.update_rules(generation)
+            if self._ruleset_outdated:
+                return
+        if scope == "everything" or not self._loaded.is_set():
+            generation.verify()
+        if not self._loaded.is_set():
+            self.guest_table.read()  # The switch then parses only the routes that changed.
+            self._loaded.set()
+        if not self.serving:
+            return
+        if not generation.active:
+            self._check_view()
+            generation.activate()
+        if self.applied_revision != self.revision:
+            view = AppliedView(1, self.revision, self.gateways)
+            write_file(self._view_path, msgspec.json.encode(view), sync=False)
+        self.apply_routes(reread=scope != "changes")
+        self.applied_revision = self.revision
+        if scope == "everything":
+            generation.delete_abandoned()
+        self.delete_unused_sets(generation)
+
+    def _check_view(self) -> None:
+        if self.revision < (installed_revision := self.read_applied_view().revision):
+            raise UnusableViewError(
+                f"revision {self.revision} is older than the installed {installed_revision}"
+            )
+        if omitted := self.find_omitted_routes():
+            raise UnusableViewError(
+                f"revision {self.revision} omits {len(omitted)} installed routes: {omitted[:3]}"
+            )
+
+    def _schedule_audit(self, delay_s: float) -> None:
+        self._audit_at = min(self._audit_at, time.monotonic() + delay_s)
+
+    async def _audit(self) -> None:
+        interval_s = _REPAIR_INTERVAL_S if self.failure else _COMMIT_POLL_INTERVAL_S
+        timeout_s = min(self._audit_at - time.monotonic(), interval_s)
+        is_changed = await wait_for_event(self._kernel_changed, timeout_s)
+        self._kernel_changed.clear()
+        if self.failure or self._is_filter_damaged() or time.monotonic() >= self._audit_at:
+            # The random part lets nodes drift apart.
+            self._audit_at = time.monotonic() + AUDIT_INTERVAL_S * random.uniform(0.8, 1)
+            self._ruleset_outdated |= self.refresh_view()
+            self._apply("everything")
+        elif is_changed:
+            self._apply("settings")
+        else:
+            return
+        await asyncio.sleep(0.001 if self._is_loading() else _REPAIR_INTERVAL_S)
+
+    def _is_filter_damaged(self) -> bool:
+        """After a transaction, check the small objects now and, if it is foreign, all later."""
+        previous_count = self._polled_commit_count
+        self._polled_commit_count = self.nftables.netlink.get_commit_count()
+        if self._polled_commit_count == previous_count or not self.serving:
+            return False
+        if self._generation.has_foreign_commits():
+            self._schedule_audit(self.audit_delay_s)
+        return any(self.find_table_drift()) or self._generation.is_bypassed()
+
+    async def _find_problems(self) -> list[str]:
+        if self.failure or self._ruleset_outdated:
+            return [self.failure or f"the rules of revision {self.revision} are still loading"]
+        try:
+            self._generation.verify()
+        except NftablesError as error:
+            return [str(error)]
+        return [drift.problem for drift in self._find_drift()] + self.find_route_problems()
+
+
+def compare_routes(installed: Routes, desired: Routes) -> list[str]:
+    if installed == desired:
+        return []
+    return [
+        f"the route to {destination} is {installed.get(destination)},"
+        f" expected {desired.get(destination)}"
+        for destination in sorted(installed.keys() | desired.keys())
+        if installed.get(destination) != desired.get(destination)
+    ]
+
+
+def synchronize_routes(table: RouteTable, installed: Routes, desired: Routes) -> None:
+    table.delete(list(installed.keys() - desired.keys()))
+    table.replace({key: hops for key, hops in desired.items() if installed.get(key) != hops})

@@ -1,0 +1,315 @@
+"""The network agent of a network node: stateless 1:1 NAT, and a route to each guest's host."""
+
+import asyncio
+import errno
+import ipaddress
+import logging
+import random
+import socket
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from hitless.linux.links import limit_address_lifetime
+from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
+from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule
+from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless_cloud.compat.codec import Codec
+from hitless_cloud.services.messages import ReportRoutes, Route, WatchRoutes
+from hitless_cloud.services.network.agent import (
+    GATEWAY_MAC,
+    HOST_MAC,
+    NetworkAgent,
+    compare_routes,
+    synchronize_routes,
+)
+from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
+from hitless_cloud.services.network.health import MAX_DETECTION_S, LinkProber
+from hitless_cloud.services.network.icmp import find_translation_drift
+from hitless_cloud.services.network.layout import FlowLayout, build_gateway_base
+from hitless_cloud.services.network.peers import (
+    ANNOUNCEMENT_INTERVAL_S,
+    RevisionExchange,
+    decode_guest_list,
+)
+from hitless_cloud.services.network.ruleset import Ruleset
+from hitless_cloud.services.network.settings import (
+    GUEST_TABLE_ID,
+    OVERLAY_RULE,
+    Drift,
+    build_interface_sysctls,
+)
+from hitless_cloud.services.retry import repeat_forever
+
+HEALTH_LIFETIME_S = 6
+# Twice the time in which a host notices that a health address has appeared or disappeared.
+TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
+ISOLATION_TIMEOUT_S = 2.5  # Without a conductor for this long, the node takes routes from hosts.
+_PROBED_HOST_COUNT = 3  # In each round, beside the peers.
+_REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
+_log = logging.getLogger(__name__)
+
+
+def _is_local_address(address: str) -> bool:
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((address, 0))
+        except OSError:
+            return False
+    return True
+
+
+class GatewayNetworkAgent(NetworkAgent):
+    own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
+    # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
+    # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
+    audit_delay_s = 3.0
+
+    def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
+        super().__init__(context, codec, layout)
+        if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
+            raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
+        self._floating_addresses: dict[str, str] = {}  # By private address.
+        # What the rules have for each address that changed since their update; None for nothing.
+        self._previous_floating_addresses: dict[str, str | None] = {}
+        self._routes: dict[str, tuple[NextHop, ...]] = {self.config.network.private_network: ()}
+        self._routed_overlay_index = self.settings.overlay_index  # The one in `_routes`.
+        self._deleted_destinations: set[str] = set()
+        self._changed_destinations: set[str] = set()
+        self._unconfirmed_addresses: set[str] = set()  # Of the routes that are from hosts.
+        self._host_addresses: set[str] = set()  # Tunnel addresses.
+        self._link_problem = ""  # Why this node cannot forward, whatever its routes.
+        self._draining = False
+        self._superseded = False  # A peer has routes that this node does not receive.
+        self._announced_draining: bool | None = None
+        self._reported_revision = -1
+        self._traffic_settled_at = 0.0
+
+    async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        self._peers = RevisionExchange(self.config.node.tunnel_address)
+        is_suspect = not _is_local_address(self.config.node.health_address)
+        self._tunnel_link, self._public_link = (
+            LinkProber(Path(self.context.runtime_directory, name), is_suspect=is_suspect)
+            for name in ("tunnel-link-answered", "public-link-answered")
+        )
+        self._link_problem = self._probe_links()
+        await super().start(stored)
+        self.tasks.spawn(repeat_forever(self._renew_health))
+        self.tasks.spawn(repeat_forever(self._check_health))
+
+    async def stop(self) -> None:
+        await super().stop()
+        for item in self._peers, self._tunnel_link, self._public_link:
+            item.close()
+
+    def list_policy_rules(self) -> list[PolicyRule]:
+        network = self.config.network
+        return [
+            OVERLAY_RULE,
+            PolicyRule(101, GUEST_TABLE_ID, network.public_interface),
+            # This node's ICMP errors about a guest's packets return through the upstream router.
+            PolicyRule(102, GUEST_TABLE_ID, "lo", destination=network.floating_network),
+        ]
+
+    def list_sysctls(self) -> dict[str, int]:
+        public = self.config.network.public_interface
+        # The upstream router can return this node's ICMP errors to this node.
+        return build_interface_sysctls(public) | {f"conf/{public}/accept_local": 1}
+
+    def find_table_drift(self) -> Iterator[Drift]:
+        yield from super().find_table_drift()
+        yield from find_translation_drift(self.nftables, self.config.network)
+
+    def build_base(self, prefix: str) -> Ruleset:
+        return build_gateway_base(self.config.network, prefix and prefix + ENTRY_CHAIN)
+
+    def update_rules(self, generation: Generation) -> bool:
+        def build_ruleset(addresses: Mapping[str, str | None]) -> Ruleset:
+            present = {private: floating for private, floating in addresses.items() if floating}
+            return self.layout.build_translation(generation.prefix, self.config.network, present)
+
+        if generation.is_loaded:
+            changed = {
+                key: self._floating_addresses.get(key) for key in self._previous_floating_addresses
+            }
+            generation.replace_elements(
+                build_ruleset(self._previous_floating_addresses), build_ruleset(changed)
+            )
+        else:
+            generation.update(build_ruleset(self._floating_addresses))
+        self._previous_floating_addresses = {}
+        return True
+
+    async def receive_state(self) -> None:
+        state = await self.link.call(WatchRoutes(self.revision))
+        self.gateways = state.gateways or self.gateways
+        is_newer = state.revision > self.revision
+        if not (is_newer or self._unconfirmed_addresses):
+            return
+        while self._unconfirmed_addresses:  # The reply has those that are right.
+            self._set_route(Route(self._unconfirmed_addresses.pop(), "", ""))
+        if is_newer:
+            for route in state.routes:
+                self._set_route(route)
+            self.revision, self._draining = state.revision, state.draining
+        self.converge(rules_changed=bool(self._previous_floating_addresses))
+
+    def find_omitted_routes(self) -> list[str]:
+        self._resolve_interfaces()
+        installed = self.guest_table.read()
+        # The view is about to be activated, and only these differences are left to install.
+        differences = installed.items() ^ self._routes.items()
+        self._changed_destinations = {destination for destination, _ in differences}
+        return sorted(installed.keys() - self._routes.keys() - self._deleted_destinations)
+
+    def apply_routes(self, *, reread: bool) -> None:
+        if reread:
+            self._resolve_interfaces()
+            synchronize_routes(self.guest_table, self.guest_table.read(), self._routes)
+        else:
+            changed = self._changed_destinations
+            self.guest_table.delete([key for key in changed if key not in self._routes])
+            self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
+        self._changed_destinations = set()
+        if self._announced_draining != self._draining or (reread and self._find_health_problems()):
+            self._move_traffic()
+
+    def find_route_problems(self) -> list[str]:
+        problems = compare_routes(self.guest_table.read(), self._routes)
+        return [*filter(None, [self._link_problem]), *problems, *self._find_health_problems()]
+
+    async def report_state(self) -> None:
+        if (remaining_s := self._traffic_settled_at - time.monotonic()) > 0:
+            # The report of a drain permits a reboot, and that of a return permits the next drain.
+            await asyncio.sleep(remaining_s)
+        elif self._draining and len(self.gateways) > 1 and not self._peers.may_have_healthy_peer():
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)  # No other node has taken its traffic.
+        elif (revision := self.applied_revision) > self._reported_revision:
+            await self.link.call(ReportRoutes(revision))
+            self._reported_revision = revision
+        else:
+            await self.converged.wait(60)
+
+    def _set_route(self, route: Route) -> None:
+        destination = f"{route.address}/32"
+        previous_address = self._floating_addresses.pop(route.address, None)
+        if route.tunnel_address:
+            self._floating_addresses[route.address] = route.floating_address
+            self._routes[destination] = (self.build_overlay_hop(route.tunnel_address),)
+            self._deleted_destinations.discard(destination)
+            self._host_addresses.add(route.tunnel_address)
+        else:
+            self._routes.pop(destination, None)
+            self._deleted_destinations.add(destination)
+        self._changed_destinations.add(destination)
+        if previous_address != self._floating_addresses.get(route.address):
+            self._previous_floating_addresses.setdefault(route.address, previous_address)
+
+    def _add_unknown_guests(self, guest_lists: Mapping[str, bytes]) -> None:
+        """A known guest keeps its route: after a migration its source forwards for this node."""
+        private_network = ipaddress.IPv4Network(self.config.network.private_network)
+        floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
+        for tunnel_address, content in guest_lists.items():
+            for address in decode_guest_list(content):
+                if address in self._floating_addresses:
+                    continue
+                offset = int(ipaddress.IPv4Address(address)) - int(private_network[0])
+                if 0 <= offset < private_network.num_addresses:
+                    self._set_route(Route(address, str(floating_network[offset]), tunnel_address))
+                    self._unconfirmed_addresses.add(address)
+        if self._changed_destinations:
+            self.converge(rules_changed=True)
+
+    def _resolve_interfaces(self) -> None:
+        """An interface has a new index once it is created again."""
+        network = self.config.network
+        public_index = socket.if_nametoindex(network.public_interface)
+        self._routes[DEFAULT_DESTINATION] = (NextHop(public_index, network.public_gateway),)
+        if self._routed_overlay_index != self.settings.overlay_index:
+            self._routed_overlay_index = self.settings.overlay_index
+            for destination, next_hops in self._routes.items():
+                if next_hops and (address := next_hops[0].tunnel_destination):
+                    self._routes[destination] = (self.build_overlay_hop(address),)
+
+    def _list_health_addresses(self) -> list[tuple[str, str]]:
+        network = self.config.network
+        return [
+            (network.tunnel_interface, self.config.node.health_address),
+            (network.public_interface, network.public_health_address),
+        ]
+
+    def _find_health_problems(self) -> list[str]:
+        is_healthy = self._is_healthy()
+        return [
+            f"the health address {address} is {'missing' if is_healthy else 'still'} on {interface}"
+            for interface, address in self._list_health_addresses()
+            if _is_local_address(address) != is_healthy
+        ]
+
+    async def _renew_health(self) -> None:
+        await asyncio.sleep(HEALTH_LIFETIME_S / 3)
+        if not self.failure:
+            self._announce_health()
+
+    async def _check_health(self) -> None:
+        await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+        link_problem = self._probe_links()
+        # When the upstream router fails, all nodes must know of each other before any withdraws.
+        is_doubtful = self._public_link.missed_count > 1
+        guest_lists = self._peers.exchange(
+            [gateway.tunnel_address for gateway in self.gateways],
+            self.applied_revision,
+            is_healthy=self._is_healthy() and not self.failure and not is_doubtful,
+        )
+        if self.revision >= 0 and self.link.get_silence_s() > ISOLATION_TIMEOUT_S:
+            self._add_unknown_guests(guest_lists)
+        superseded = self._peers.is_superseded(self.applied_revision)
+        if (superseded, link_problem) != (
+            self._superseded,
+            self._link_problem,
+        ) and not self.failure:
+            _log.warning(
+                "route revision %d: superseded=%s %s",
+                self.applied_revision,
+                superseded,
+                link_problem,
+            )
+            self._superseded, self._link_problem = superseded, link_problem
+            self._move_traffic()
+
+    def _probe_links(self) -> str:
+        """Hosts see only the tunnel link, and the upstream router only the public one."""
+        network, hosts = self.config.network, list(self._host_addresses)
+        targets = random.sample(hosts, min(len(hosts), _PROBED_HOST_COUNT))
+        peers = {item.tunnel_address for item in self.gateways} - {self.config.node.tunnel_address}
+        self._tunnel_link.probe(targets and [*targets, *peers])
+        self._public_link.probe([network.public_gateway])
+        if self._tunnel_link.is_down():
+            return f"no host or network node answers pings on {network.tunnel_interface}"
+        if self._public_link.is_down() and self._peers.may_have_healthy_peer():
+            return f"{network.public_gateway} answers no pings on {network.public_interface}"
+        return ""
+
+    def _is_healthy(self) -> bool:
+        is_excluded = self._draining or self._superseded or self.link.fenced.is_set()
+        return not (is_excluded or self._link_problem)
+
+    def _move_traffic(self) -> None:
+        was_announced = _is_local_address(self.config.node.health_address)
+        self._announce_health()
+        if self._draining or not was_announced:
+            self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
+
+    def _announce_health(self) -> None:
+        """The kernel answers the probes, so a restart of this agent moves no traffic.
+
+        The addresses expire unless they are renewed: without its agent a node learns no routes.
+        """
+        healthy = self._is_healthy()
+        for interface, address in self._list_health_addresses():
+            kind = RTM_NEWADDR if healthy else RTM_DELADDR
+            message = build_address_change(kind, socket.if_nametoindex(interface), address)
+            message = limit_address_lifetime(message, HEALTH_LIFETIME_S)
+            self.netlink.execute(message, tolerated_codes=[errno.EADDRNOTAVAIL])
+        self._announced_draining = self._draining

@@ -1,0 +1,185 @@
+"""One process's generation of flow rules, beside those of other processes in the same table.
+
+    load (inactive) -> update ... -> read back and compare -> activate -> delete the others
+
+A generation is the set of objects whose names share its prefix. Its layout is opaque to other
+releases, which need only the prefix to delete it. Packets enter through the base chains, which are
+the same in every release and name the active generation's entry chain.
+"""
+
+import math
+import os
+import re
+import socket
+import time
+from collections.abc import Callable
+
+from hitless.linux.nftables import Nftables
+from hitless.linux.nftables_netlink import NftablesError
+from hitless_cloud.services.network.ruleset import (
+    ElementSet,
+    Ruleset,
+    RulesetReader,
+    build_commands,
+    build_element_commands,
+)
+
+ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
+_MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
+_MAX_LOADED_RULE_COUNT = 1000  # For each transaction, libnftables first reads every chain.
+_PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
+
+
+def _take_ownership(prefix: str) -> socket.socket:
+    """Bind an abstract address, which is scoped to the network namespace and freed at exit."""
+    owner = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    try:
+        owner.bind(f"\0hitless-flows-{prefix}")
+    except OSError:
+        owner.close()
+        raise
+    return owner
+
+
+def _is_abandoned(prefix: str) -> bool:
+    try:
+        _take_ownership(prefix).close()
+    except OSError:
+        return False
+    return True
+
+
+class Generation:
+    def __init__(
+        self, nftables: Nftables, format_version: int, build_base: Callable[[str], Ruleset]
+    ) -> None:
+        """`build_base` returns the base chains for a generation's prefix."""
+        self.prefix = f"r{format_version}_{os.urandom(4).hex()}_"
+        self.active = False
+        self._nftables = nftables
+        self._reader = RulesetReader(nftables.netlink)
+        self._base = build_base(self.prefix)
+        self._owner = _take_ownership(self.prefix)
+        self._loaded = Ruleset()
+        self._others: dict[str, Ruleset] = {}
+        # While the kernel's commit count has this value, its rules are known to match.
+        self._verified_commit_count: int | None = None
+        self._expected_commit_count = 0  # The last verified one, plus this object's commits.
+
+    @property
+    def is_loaded(self) -> bool:
+        return self.prefix + ENTRY_CHAIN in self._loaded.chains
+
+    def abandon(self) -> None:
+        """Let the next active generation delete this one."""
+        self._owner.close()
+
+    def update(self, desired: Ruleset, timeout_s: float = math.inf) -> bool:
+        """Return False if only some new objects were loaded in `timeout_s`; packets see none yet.
+
+        A chain of `desired` may refer only to earlier ones. New chains are filled before anything
+        refers to them: a packet in flight at a commit keeps the old rules but reads the new map
+        elements. It would find a new chain empty, and be dropped (journal/fault-runs.md).
+        """
+        deadline = time.monotonic() + timeout_s
+        for addition in _plan_additions(self._loaded, desired):
+            if time.monotonic() > deadline:
+                return False
+            self._commit(build_commands(Ruleset(), addition))
+            self._loaded.chains |= addition.chains
+            self._loaded.sets |= addition.sets
+            for name in addition.sets:
+                self._fill_set(name, desired.sets[name])
+        if commands := build_commands(self._loaded, desired):
+            self._commit(commands)
+            self._loaded = Ruleset(dict(desired.chains), dict(desired.sets))
+        return True
+
+    def replace_elements(self, old: Ruleset, new: Ruleset) -> None:
+        """`old` and `new` have the loaded chains, and those elements that leave and that enter."""
+        if commands := build_commands(old, new):
+            self._commit(commands)
+            sets = {
+                name: item._replace(
+                    elements=(item.elements - old.sets[name].elements) | new.sets[name].elements
+                )
+                for name, item in self._loaded.sets.items()
+            }
+            self._loaded = Ruleset(self._loaded.chains, sets)
+
+    def has_foreign_commits(self) -> bool:
+        """Return whether anyone else has changed a rule since the last comparison."""
+        return self._nftables.netlink.get_commit_count() != self._expected_commit_count
+
+    def needs_audit(self) -> bool:
+        return bool(self._others) or self.has_foreign_commits()
+
+    def is_bypassed(self) -> bool:
+        """Return whether the base chains no longer lead here. This reads no large object."""
+        differences = self._reader.find_differences(self._reader.list_objects(), self._base)
+        return self.active and any(differences)
+
+    def verify(self) -> None:
+        """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
+        commit_count = self._nftables.netlink.get_commit_count()
+        if commit_count == self._verified_commit_count:
+            return
+        installed = self._reader.list_objects()
+        differences = list(self._reader.find_differences(installed, self._loaded))
+        if self.active:
+            differences += self._reader.find_differences(installed, self._base)
+        if differences:
+            raise NftablesError("; ".join(differences[:5]))
+        matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
+        prefixes = {match[0] for match in matches if match} - {self.prefix}
+        self._others = {prefix: installed.select(prefix) for prefix in prefixes}
+        self._verified_commit_count = self._expected_commit_count = commit_count
+
+    def activate(self) -> None:
+        """Compare, then direct all packets to this generation in one transaction."""
+        self.verify()
+        self.commit_beside(build_commands(Ruleset(), self._base))
+        self.active = True
+
+    def delete_abandoned(self) -> None:
+        """Delete the generations of exited processes. An idle successor keeps its own."""
+        self.verify()
+        for prefix in list(filter(_is_abandoned, self._others)):
+            self.commit_beside(build_commands(self._others.pop(prefix), Ruleset()))
+
+    def commit_beside(self, commands: list[str]) -> None:
+        """Commit `commands`, which change no loaded object and so need no further comparison."""
+        self._commit(commands)
+        if self._verified_commit_count is not None:
+            self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _fill_set(self, name: str, desired: ElementSet) -> None:
+        """The kernel does not preempt a transaction, and one of 18,000 elements takes 130 ms."""
+        if not desired.data_type.endswith("verdict"):
+            elements = list(desired.elements)
+            for start in range(0, len(elements), _MAX_LOADED_ELEMENT_COUNT):
+                batch = frozenset(elements[start : start + _MAX_LOADED_ELEMENT_COUNT])
+                self._commit(list(build_element_commands(name, frozenset(), batch)))
+            self._loaded.sets[name] = desired
+
+    def _commit(self, commands: list[str]) -> None:
+        self._nftables.commit(commands)
+        self._expected_commit_count += 1
+
+
+def _plan_additions(loaded: Ruleset, desired: Ruleset) -> list[Ruleset]:
+    """Return the new objects in small groups. Sets are empty, as maps can refer to new chains."""
+    sets = {
+        name: ElementSet(item.data_type, frozenset())
+        for name, item in desired.sets.items()
+        if name not in loaded.sets
+    }
+    additions, rule_count = [Ruleset({}, sets)], 0
+    for name, chain in desired.chains.items():
+        if name not in loaded.chains:
+            if rule_count >= _MAX_LOADED_RULE_COUNT:
+                additions.append(Ruleset())
+                rule_count = 0
+            additions[-1].chains[name] = chain
+            rule_count += len(chain.rules)
+    return [addition for addition in additions if addition.chains or addition.sets]

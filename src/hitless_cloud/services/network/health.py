@@ -1,0 +1,107 @@
+"""Pings that choose a host's next hops, and that test a network node's own links."""
+
+import contextlib
+import socket
+from collections.abc import Collection
+from pathlib import Path
+
+from hitless_cloud.services.messages import Gateway
+
+PROBE_INTERVAL_S = 0.5
+CONFIRMATION_INTERVAL_S = 0.1  # After a miss, until the node answers or is dropped.
+MAX_MISSED_PROBES = 3
+MAX_DETECTION_S = 2 * PROBE_INTERVAL_S + (MAX_MISSED_PROBES - 1) * CONFIRMATION_INTERVAL_S
+MAX_MISSED_LINK_PROBES = 4
+_SOL_RAW, _ICMP_FILTER, _ONLY_ECHO_REPLIES = 255, 1, ~1  # A mask of the types to discard.
+_ECHO_REQUEST = bytes.fromhex("0800 8f93 686c 0000")  # Type, code, checksum, identifier, sequence.
+_ECHO_REPLY = bytes.fromhex("0000 9793 686c 0000")
+
+
+class _Prober:
+    """Counts rounds instead of time, so a pause of this process marks nothing dead."""
+
+    def __init__(self) -> None:
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(_SOL_RAW, _ICMP_FILTER, _ONLY_ECHO_REPLIES)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _send_request(self, address: str) -> None:
+        with contextlib.suppress(OSError):  # Counts as a missed probe.
+            self._socket.sendto(_ECHO_REQUEST, (address, 0))
+
+    def _receive_replies(self) -> set[str]:
+        addresses = set()
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(1024):  # More than the socket's buffer holds.
+                packet, (address, _) = self._socket.recvfrom(128)
+                if packet.endswith(_ECHO_REPLY):
+                    addresses.add(address)
+        return addresses
+
+
+class LinkProber(_Prober):
+    """Misses count only once the link has answered since the boot: a router may ignore pings."""
+
+    def __init__(self, marker_path: Path, *, is_suspect: bool) -> None:
+        """With `is_suspect`, a link that has answered before counts as down until it does again."""
+        super().__init__()
+        self._marker_path = marker_path
+        self._has_answered = marker_path.exists()
+        self._targets: Collection[str] = ()
+        self.missed_count = MAX_MISSED_LINK_PROBES if is_suspect and self._has_answered else 0
+
+    def is_down(self) -> bool:
+        return self.missed_count >= MAX_MISSED_LINK_PROBES
+
+    def probe(self, targets: Collection[str]) -> None:
+        """Evaluate the previous round and start the next. One reply from `targets` suffices."""
+        if self._receive_replies().intersection(self._targets):
+            self.missed_count = 0
+            if not self._has_answered:
+                self._has_answered = True
+                self._marker_path.touch()
+        elif not targets:
+            self.missed_count = 0
+        elif self._targets and self._has_answered:
+            self.missed_count += 1
+        self._targets = targets
+        for address in targets:
+            self._send_request(address)
+
+
+class GatewayProber(_Prober):
+    def __init__(self) -> None:
+        super().__init__()
+        self._missed_counts: dict[str, int] = {}
+
+    def get_interval_s(self) -> float:
+        """Return the time until the next round."""
+        is_unsure = any(0 < count < MAX_MISSED_PROBES for count in self._missed_counts.values())
+        return CONFIRMATION_INTERVAL_S if is_unsure else PROBE_INTERVAL_S
+
+    def probe(self, gateways: Collection[Gateway], current: Collection[str]) -> set[str]:
+        """Evaluate the previous round, start the next one, and return the tunnel addresses to use.
+
+        `current` are those in use, and stay in use while no gateway answers.
+        """
+        answered = self._receive_replies()
+        if not self._missed_counts:
+            # While this process was idle, its raw socket received the predecessor's replies.
+            answered.clear()
+        missed_counts = {}
+        for gateway in gateways:
+            address = gateway.health_address
+            initial_count = -1 if gateway.tunnel_address in current else MAX_MISSED_PROBES
+            previous_count = self._missed_counts.get(address, initial_count)
+            missed_counts[address] = 0 if address in answered else previous_count + 1
+            self._send_request(address)
+        self._missed_counts = missed_counts
+        live = {
+            gateway.tunnel_address
+            for gateway in gateways
+            if missed_counts[gateway.health_address] < MAX_MISSED_PROBES
+        }
+        return live or set(current) or {gateway.tunnel_address for gateway in gateways}

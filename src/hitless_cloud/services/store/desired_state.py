@@ -1,0 +1,111 @@
+"""What agents watch. Each statement reads one snapshot, so its content matches its revision."""
+
+from collections.abc import Collection
+
+import msgspec
+from msgspec.structs import replace
+
+from hitless.database.client import Database
+from hitless_cloud.services.messages import HostState, Port, PortState, RouteState
+from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
+
+_VOLUME_JSON = """json_build_object(
+    'volume_id', v.id, 'size_gb', v.size_gb, 'server_address', v.server_address,
+    'export_name', v.id)"""
+
+# Agents do not see a reservation. They see a deletion only once no migration is in progress.
+_HOST_GUESTS = """
+guests g LEFT JOIN migrations m ON m.id = g.migration_id AND m.phase <> 'reserved'
+WHERE (g.host = $1 OR g.spare_host = $1) AND (g.host = $1 OR m.id IS NOT NULL)"""
+
+_HOST_STATE_SQL = f"""
+SELECT json_build_object(
+    'revision', desired_revision,
+    'guests', ARRAY(
+        SELECT json_build_object(
+            'guest_id', g.id, 'memory_mib', g.memory_mib, 'address', host(g.address),
+            'volume', (SELECT {_VOLUME_JSON} FROM volumes v WHERE v.id = g.volume_id),
+            'user_data', g.user_data,
+            'state', CASE WHEN g.deleted AND m.id IS NULL THEN 'deleted'
+                          WHEN g.state = 'starting' THEN 'starting' ELSE 'running' END,
+            'migration', CASE WHEN m.id IS NOT NULL THEN json_build_object(
+                'migration_id', m.id,
+                'phase', CASE WHEN g.deleted AND m.phase IN ('preparing', 'copying')
+                              THEN 'aborting' ELSE m.phase END,
+                'source', m.source, 'destination', m.destination,
+                'destination_address',
+                    (SELECT migration_address FROM nodes WHERE name = m.destination),
+                'link_mib_per_s', m.link_mib_per_s,
+                'max_throttle_ratio', m.max_throttle_ratio) END)
+        FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL} ORDER BY g.key),
+    'erased_volumes', ARRAY(
+        SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
+FROM node_state WHERE name = $1"""
+
+_GATEWAYS_JSON = """ARRAY(
+    SELECT json_build_object(
+        'node', name, 'tunnel_address', tunnel_address, 'health_address', health_address)
+    FROM nodes WHERE role = 'network' AND NOT removed ORDER BY name)"""
+
+_PORT_STATE_SQL = f"""
+SELECT json_build_object(
+    'revision', desired_revision,
+    'ports', ARRAY(
+        SELECT json_build_object(
+            'guest_id', g.id, 'address', host(g.address),
+            'rules', CASE WHEN ($2::jsonb -> g.id::text)::bigint = g.rules_revision
+                          THEN '[]' ELSE g.rules END,
+            'rules_revision', g.rules_revision,
+            'deleted', CASE WHEN m.id IS NULL THEN g.deleted
+                            ELSE g.host <> $1 AND m.phase IN ('completed', 'aborted') END,
+            'incoming', (m.destination = $1 AND m.phase NOT IN ('completed', 'aborted')) IS TRUE)
+        FROM {_HOST_GUESTS} ORDER BY g.key),
+    'gateways', {_GATEWAYS_JSON})
+FROM node_state WHERE name = $1"""
+
+_ROUTE_STATE_SQL = f"""
+SELECT json_build_object(
+    'revision', route_clock.revision,
+    'routes', ARRAY(
+        SELECT json_build_object(
+            'address', host(address), 'floating_address', host(floating_address),
+            'tunnel_address', coalesce(tunnel_address, ''))
+        FROM routes LEFT JOIN nodes ON nodes.name = routes.host WHERE routes.revision > $2),
+    'draining', EXISTS (SELECT FROM node_state WHERE name = $1 AND cordons <> '{{}}'),
+    'gateways', {_GATEWAYS_JSON})
+FROM route_clock"""
+
+_REVISIONS_SQL = """
+SELECT json_object_agg(name, revision) FROM (
+    SELECT name, desired_revision FROM node_state UNION ALL SELECT '', revision FROM route_clock
+) revisions (name, revision)"""
+
+ROUTES_TOPIC = ""  # The key of the route revision, beside the node names.
+
+
+async def load_revisions(database: Database) -> dict[str, int]:
+    return msgspec.json.decode((await database.fetch(_REVISIONS_SQL))[0][0], type=dict[str, int])
+
+
+async def load_host_state(database: Database, host: str) -> HostState:
+    return msgspec.json.decode(await database.fetch_value(_HOST_STATE_SQL, host), type=HostState)
+
+
+async def load_port_state(
+    database: Database, host: str, known_ports: Collection[Port] = ()
+) -> PortState:
+    """The database sends no rules that `known_ports` have at the same revision."""
+    revisions = msgspec.json.encode({port.guest_id: port.rules_revision for port in known_ports})
+    content = await database.fetch_value(_PORT_STATE_SQL, host, revisions.decode())
+    state = msgspec.json.decode(content, type=PortState)
+    known_rules = {(port.guest_id, port.rules_revision): port.rules for port in known_ports}
+    ports = (
+        replace(port, rules=known_rules.get((port.guest_id, port.rules_revision), port.rules))
+        for port in state.ports
+    )
+    return replace(state, ports=tuple(ports))
+
+
+async def load_route_state(database: Database, node: str, after_revision: int) -> RouteState:
+    rows = await database.fetch(_ROUTE_STATE_SQL, node, after_revision)
+    return msgspec.json.decode(rows[0][0], type=RouteState)

@@ -1,0 +1,188 @@
+"""Records agents' reports, many in one transaction. A host can change only its own guests."""
+
+import dataclasses
+import uuid
+from collections.abc import Sequence
+
+import asyncpg
+
+from hitless.database.client import Database
+from hitless_cloud.services.messages import (
+    GuestReport,
+    MigrationReport,
+    ReportGuests,
+    ReportPorts,
+    ReportRoutes,
+)
+from hitless_cloud.services.store import ledger, migrations, routes
+from hitless_cloud.services.store.ledger import LedgerChange
+
+_GUEST_STATES_SQL = """
+UPDATE guests g SET state = r.state
+FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
+WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state
+RETURNING g.host, g.spare_host"""
+
+_DIRTY_RATES_SQL = """
+UPDATE guests g SET dirty_mib_per_s = r.rate, working_set_mib = r.size
+FROM unnest($1::text[], $2::uuid[], $3::float8[], $4::float8[]) r (host, id, rate, size)
+WHERE g.id = r.id AND g.host = r.host
+  AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size)
+RETURNING g.host, g.spare_host"""
+
+_DELETED_GUESTS_SQL = """
+SELECT id FROM guests g JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
+WHERE deleted AND NOT EXISTS (
+    SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved')"""
+
+_ERASED_VOLUMES_SQL = """
+DELETE FROM volumes v USING unnest($1::text[], $2::uuid[]) r (host, id)
+WHERE v.id = r.id AND erasing_host = r.host RETURNING r.host"""
+
+_APPLIED_RULES_SQL = """
+UPDATE guests g SET
+    applied_rules_revision = greatest(applied_rules_revision, r.on_host),
+    spare_applied_rules_revision = greatest(spare_applied_rules_revision, r.on_spare_host)
+FROM (
+    SELECT id, max(revision) FILTER (WHERE node = host),
+               max(revision) FILTER (WHERE node = spare_host)
+    FROM unnest($1::text[], $2::uuid[], $3::bigint[]) r (node, id, revision) JOIN guests USING (id)
+    WHERE revision <= rules_revision GROUP BY id
+) r (id, on_host, on_spare_host)
+WHERE g.id = r.id
+  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)"""
+
+_APPLIED_ROUTES_SQL = """
+UPDATE node_state SET applied_route_revision = r.revision FROM (
+    SELECT node, max(revision) FROM unnest($1::text[], $2::bigint[]) r (node, revision)
+    WHERE revision <= (SELECT revision FROM route_clock) GROUP BY node
+) r (node, revision)
+WHERE name = r.node AND applied_route_revision < r.revision
+RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
+
+_CHANGES_GUESTS_SQL = """
+SELECT FROM guests g
+JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, rate, size) USING (id)
+WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
+    AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
+
+_CHANGES_RULES_SQL = """
+SELECT FROM guests JOIN unnest($2::uuid[], $3::bigint[]) r (id, revision) USING (id)
+WHERE (host = $1 AND revision > applied_rules_revision)
+   OR (spare_host = $1 AND revision > spare_applied_rules_revision) LIMIT 1"""
+
+Report = ReportGuests | ReportPorts | ReportRoutes
+
+
+@dataclasses.dataclass
+class ReportBatch:
+    guests: dict[tuple[str, uuid.UUID], GuestReport] = dataclasses.field(default_factory=dict)
+    migrations: list[tuple[str, MigrationReport]] = dataclasses.field(default_factory=list)
+    erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
+    applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
+    applied_routes: list[tuple[str, int]] = dataclasses.field(default_factory=list)
+
+    def add_report(self, node: str, report: Report) -> None:
+        """Raises ValueError, and adds nothing, for a report that could fail the whole batch."""
+        match report:
+            case ReportGuests():
+                guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
+                self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
+                self.guests |= guests
+                self.migrations += [
+                    (node, migration)
+                    for guest in report.guests
+                    if (migration := guest.migration)
+                    and (migration.status != "copying" or migration.copied_mib)
+                ]
+            case ReportPorts():
+                self.applied_rules += [
+                    (node, uuid.UUID(guest_id), _check_revision(revision))
+                    for guest_id, revision in report.applied_rules_revisions.items()
+                ]
+            case ReportRoutes():
+                self.applied_routes.append((node, _check_revision(report.applied_revision)))
+
+
+def _check_revision(revision: int) -> int:
+    if not -1 <= revision < 1 << 63:
+        raise ValueError(f"revision {revision} is out of range")
+    return revision
+
+
+def _parse_guest_id(report: GuestReport) -> uuid.UUID:
+    migration = report.migration
+    sizes = (report.dirty_mib_per_s, report.working_set_mib, migration and migration.copied_mib)
+    if not all(0 <= (size or 0) < 1e12 for size in sizes):
+        raise ValueError(f"guest {report.guest_id!r} reports sizes out of range: {sizes}")
+    if migration is not None and "\0" in migration.migration_id:
+        raise ValueError(f"migration_id {migration.migration_id!r} contains NUL")
+    return uuid.UUID(report.guest_id)
+
+
+async def is_already_recorded(database: Database, node: str, report: Report) -> bool:
+    """Recognize a restarted agent's first report without the ledger's lock, which uncordons need.
+
+    Raises ValueError for an invalid `report`.
+    """
+    batch = ReportBatch()
+    batch.add_report(node, report)
+    rows: list[tuple[object, ...]]
+    if batch.applied_rules:
+        sql, rows = _CHANGES_RULES_SQL, [row[1:] for row in batch.applied_rules]
+    elif (
+        batch.guests
+        and not (batch.migrations or batch.erased_volumes)
+        and all(guest.state == "running" for guest in batch.guests.values())
+    ):
+        sql = _CHANGES_GUESTS_SQL
+        rows = [
+            (guest_id, guest.state, guest.dirty_mib_per_s, guest.working_set_mib)
+            for (_, guest_id), guest in batch.guests.items()
+        ]
+    else:
+        return False
+    return not await database.fetch(sql, node, *map(list, zip(*rows, strict=True)))
+
+
+async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
+    await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
+    await _record_guests(change, batch.guests)
+    if batch.migrations:
+        await migrations.apply_reports(change, batch.migrations)
+    for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
+        change.notified_hosts.update(row_hosts)
+    # The API never locks a network node's row, so this may precede the updates of guests below.
+    for row_nodes in await _run_for_rows(change, _APPLIED_ROUTES_SQL, batch.applied_routes):
+        change.changed_hosts.update(filter(None, row_nodes))  # The driver waits for a drain.
+    if batch.applied_routes:
+        await routes.mark_routed_guests(change)
+        await migrations.complete_confirmed_migrations(change)
+
+
+async def _record_guests(
+    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
+) -> None:
+    states = [
+        (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
+    ]
+    for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
+        change.notified_hosts.add(host)
+        change.changed_hosts.add(spare_host)
+    rates = [
+        (*key, guest.dirty_mib_per_s, guest.working_set_mib)
+        for key, guest in guests.items()
+        if guest.dirty_mib_per_s is not None and guest.state != "departed"
+    ]
+    for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
+        change.changed_hosts.update(row_hosts)
+    deleted = [key for key, guest in guests.items() if guest.state == "deleted"]
+    rows = await _run_for_rows(change, _DELETED_GUESTS_SQL, deleted)
+    await ledger.delete_guests(change, [row[0] for row in rows])
+
+
+async def _run_for_rows(
+    change: LedgerChange, sql: str, rows: Sequence[tuple[object, ...]]
+) -> list[asyncpg.Record]:
+    """Run `sql` with one array parameter for each column of `rows`, unless there are none."""
+    return await change.connection.fetch(sql, *map(list, zip(*rows, strict=True))) if rows else []

@@ -1,0 +1,29 @@
+"""The storage node's NBD servers, which stand in for the customer's SAN."""
+
+from hitless_cloud.services.hypervisor.priority import FORWARDER_PRIORITY
+from hitless_lab.description import LabDescription, LabNode
+from hitless_lab.launcher.node_init import NODE_MOUNT
+from hitless_lab.launcher.topology import list_nbd_ports
+from hitless_lab.launcher.units import Unit, is_partitioned
+
+_VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
+_EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
+
+BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY)
+
+
+def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:
+    """Each server has one thread for each connection, which keeps 9,000 within the PID limit."""
+    server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
+    # A real SAN does not wait for the hosts' real-time threads.
+    host_count = len(description.get_local_nodes("host"))
+    if is_partitioned(host_count):
+        server = ["chrt", "--rr", str(FORWARDER_PRIORITY), *server]
+    plugin = (
+        *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
+        'command=exec truncate -s $size "$disk"',
+    )
+    return [
+        Unit(f"nbdkit-{port}", (*server, f"--port={port}", *plugin))
+        for port in list_nbd_ports(description)
+    ]

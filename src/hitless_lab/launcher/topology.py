@@ -1,0 +1,93 @@
+"""The lab's nodes, their addresses, and the machine that each one runs on."""
+
+import ipaddress
+import itertools
+import math
+from pathlib import Path
+
+from hitless_lab.description import FIRST_NBD_PORT, LabDescription, LabNode, Role
+from hitless_lab.layout import Layout, PlannedHost
+from hitless_lab.scenario import Scenario
+from hitless_lab.scenario_values import Network
+
+NETWORKS: dict[Network, ipaddress.IPv4Network] = {
+    "management": ipaddress.IPv4Network("10.1.0.0/16"),
+    "tenant": ipaddress.IPv4Network("10.2.0.0/16"),
+    "migration": ipaddress.IPv4Network("10.3.0.0/16"),
+    "storage": ipaddress.IPv4Network("10.4.0.0/16"),
+    "public": ipaddress.IPv4Network("10.5.0.0/16"),
+}
+BALANCER_ADDRESS = "10.5.254.1"  # Local to each client node.
+_ROLE_NETWORKS: dict[Role, tuple[Network, ...]] = {
+    "control": ("management", "public"),
+    "network": ("management", "tenant", "public"),
+    "storage": ("storage",),
+    "client": ("management", "public"),
+    "host": ("management", "tenant", "migration", "storage"),
+}
+_ROLE_OFFSETS = {"control": 0, "network": 256, "storage": 512, "client": 1024, "host": 4096}
+_ROUTER_OFFSET = 2304
+_HEALTH_ADDRESS_OFFSET = 128
+_GUESTS_PER_NBD_SERVER = 1000
+
+
+def plan_nodes(
+    scenario: Scenario, layout: Layout, directory: Path, machine_count: int
+) -> tuple[LabNode, ...]:
+    """Each machine has a client. With several machines, the first one has nothing else."""
+    nodes = [create_node(directory, "client", index, index) for index in range(machine_count)]
+    fleet = scenario.fleet
+    server_counts: dict[Role, int] = {
+        "control": fleet.control_node_count,
+        "storage": 1,
+        "network": fleet.network_node_count,
+    }
+    available = list(range(1, machine_count)) or [0]
+    machines = itertools.cycle(available)
+    for role, count in server_counts.items():
+        nodes += [create_node(directory, role, index, next(machines)) for index in range(count)]
+    available = available[sum(server_counts.values()) :] or available
+    # One qdisc enforces a rack's uplink limit, so such a rack stays on one machine.
+    keeps_racks = bool(scenario.migration.rack_uplink_mib_per_s)
+    keys = [host.rack if keeps_racks else host.name for host in layout.hosts]
+    ranks = {key: rank for rank, key in enumerate(dict.fromkeys(keys))}
+    # In blocks: an upgrade takes one host from each rack in turn, and round robin can put all of
+    # those on one machine (journal/many-machines.md).
+    for index, (key, host) in enumerate(zip(keys, layout.hosts, strict=True)):
+        machine = available[ranks[key] * len(available) // len(ranks)]
+        nodes.append(create_node(directory, "host", index, machine, host))
+    return tuple(nodes)
+
+
+def create_node(
+    directory: Path, role: Role, index: int, machine: int, host: PlannedHost | None = None
+) -> LabNode:
+    name, number = f"{role}-{index}", _ROLE_OFFSETS[role] + index + 1
+    addresses = {network: str(NETWORKS[network][number]) for network in _ROLE_NETWORKS[role]}
+    return LabNode(name, role, str(directory / "nodes" / name), addresses, machine, host)
+
+
+def get_node_number(node: LabNode) -> int:
+    """Return the host part of the node's addresses, which is unique and positive."""
+    return int(ipaddress.IPv4Address(next(iter(node.addresses.values())))) & 0xFFFF
+
+
+def get_gateway(network: Network) -> str:
+    return str(NETWORKS[network][-2])
+
+
+def get_router_address(machine: int) -> str:
+    """Return the source address of the health checks that the router of `machine` sends."""
+    return str(NETWORKS["public"][_ROUTER_OFFSET + machine])
+
+
+def get_health_address(node: LabNode, network: Network) -> str:
+    """Return the address that a network node holds on `network` while it can forward."""
+    if node.role != "network" or network == "management":
+        return ""
+    return str(ipaddress.IPv4Address(node.addresses[network]) + _HEALTH_ADDRESS_OFFSET)
+
+
+def list_nbd_ports(description: LabDescription) -> range:
+    count = max(2, math.ceil(description.scenario.guests.guest_count / _GUESTS_PER_NBD_SERVER))
+    return range(FIRST_NBD_PORT, FIRST_NBD_PORT + count)

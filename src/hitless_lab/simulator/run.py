@@ -1,0 +1,144 @@
+"""`hitless lab simulate`: one scenario from its first apply to its report."""
+
+import asyncio
+import contextlib
+
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.plan import Forecast
+from hitless_lab.layout import Layout, expand_scenario
+from hitless_lab.report import Report, decide_result, summarize_values
+from hitless_lab.scenario import Scenario
+from hitless_lab.simulator.bound import compute_drained_mib, compute_lower_bound_s
+from hitless_lab.simulator.expectations import Delays, check_expectations, measure_delays
+from hitless_lab.simulator.faults import Faults
+from hitless_lab.simulator.leaders import Leaders
+from hitless_lab.simulator.loop import VirtualClock, get_time, run_virtual
+from hitless_lab.simulator.operator import Operator
+from hitless_lab.simulator.session import Interceptor
+from hitless_lab.simulator.tenants import Tenants
+from hitless_lab.simulator.world import World
+
+_SETTLE_S = 60.0  # After the last state, for delayed requests and stale leaders to show.
+
+
+def simulate_scenario(
+    scenario: Scenario, create_drain_planner: DrainPlannerFactory = create_planner
+) -> Report:
+    """Raises ScenarioError if the scenario's guests do not fit its hosts."""
+    layout = expand_scenario(scenario)
+
+    async def simulate() -> Report:
+        return await Simulation(scenario, layout, create_drain_planner).run()
+
+    return run_virtual(simulate())
+
+
+class Simulation:
+    """Create it on a virtual loop."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        layout: Layout,
+        create_drain_planner: DrainPlannerFactory = create_planner,
+        intercept: Interceptor | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.world = World(scenario, layout)
+        self.leaders = Leaders(self.world, create_drain_planner, intercept)
+        self.policy = scenario.upgrade.create_policy(finalize=False)
+        self.operator = Operator(self.world, self.leaders, self.policy)
+        self.tenants = Tenants(self.world)
+        self.faults = Faults(self.world, self.leaders, self.operator, self.tenants).schedule
+
+    async def run(self) -> Report:
+        self.tenants.start()
+        await asyncio.sleep(self.scenario.warmup_s)
+        forecast = await self._compute_forecast()
+        start_time = get_time()
+        try:
+            async with asyncio.timeout(self.scenario.deadline_s):
+                await self.operator.run(self.faults)
+        except TimeoutError:
+            status = self.leaders.current.orchestrator.get_status()
+            detail = f"not done after deadline_s={self.scenario.deadline_s:g}: {status.blockers}"
+            self.world.findings.require(False, "S2", detail)
+        makespan_s = get_time() - start_time
+        delays = measure_delays(self.world.journal, VirtualClock().get_time())
+        final_state = self.operator.get_state()
+        await self.faults.close()
+        await self.tenants.tasks.cancel()
+        await asyncio.sleep(_SETTLE_S)
+        await self.leaders.stop()
+        self._check_end(final_state)
+        return self._build_report(final_state, makespan_s, delays, forecast)
+
+    async def _compute_forecast(self) -> Forecast | None:
+        release = str(self.scenario.upgrade.releases[1])
+        with contextlib.suppress(BlockedError):
+            plan = await self.leaders.call(lambda leader: leader.create_plan(release, self.policy))
+            return compute_forecast(plan, self.world.ledger.hosts)
+        return None
+
+    def _check_end(self, state: str) -> None:
+        world = self.world
+        if state not in ("finalized", "rolled_back", "ready_to_finalize"):
+            return
+        release = str(self.operator.operations[-1].release)
+        kernel = self.scenario.upgrade.get_kernel(release)
+        unbooted_nodes = [
+            node.name
+            for node in map(world.nodes.__getitem__, sorted(world.reboot_nodes))
+            if (node.booted_release, node.installed_release) != (kernel, kernel)
+        ]
+        world.capacity_checker.check_end()
+        world.order_checker.check_end(release, unbooted_nodes, state == "finalized")
+        unfinished = [*self.operator.state.maintenances, *self.operator.state.migrations]
+        world.findings.require(not unfinished, "O1", f"the journal leaves {unfinished} unfinished")
+
+    def _build_report(
+        self, final_state: str, makespan_s: float, delays: Delays, forecast: Forecast | None
+    ) -> Report:
+        world, migrator = self.world, self.world.migrator
+        drained_mib = sum(compute_drained_mib(world.layout).values())
+        extra: dict[str, float] = {
+            "migration_count": len(migrator.pauses_ms),
+            "aborted_migration_count": len(migrator.finished) - len(migrator.pauses_ms),
+            "peak_hosts_in_maintenance": world.order_checker.peak_host_count,
+            "create_count": self.tenants.create_count,
+            "refused_create_count": self.tenants.refused_count,
+            "leader_count": world.leader_epoch,
+        }
+        if forecast:
+            extra["forecast_s"] = round(forecast.duration_s, 1)
+        unfired_ids = self.faults.list_unfired_required_ids()
+        report = Report(
+            result="invalid",
+            final_state=final_state,
+            host_count=len(world.layout.hosts),
+            guest_count=len(world.layout.guests),
+            makespan_s=round(makespan_s, 3),
+            soak_s=delays.soak_s,
+            paused_s=delays.paused_s,
+            lower_bound_s=compute_lower_bound_s(self.scenario, world.layout),
+            invalid_reasons=self.faults.errors
+            + [f"fault {name} never fired" for name in unfired_ids],
+            pauses=delays.pauses,
+            faults=self.faults.list_outcomes(),
+            operations=self.operator.operations,
+            migration_pause_ms=summarize_values(migrator.pauses_ms),
+            migrated_to_drained_memory_ratio=(
+                round(migrator.migrated_mib / drained_mib, 4) if drained_mib else None
+            ),
+            extra=extra,
+            scenario=self.scenario.name,
+            seed=self.scenario.seed,
+            simulated=True,
+        )
+        expected = self.scenario.expected
+        report.violations = [*world.findings.violations, *check_expectations(expected, report)]
+        report.result = decide_result(report.violations, report.invalid_reasons)
+        return report

@@ -1,0 +1,98 @@
+"""Cordons, as disabled compute services that have finished their work."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless_openstack.nova import Nova, Server
+from hitless_openstack.occupancy import Occupancies
+from hitless_openstack.state import StateStore
+
+DISABLED_REASON = "cordoned by hitless"
+SETTLE_TIMEOUT_S = 300.0
+# A build that has had no host for this long is not between the scheduler's choice and its claim.
+SCHEDULING_TIMEOUT_S = 60.0
+_POLL_INTERVAL_S = 0.5
+
+
+def _describe_task(server: Server) -> str:
+    return f"server {server.id} is still {server.task_state or server.status}"
+
+
+def _has_task(server: Server) -> bool:
+    """A build has no task state just after its claim, nor a delete in its last seconds."""
+    is_idle = server.task_state in (None, "migrating")
+    return not is_idle or server.is_deleted or server.status == "BUILD"
+
+
+class Cordons:
+    def __init__(self, nova: Nova, store: StateStore, occupancies: Occupancies) -> None:
+        self._nova = nova
+        self._store = store
+        self._occupancies = occupancies
+        self._scheduling_deadlines: dict[str, float] = {}  # By the ID of a build with no host.
+
+    async def cordon(self, host: str, owner: str) -> None:
+        """Disable the service, and wait for the work that nova-compute would lose in a restart."""
+        async with self._store.edit() as state:
+            state.cordons[host] = sorted({*state.cordons.get(host, ()), owner})
+        for service in await self._nova.list_compute_services(host):
+            if service.status == "enabled":
+                fields = {"status": "disabled", "disabled_reason": DISABLED_REASON}
+                await self._nova.update_service(service, fields)
+            await self._wait_for_tasks(host)
+
+    async def uncordon(self, host: str, owner: str) -> None:
+        """A service that was disabled for another reason stays disabled."""
+        async with self._store.edit() as state:
+            if owners := [item for item in state.cordons.pop(host, ()) if item != owner]:
+                state.cordons[host] = owners
+        for service in await self._nova.list_compute_services(host):
+            if not owners and service.disabled_reason == DISABLED_REASON:
+                await self._nova.update_service(service, {"status": "enabled"})
+
+    async def wait_for_migrations(self, host: str) -> None:
+        """Wait for the live migrations from and to `host`, which its cordon lets continue."""
+
+        async def list_migrations() -> list[str]:
+            occupancy = await self._occupancies.load_occupancy(host)
+            servers = occupancy.resident + occupancy.arriving
+            ids = {server.id for server in servers if server.task_state == "migrating"}
+            return [f"server {key} is still migrating" for key in ids | occupancy.departing_ids]
+
+        await _wait_until_empty(host, list_migrations)
+
+    async def _wait_for_tasks(self, host: str) -> None:
+        # The scheduler may have chosen this host for a build that has no allocation yet.
+        build_ids = {server.id for server in await self._nova.list_servers(status="BUILD")}
+
+        async def list_tasks() -> list[str]:
+            unplaced = await self._list_unplaced_builds() if build_ids else []
+            occupancy = await self._occupancies.load_occupancy(host)
+            own_ids = {move.guest_id for move in self._store.state.list_moves()}
+            servers = [
+                *filter(_has_task, occupancy.resident),
+                *(server for server in occupancy.arriving if server.id not in own_ids),
+                *(server for server in unplaced if server.id in build_ids),
+            ]
+            return [_describe_task(server) for server in servers]
+
+        await _wait_until_empty(host, list_tasks)
+
+    async def _list_unplaced_builds(self) -> list[Server]:
+        builds = [s for s in await self._nova.list_servers(status="BUILD") if s.host is None]
+        now = time.monotonic()
+        self._scheduling_deadlines = {
+            server.id: self._scheduling_deadlines.get(server.id, now + SCHEDULING_TIMEOUT_S)
+            for server in builds
+        }
+        return [server for server in builds if now < self._scheduling_deadlines[server.id]]
+
+
+async def _wait_until_empty(host: str, list_tasks: Callable[[], Awaitable[list[str]]]) -> None:
+    deadline = time.monotonic() + SETTLE_TIMEOUT_S
+    while tasks := await list_tasks():
+        if time.monotonic() > deadline:
+            raise BlockedError(Blocker("step_failed", host, tasks[0]))
+        await asyncio.sleep(_POLL_INTERVAL_S)

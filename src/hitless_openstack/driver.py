@@ -1,0 +1,345 @@
+"""OpenStack Nova behind the driver protocol, following Nova's rolling upgrade guide.
+
+A release starts pinned to its predecessor's compute RPC version. Its manifest's `unpin` command
+lifts the pin on one node and restarts the services there, since Nova reads the pin only at start.
+"""
+
+import asyncio
+import collections
+import contextlib
+import time
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+from hitless.database.client import Database
+from hitless.database.config import DatabaseConfig
+from hitless.orchestrator.driver import (
+    BlockedError,
+    Blocker,
+    CloudVersion,
+    Guarantees,
+    Member,
+    Migration,
+    Move,
+    Node,
+    RemovedNode,
+    SchemaProgress,
+)
+from hitless.placement.model import Host
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import SchemaStep
+from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.cordons import Cordons
+from hitless_openstack.guest_checks import GuestChecks
+from hitless_openstack.hosts import Hosts
+from hitless_openstack.migrations import Migrations
+from hitless_openstack.nova import COMPUTE_BINARY, Nova, Service
+from hitless_openstack.occupancy import Occupancies
+from hitless_openstack.providers import Providers
+from hitless_openstack.reservations import Reservations
+from hitless_openstack.state import StateStore
+
+UNPIN_COMMAND = "unpin"
+_UNPIN_OWNER = "unpin"
+# A restarted service answers RPCs 5 s before its first heartbeat.
+_HEARTBEAT_TIMEOUT_S = 20.0
+_CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
+
+
+class OpenStackDriver:
+    guarantees = Guarantees(
+        atomic_reservations=False, fenced_effects=False, rollback_after_activation=False
+    )
+
+    def __init__(self, config: OpenStackConfig, nodes: NodeApi, database: DatabaseConfig) -> None:
+        self._config = config
+        self._nodes = nodes
+        self._database = Database(database)
+        self._store = StateStore(self._database, config.initial_release)
+        self._nova = Nova(config)
+        providers = Providers(self._nova)
+        self._occupancies = Occupancies(self._nova, self._store, providers)
+        self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
+        self._cordons = Cordons(self._nova, self._store, self._occupancies)
+        self._guest_checks = GuestChecks(self._nova, self._occupancies)
+        self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
+        self._migrations = Migrations(self._nova, self._store)
+        self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
+        self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
+
+    async def warm_up(self) -> None:
+        await self._database.keep_warm()
+
+    async def close(self) -> None:
+        await self._database.close()
+
+    async def fence(self, epoch: int) -> None:
+        await self._store.fence(epoch)
+
+    async def list_nodes(self) -> list[Node]:
+        return [
+            Node(node.name, node.role, node.agent_address, node.rack)
+            for node in self._config.nodes
+            if node.name not in self._store.state.removed
+        ]
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        """Removal deletes the compute service, so such a host is deployed again, not updated."""
+        return []
+
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""
+        exempt_nodes = set(self._unpinning_nodes)
+        services = await self._nova.list_services()
+        if unreachable_only:
+            exempt_nodes |= self._unpinning_nodes
+            services = [s for s in services if s.state != "up" and s.host not in exempt_nodes]
+        return list(await asyncio.gather(*map(self._describe_member, services)))
+
+    async def get_version(self) -> CloudVersion:
+        return self._store.state.version
+
+    async def set_cap(self, release: str) -> None:
+        version = self._store.state.version
+        if release == version.contracted:
+            if version.cap != release:
+                detail = f"Nova cannot return to {release} once {version.cap} is unpinned"
+                raise BlockedError(Blocker("step_failed", "cap", detail))
+            return
+        if blockers := _find_pin_holders(await self.list_members(), release):
+            raise BlockedError(*blockers)
+        async with self._store.edit() as state:
+            state.version = CloudVersion(release, release, version.contracted)
+        names = [node.name for node in await self.list_nodes()]
+        pinned = [name for name in names if self._store.state.unpinned.get(name) != release]
+        hosts = [name for name in pinned if self._hosts.is_host(name)]
+        await self._unpin_nodes([name for name in pinned if name not in hosts], release, 1)
+        await self._unpin_nodes(hosts, release, self._config.max_unpinning_hosts)
+
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        return []  # Nova's code is installed beside the bundle.
+
+    async def commit_contract(self, bundle: Bundle) -> None:
+        release = bundle.manifest.release
+        async with self._store.edit() as state:
+            if state.version.cap != release:
+                raise BlockedError(Blocker("step_failed", "cap", f"{release} is still pinned"))
+            state.version = CloudVersion(release, release, release)
+
+    async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        nodes = [node.name for node in await self.list_nodes() if node.role == step.role]
+        if not nodes:
+            detail = f"needs a command and a node of its role, not {step.role!r}"
+            raise BlockedError(Blocker("step_failed", step.name, detail))
+        await self._run_command(nodes[0], bundle.manifest.release, step.name)
+        return SchemaProgress(done=True)
+
+    async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        """Nova has no downgrade, and runs on the newer schema. The next upgrade repeats `step`."""
+        await self._count_attempt(f"{bundle.manifest.release}/{step.name}")
+
+    async def cordon(self, node: str, owner: str) -> None:
+        if self._hosts.is_host(node):
+            await self._cordons.cordon(node, owner)
+
+    async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        if self._hosts.is_host(node):
+            await self._cordons.uncordon(node, owner)
+            if preferred is not None:
+                others = self._store.state.preferred - {node}
+                await self.set_preferred(others | {node} if preferred else others)
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        """Steers migrations only; Nova's scheduler places new servers by its own weights."""
+        async with self._store.edit() as state:
+            state.preferred = set(hosts)
+
+    async def prepare_reboot(self, node: str) -> None:
+        if not self._hosts.is_host(node):
+            return
+        occupancy = await self._occupancies.load_occupancy(node)
+        server_ids = {server.id for server in occupancy.resident + occupancy.arriving}
+        if server_ids := server_ids | occupancy.departing_ids:
+            raise BlockedError(Blocker("step_failed", node, f"still has server {min(server_ids)}"))
+        if consumer_ids := occupancy.other_consumer_ids:
+            detail = (
+                f"still has an allocation of the consumer {min(consumer_ids)} in Placement:"
+                " confirm the resizes from it, or run `nova-manage placement audit`"
+            )
+            raise BlockedError(Blocker("step_failed", node, detail))
+
+    async def record_baseline(self, node: str) -> bytes:
+        services = await self._nova.list_compute_services(node) if self._hosts.is_host(node) else []
+        if not services:
+            return b""
+        is_up = services[0].state == "up"
+        return msgspec.json.encode(await self._guest_checks.list_running_ids(node, is_up=is_up))
+
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        services = await self._wait_for_heartbeats(node)
+        blockers = [
+            Blocker("member_unreachable", f"{node}/{service.binary}", "Nova reports it down")
+            for service in services
+            if service.state != "up"
+        ]
+        if not services:
+            blockers.append(Blocker("step_failed", node, "Nova has no service on this node"))
+        if server_ids := msgspec.json.decode(baseline or b"[]", type=list[str]):
+            blockers += await self._guest_checks.check_guests(node, server_ids, is_up=not blockers)
+        return blockers
+
+    async def check_cloud(self) -> list[Blocker]:
+        try:
+            await self._nova.probe_api()
+            services = await self._nova.list_services()
+        except (ConnectionError, BlockedError) as error:
+            return [Blocker("api_unhealthy", "nova-api", str(error))]
+        # Such a service would hold the pin, which is lifted only after rollback has ended.
+        names = {node.name for node in self._config.nodes}
+        detail = "is not on one of the driver's `nodes`: add its node, or delete the service"
+        return [
+            Blocker("member_version_mismatch", f"{service.host}/{service.binary}", detail)
+            for service in services
+            if service.host not in names
+        ]
+
+    async def measure_api_latency(self) -> float | None:
+        started_at = time.monotonic()
+        try:
+            await self._nova.probe_api()
+        except (ConnectionError, BlockedError):
+            return None
+        return time.monotonic() - started_at
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        hosts = await self._hosts.load_hosts()
+        changed = {n: host for n, host in hosts.items() if host.revision != known_revisions.get(n)}
+        return {**dict.fromkeys(known_revisions.keys() - hosts.keys()), **changed}
+
+    async def get_host(self, name: str) -> Host | None:
+        return (await self._hosts.load_hosts(name)).get(name) if self._hosts.is_host(name) else None
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        if any(move.destination == cordon for move in self._store.state.list_moves()):
+            return False
+        if not await self._reservations.reserve(moves):
+            return False
+        if cordon is not None:
+            await self.cordon(cordon, owner)
+        return True
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        await self._migrations.start(migration_id, link_mib_per_s)
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        await self._migrations.cancel(migration_id)
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        return await self._migrations.list_migrations(migration_ids)
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        await asyncio.sleep(min(timeout_s, _CHANGE_INTERVAL_S))
+
+    async def remove_member(self, node: str, component: str) -> None:
+        for service in await self._nova.list_services(node):
+            if service.binary == component:
+                await self._nova.delete_service(service)
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        """Nova deletes a compute service only once its servers are evacuated or deleted."""
+        has_service = await self._nova.list_compute_services(host)
+        if has_service and (servers := (await self._occupancies.load_occupancy(host)).resident):
+            detail = f"evacuate or delete its servers first: {', '.join(s.id for s in servers)}"
+            raise BlockedError(Blocker("step_failed", host, detail))
+        await self.remove_member(host, COMPUTE_BINARY)
+        async with self._store.edit() as state:
+            state.removed.add(host)
+        return []
+
+    async def _describe_member(self, service: Service) -> Member:
+        """Nova's API hides service versions. Without its node agent's word, a service is old."""
+        state = self._store.state
+        release = state.version.floor
+        if any(node.name == service.host for node in self._config.nodes):
+            with contextlib.suppress(NodeUnreachableError):
+                status = await self._nodes.get_status(service.host)
+                release = status.selected.get(service.binary, release)
+        acknowledged = state.version.cap in (
+            state.version.contracted,
+            state.unpinned.get(service.host),
+        )
+        is_up = service.state == "up"
+        return Member(service.host, service.binary, service.id, release, is_up, acknowledged)
+
+    async def _unpin_nodes(self, nodes: list[str], release: str, concurrency: int) -> None:
+        """After a failure no node starts, and those that have started run to their end."""
+        pending = collections.deque(nodes)
+
+        async def unpin_pending() -> None:
+            try:
+                while pending:
+                    await self._unpin_node(pending.popleft(), release)
+            finally:
+                pending.clear()
+
+        workers = (unpin_pending() for _ in range(concurrency))
+        for error in await asyncio.gather(*workers, return_exceptions=True):
+            if error is not None:
+                raise error
+
+    async def _unpin_node(self, node: str, release: str) -> None:
+        await self.cordon(node, _UNPIN_OWNER)
+        if self._hosts.is_host(node):
+            await self._cordons.wait_for_migrations(node)
+        if node not in self._unpin_baselines:
+            self._unpin_baselines[node] = await self.record_baseline(node)
+        self._unpinning_nodes.add(node)
+        try:
+            await self._run_command(node, release, UNPIN_COMMAND)
+            blockers = await self.check_node(node, self._unpin_baselines[node])
+            del self._unpin_baselines[node]  # A resume accepts the guests as they are now.
+            if blockers:
+                raise BlockedError(*blockers)
+        finally:
+            self._unpinning_nodes.discard(node)
+        await self.uncordon(node, _UNPIN_OWNER)
+        async with self._store.edit() as state:
+            state.unpinned[node] = release
+
+    async def _wait_for_heartbeats(self, node: str) -> list[Service]:
+        """Return the services of `node` once all are up, or after `_HEARTBEAT_TIMEOUT_S`."""
+        deadline = time.monotonic() + _HEARTBEAT_TIMEOUT_S
+        while True:
+            services = await self._nova.list_services(node)
+            if all(service.state == "up" for service in services) or time.monotonic() > deadline:
+                return services
+            await asyncio.sleep(_CHANGE_INTERVAL_S)
+
+    async def _run_command(self, node: str, release: str, name: str) -> None:
+        key = f"{release}/{name}"
+        step_id = f"{key}/{self._store.state.attempts.get(key, 0)}"
+        outcome = await self._nodes.run_command(node, step_id, release, name)
+        if outcome.state != "succeeded":
+            await self._count_attempt(key)
+            detail = f"{name} {outcome.state}: {outcome.detail[-500:]}"
+            raise BlockedError(Blocker("step_failed", node, detail))
+
+    async def _count_attempt(self, key: str) -> None:
+        async with self._store.edit() as state:
+            state.attempts[key] = state.attempts.get(key, 0) + 1
+
+
+def _find_pin_holders(members: list[Member], release: str) -> list[Blocker]:
+    return [
+        Blocker(
+            "member_version_mismatch" if member.reachable else "member_unreachable",
+            f"{member.node}/{member.component}",
+            f"holds the pin: it is {'up' if member.reachable else 'down'} on {member.release}",
+        )
+        for member in members
+        if member.release != release or not member.reachable
+    ]

@@ -1,0 +1,264 @@
+"""The Nova and Placement requests that the driver makes, through openstacksdk."""
+
+import asyncio
+from collections.abc import Mapping
+from http import HTTPStatus
+from typing import Any, TypeVar
+
+import keystoneauth1.exceptions
+import msgspec
+import openstack.config
+import openstack.connection
+import openstack.exceptions
+
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless_openstack.config import OpenStackConfig
+
+T = TypeVar("T")
+Resources = dict[str, int]  # Amounts, by Placement's resource class.
+COMPUTE_BINARY = "nova-compute"
+_MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
+# From 2.69 on, the list of services marks the hosts of a failing cell. But a request for a server
+# there then succeeds with a partial record, so other requests keep 2.68.
+_SERVICES_MICROVERSION = "2.69"
+_EVENT_DETAILS_MICROVERSION = "2.84"
+_REQUEST_TIMEOUT_S = 30
+_RETRYABLE_STATUSES = (401, 408, 429)
+
+
+class RequestRefusedError(BlockedError):
+    def __init__(self, request: str, status_code: int, text: str) -> None:
+        super().__init__(Blocker("step_failed", request, f"HTTP {status_code}: {text[:300]}"))
+        self.status_code = status_code
+
+
+class Service(msgspec.Struct):
+    binary: str
+    host: str
+    status: str  # With "UNKNOWN", the other fields are missing.
+    id: str = ""
+    state: str = ""  # Also "down" when it is forced down.
+    disabled_reason: str | None = None
+
+
+class Flavor(msgspec.Struct):
+    ram: int
+
+
+class Server(msgspec.Struct):
+    id: str
+    status: str
+    flavor: Flavor
+    host: str | None = msgspec.field(name="OS-EXT-SRV-ATTR:host")
+    task_state: str | None = msgspec.field(name="OS-EXT-STS:task_state")
+    power_state: int | None = msgspec.field(name="OS-EXT-STS:power_state")
+
+    @property
+    def is_deleted(self) -> bool:
+        """True from the tenant's request on, while its host may still be deleting it."""
+        return self.status == "DELETED" or self.task_state == "deleting"
+
+
+class ServerGroup(msgspec.Struct):
+    id: str
+    policy: str
+    members: list[str]
+
+
+class ServerAction(msgspec.Struct):
+    action: str
+    request_id: str
+    user_id: str | None
+
+
+class MigrationRecord(msgspec.Struct):
+    uuid: str  # Also the consumer that holds the server's allocation on the source meanwhile.
+    instance_uuid: str
+
+
+class LiveMigration(msgspec.Struct):
+    id: int
+    status: str  # "queued", "preparing" or "running", while it can be aborted.
+    memory_processed_bytes: int | None
+    disk_processed_bytes: int | None
+
+    @property
+    def copied_mib(self) -> float:
+        return ((self.memory_processed_bytes or 0) + (self.disk_processed_bytes or 0)) / 2**20
+
+
+class _ServiceHost(msgspec.Struct):
+    host: str
+
+
+class Hypervisor(msgspec.Struct):
+    id: str  # Also the UUID of its resource provider.
+    service: _ServiceHost
+
+
+class Nova:
+    """Raises ConnectionError if a request may be repeated, and otherwise RequestRefusedError."""
+
+    def __init__(self, config: OpenStackConfig) -> None:
+        loader = openstack.config.OpenStackConfig(config_files=[config.clouds_file])
+        region = loader.get_one(config.cloud, api_timeout=_REQUEST_TIMEOUT_S)
+        self._connection = openstack.connection.Connection(config=region)
+
+    async def list_services(self, host: str = "") -> list[Service]:
+        options = {"params": {"host": host} if host else {}, "microversion": _SERVICES_MICROVERSION}
+        page = await self._request("compute", "GET", "/os-services", **options)
+        services = msgspec.convert(page["services"], list[Service])
+        if hosts := [service.host for service in services if service.status == "UNKNOWN"]:
+            raise ConnectionError(f"Nova cannot read the database of the cell of {hosts[0]}")
+        return services
+
+    async def list_compute_services(self, host: str) -> list[Service]:
+        return [item for item in await self.list_services(host) if item.binary == COMPUTE_BINARY]
+
+    async def update_service(self, service: Service, fields: Mapping[str, object]) -> None:
+        await self._request("compute", "PUT", f"/os-services/{service.id}", json=fields)
+
+    async def delete_service(self, service: Service) -> None:
+        await self._request("compute", "DELETE", f"/os-services/{service.id}")
+
+    async def list_servers(self, **filters: str) -> list[Server]:
+        """Omits the servers of a cell whose database fails, so an absence proves nothing."""
+        return await self._list(
+            "/servers/detail", "servers", Server, {"all_tenants": "1"} | filters
+        )
+
+    async def find_server(self, server_id: str) -> Server | None:
+        document = await self._find(f"/servers/{server_id}")
+        return msgspec.convert(document["server"], Server) if document else None
+
+    async def is_guest_running(self, server_id: str) -> bool:
+        """Ask the hypervisor, through the server's compute service."""
+        try:
+            return await self._find(f"/servers/{server_id}/diagnostics") is not None
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.CONFLICT:
+                raise
+            return False
+
+    async def find_last_action(self, server_id: str, name: str) -> ServerAction | None:
+        document = await self._find(f"/servers/{server_id}/os-instance-actions")
+        newest_first = document["instanceActions"] if document else []
+        actions = msgspec.convert(newest_first, list[ServerAction])
+        return next((action for action in actions if action.action == name), None)
+
+    async def list_action_errors(self, server_id: str, action: ServerAction) -> list[str]:
+        path = f"/servers/{server_id}/os-instance-actions/{action.request_id}"
+        document = await self._find(path, microversion=_EVENT_DETAILS_MICROVERSION)
+        events = document["instanceAction"].get("events", []) if document else []
+        return [event["details"] for event in events if event.get("details")]
+
+    async def list_server_groups(self) -> list[ServerGroup]:
+        groups: list[ServerGroup] = []
+        while page := await self._list(
+            "/os-server-groups",
+            "server_groups",
+            ServerGroup,
+            {"all_projects": "1", "offset": str(len(groups))},
+        ):
+            groups += page
+        return groups
+
+    async def list_hypervisors(self) -> list[Hypervisor]:
+        return await self._list("/os-hypervisors/detail", "hypervisors", Hypervisor, {})
+
+    async def migrate_server(self, server_id: str, host: str) -> None:
+        """Nova's scheduler checks `host` with its own filters, and may refuse it."""
+        action = {"os-migrateLive": {"host": host, "block_migration": "auto"}}
+        await self._request("compute", "POST", f"/servers/{server_id}/action", json=action)
+
+    async def find_live_migration(self, server_id: str) -> LiveMigration | None:
+        """Return None until the source has received the request, and after the migration."""
+        document = await self._find(f"/servers/{server_id}/migrations")
+        migrations = document["migrations"] if document else []
+        return msgspec.convert(migrations[0], LiveMigration) if migrations else None
+
+    async def abort_live_migration(self, server_id: str, migration: LiveMigration) -> None:
+        await self._request("compute", "DELETE", f"/servers/{server_id}/migrations/{migration.id}")
+
+    async def list_migrations(self, **filters: str) -> list[MigrationRecord]:
+        return await self._list("/os-migrations", "migrations", MigrationRecord, filters)
+
+    async def list_provider_generations(self, **filters: str) -> dict[str, int]:
+        page = await self._request("placement", "GET", "/resource_providers", params=filters)
+        return {item["uuid"]: item["generation"] for item in page["resource_providers"]}
+
+    async def list_providers_with_capacity(self, resources: Resources) -> set[str]:
+        amounts = ",".join(f"{name}:{count}" for name, count in resources.items())
+        return set(await self.list_provider_generations(resources=amounts))
+
+    async def list_consumers(self, provider_id: str) -> tuple[int, frozenset[str]]:
+        """Return the provider's generation, and the consumers that have allocations on it."""
+        path = f"/resource_providers/{provider_id}/allocations"
+        document = await self._request("placement", "GET", path)
+        return document["resource_provider_generation"], frozenset(document["allocations"])
+
+    async def get_capacities(self, provider_id: str) -> Resources:
+        path = f"/resource_providers/{provider_id}/inventories"
+        inventories = (await self._request("placement", "GET", path))["inventories"]
+        return {
+            name: int((item["total"] - item["reserved"]) * item["allocation_ratio"])
+            for name, item in inventories.items()
+        }
+
+    async def get_usages(self, provider_id: str) -> Resources:
+        path = f"/resource_providers/{provider_id}/usages"
+        return dict((await self._request("placement", "GET", path))["usages"])
+
+    async def get_allocations(self, consumer_id: str) -> dict[str, Any]:
+        return dict(await self._request("placement", "GET", f"/allocations/{consumer_id}"))
+
+    async def set_allocations(self, by_consumer: Mapping[str, object]) -> None:
+        """All or none."""
+        await self._request("placement", "POST", "/allocations", json=by_consumer)
+
+    async def delete_allocations(self, consumer_id: str) -> None:
+        if (await self.get_allocations(consumer_id))["allocations"]:
+            await self._request("placement", "DELETE", f"/allocations/{consumer_id}")
+
+    async def probe_api(self) -> None:
+        await self._request("compute", "GET", "/flavors", params={"limit": "1"})
+
+    async def _find(self, path: str, **options: Any) -> Any:
+        """Return None for HTTP 404."""
+        try:
+            return await self._request("compute", "GET", path, **options)
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.NOT_FOUND:
+                raise
+            return None
+
+    async def _list(
+        self, path: str, key: str, item_type: type[T], parameters: dict[str, str]
+    ) -> list[T]:
+        items: list[T] = []
+        while True:
+            page = await self._request("compute", "GET", path, params=parameters)
+            items += (msgspec.convert(item, item_type) for item in page[key])
+            if not page.get(f"{key}_links"):
+                return items
+            last = page[key][-1]
+            parameters = parameters | {"marker": last.get("uuid", last["id"])}
+
+    async def _request(self, service: str, method: str, path: str, **options: Any) -> Any:
+        options.setdefault("microversion", _MICROVERSIONS[service])
+
+        def send() -> Any:
+            return getattr(self._connection, service).request(path, method, **options)
+
+        try:
+            response = await asyncio.to_thread(send)
+        except (
+            keystoneauth1.exceptions.ClientException,
+            openstack.exceptions.SDKException,
+        ) as error:
+            raise ConnectionError(f"{method} {path}: {error}") from None
+        if response.status_code >= 500 or response.status_code in _RETRYABLE_STATUSES:
+            raise ConnectionError(f"{method} {path}: HTTP {response.status_code}")
+        if not response.ok:
+            raise RequestRefusedError(f"{method} {path}", response.status_code, response.text)
+        return response.json() if response.content else None
