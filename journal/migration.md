@@ -9,7 +9,7 @@ decision is an overwrite of 11 bytes, with `O_DSYNC`, in a file created before t
 then aborts early, and the sync touches no metadata. In a drain of 479 migrations it took 1.6 ms at
 the median and 12.5 ms at most. Every other stage is saved with the guest in the descriptor store.
 
-A slow sync cannot be abandoned. If the source resumed the guest and then lost power, the file might
+The sync has since [left the pause](waits-in-a-pause.md). The earlier reasoning: a slow sync cannot be abandoned. If the source resumed the guest and then lost power, the file might
 say "switched", and the destination would continue from stale memory against a newer disk. So once
 the write has begun, the guest leaves, even after an error or a cancellation.
 

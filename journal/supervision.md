@@ -7,8 +7,8 @@ of the three processes of a handoff (predecessor, successor, node agent) may die
 ## Decisions
 **Services connect to the node agent; they do not inherit a socket.** An inherited socket dies with
 the node agent, and then a restarted node agent has no way back to the hypervisor's descriptors.
-With a named socket each service reconnects and sends its stored descriptors again. The limit: if
-the node agent and the hypervisor die together, nobody holds the TUN and FUSE descriptors.
+With a named socket each service reconnects and sends its stored descriptors again. A
+[third process](descriptor-holder.md) covers the death of both at once.
 
 **Listeners are ordinary entries of the descriptor store.** The first idea was that the manifest
 declares listeners and the node agent binds them, as systemd does. That put addresses into the node

@@ -14,6 +14,7 @@ from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
 from hitless_cloud.services.network import udp_flows
 
 _MAX_BACKLOG = 2 * QUEUE_LENGTH
+_MARK_TIMEOUT_S = 0.03  # The guest is paused, and another process may hold the nftables lock.
 _MIN_RETRY_S = 0.005
 _MAX_RETRY_S = 0.1
 _log = logging.getLogger(__name__)
@@ -78,7 +79,8 @@ class Forwarder:
     async def _forward_packets(self, stream: Stream) -> None:
         try:
             if stream.is_extended():
-                await stream.run(lambda: udp_flows.mark_departed(self._guest.spec.address))
+                marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
+                await asyncio.wait([self._tasks.spawn(marking)], timeout=_MARK_TIMEOUT_S)
             while True:
                 self._pending.clear()
                 packets = self._backlog.copy()
