@@ -62,7 +62,7 @@ class NodeRouter:
 class StaticDriver:
     """A cloud with no guests. `broken` is a component that fails on release 2."""
 
-    guarantees = Guarantees(True, True, True)
+    guarantees = Guarantees(True)
 
     def __init__(self, router):
         self.broken = None

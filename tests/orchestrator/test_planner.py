@@ -37,7 +37,7 @@ def compute_ancestors(steps):
 @seeded
 @hypothesis.given(generate_manifest(), st.booleans())
 def test_upgrade_steps_follow_the_manifest(manifest, rollback_after_activation):
-    steps = build_upgrade_steps(manifest, Guarantees(True, True, rollback_after_activation))
+    steps = build_upgrade_steps(manifest, Guarantees(rollback_after_activation))
     ancestors = compute_ancestors(steps)
     by_phase = {
         phase: {f"{phase}:{item.name}" for item in manifest.schema_steps if item.phase == phase}

@@ -4,10 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from hitless.drivers.discovery import load_driver_factory
 from hitless.protocol.configuration import NodeConfig, decode_toml, load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.server.config import OperatorConfig
-from hitless.server.drivers import load_driver_factory
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.services.config import CloudConfig
 
@@ -24,7 +24,7 @@ def test_daemon_and_client_examples_load():
     assert load_toml(EXAMPLES / "node.toml", NodeConfig).role == "host"
     assert load_toml(EXAMPLES / "database.toml", AgentConfig).name == "control-0"
     assert load_toml(EXAMPLES / "client.toml", OperatorConfig).client.urls
-    assert load_driver_factory(load_toml(EXAMPLES / "server.toml", OperatorConfig).server)
+    assert load_driver_factory(load_toml(EXAMPLES / "server.toml", OperatorConfig).server.driver)
 
 
 def test_manifest_example_loads():

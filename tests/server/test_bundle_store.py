@@ -44,7 +44,7 @@ class Servers:
 
     def start_operation(self, direction):
         transition = Transition(direction, OLD, NEW)
-        plan = build_plan(transition, [], Policy(), Guarantees(True, True, True))
+        plan = build_plan(transition, [], Policy(), Guarantees(True))
         self.recorder.submit(records.OperationStarted(plan, 0))
 
 

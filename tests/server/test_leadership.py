@@ -67,9 +67,9 @@ async def standby(predecessor, database_config, cloud_config, tmp_path):
     url = f"https://127.0.0.1:{find_free_port()}"
     config = ServerConfig("standby", "", url, tls, database_config, "", str(tmp_path), (), {})
 
-    def create_driver(nodes):
+    def create_driver(context):
         leadership.refusals_at_preparation.append(leadership.describe_refusal())
-        return BuiltinDriver(BuiltinConfig("builtin", cloud_config, url), nodes, tls)
+        return BuiltinDriver(BuiltinConfig("builtin", cloud_config, url), context.nodes, tls)
 
     leadership = Leadership(config, Database(database_config), create_driver)
     leadership.refusals_at_preparation = []

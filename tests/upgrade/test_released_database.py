@@ -12,10 +12,10 @@ import time
 import pytest
 
 from hitless.database.config import DatabaseConfig
+from hitless.drivers.discovery import load_driver_factory
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
-from hitless.server.drivers import load_driver_factory
 from hitless_lab.scenario import load_scenario
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
@@ -131,4 +131,4 @@ def test_released_database_changes_to_the_agents_and_loses_no_write(machines):
         assert machines[name].try_script("pgrep -f 'bin/patron[i]|^etcd'").stdout == ""
     config = load_toml(machines[NAMES[0]].root / "etc/hitless/server/server.toml", OperatorConfig)
     assert config.server.driver["database_agents"]["control-1"] == "10.1.0.11:8008"
-    assert load_driver_factory(config.server)
+    assert load_driver_factory(config.server.driver)

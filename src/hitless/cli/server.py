@@ -34,19 +34,19 @@ def run_server() -> None:
     with _reduce_import_time():
         import uvloop
 
+        from hitless.drivers.discovery import load_driver_factory
         from hitless.orchestrator.state import JournalError
         from hitless.protocol.configuration import ConfigurationError, load_toml
         from hitless.protocol.supervised import configure_process
         from hitless.server.app import serve
         from hitless.server.config import OperatorConfig
-        from hitless.server.drivers import load_driver_factory
         from hitless.server.logs import configure_logging
 
     path = get_config_path()
     with report_errors(ConfigurationError, JournalError):
         if (config := load_toml(path, OperatorConfig).server) is None:
             raise ConfigurationError(f"{path} has no [server] table")
-        create_driver = load_driver_factory(config)
+        create_driver = load_driver_factory(config.driver)
         configure_process("server")
         configure_logging()
         uvloop.run(serve(config, create_driver))

@@ -1,1 +1,1 @@
-"""One adapter for each kind of cloud."""
+"""Driver discovery, the static driver and the conformance suite."""

@@ -1,4 +1,4 @@
-"""The operations that differ between clouds.
+"""The operations that differ between clouds: a core, and optional capabilities.
 
 Every method is idempotent. Each raises ConnectionError when the cloud cannot be reached (the
 outcome is then unknown), `BlockedError` for a named obstacle, and `StaleEpochError` once `fence`
@@ -44,9 +44,7 @@ class BlockedError(Exception):
 
 
 class Guarantees(msgspec.Struct, frozen=True):
-    atomic_reservations: bool
-    fenced_effects: bool
-    rollback_after_activation: bool
+    rollback_after_activation: bool  # Without it, the plan holds before `activate`.
 
 
 class Node(msgspec.Struct, frozen=True):
@@ -119,22 +117,15 @@ class Migration(msgspec.Struct, frozen=True):
     has_switched: bool = False  # The copy is over. False if the driver cannot tell.
 
 
-class Driver(Protocol):
+class CoreDriver(Protocol):
+    """What every driver implements."""
+
     guarantees: Guarantees
 
     async def fence(self, epoch: int) -> None:
         """Act as the leader of `epoch` from now on, and reject the effects of older leaders."""
 
     async def list_nodes(self) -> list[Node]: ...
-
-    async def list_removed_nodes(self) -> list[RemovedNode]:
-        """Nodes that an operator removed, or whose registration was refused, and that may return.
-
-        `cordon`, `uncordon` and `record_baseline` accept them. A registration makes one a node.
-        """
-
-    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
-        """Every registered member, reachable or not. `unreachable_only` is polled every second."""
 
     async def get_version(self) -> CloudVersion: ...
 
@@ -145,20 +136,50 @@ class Driver(Protocol):
         stored data and then lowers the floor; it is refused after `commit_contract`.
         """
 
-    async def find_release_problems(self, bundle: Bundle) -> list[str]:
-        """Return each reason, with its remedy, why the cloud cannot be upgraded to `bundle`."""
-
     async def commit_contract(self, bundle: Bundle) -> None:
         """End the ability to roll back. The contract schema steps follow.
 
         Where it can, a driver first proves that they will succeed, or raises BlockedError.
         """
 
+    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        """Run the named checks on `node`. Missing evidence is a blocker."""
+
+
+class MembersCapability(Protocol):
+    """The cloud has a registry of its services."""
+
+    async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        """Every registered member, reachable or not. `unreachable_only` is polled every second."""
+
+    async def list_removed_nodes(self) -> list[RemovedNode]:
+        """Nodes that an operator removed, or whose registration was refused, and that may return.
+
+        `cordon`, `uncordon` and `record_baseline` accept them. A registration makes one a node.
+        """
+
+    async def remove_member(self, node: str, component: str) -> None:
+        """The operator's command: deregister the member and fence its incarnations."""
+
+    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        """Fence the host's members, release its reservations and return its guests' IDs.
+
+        Their volumes are released only with `powered_off`.
+        """
+
+
+class SchemaCapability(Protocol):
+    """The driver runs a manifest's `schema_steps`."""
+
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         """Do a bounded part of `step`, yielding to tenants. Call again until `done`."""
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Undo a step that was applied wholly, partly or not at all."""
+
+
+class CordonCapability(Protocol):
+    """The driver takes a node out of service."""
 
     async def cordon(self, node: str, owner: str) -> Host | None:
         """Keep new guests off a host, or move a node's traffic away. `owner` names the reason.
@@ -169,29 +190,25 @@ class Driver(Protocol):
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         """Remove the cordon of `owner` only, and optionally set the host's preference."""
 
-    async def set_preferred(self, hosts: Collection[str]) -> None:
-        """Replace the set of hosts that new guests go to first."""
-
     async def prepare_reboot(self, node: str) -> None:
         """Return once nothing depends on the cordoned `node`: no guest, primary or traffic.
 
         Raises BlockedError while the loss of `node` would not be safe.
         """
 
-    async def record_baseline(self, node: str) -> bytes:
-        """Observe what works before maintenance. The result is opaque, and can be journaled."""
 
-    async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
-        """Run the named checks on `node`. Missing evidence is a blocker."""
-
-    async def check_cloud(self) -> list[Blocker]:
-        """Check what is not specific to a node, such as API health."""
+class HostsCapability(Protocol):
+    """The driver describes the nodes of roles with `runs_guests`, and their guests."""
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         """Return the hosts that differ from `known_revisions`; None for a removed host."""
 
     async def get_host(self, name: str) -> Host | None:
         """Return one host at a cost that is independent of the fleet's size; None if removed."""
+
+
+class MigrationCapability(Protocol):
+    """The driver moves guests between hosts."""
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
         """Claim every destination, and cordon the host `cordon` for `owner`, or change nothing.
@@ -214,11 +231,26 @@ class Driver(Protocol):
     async def wait_for_change(self, timeout_s: float) -> None:
         """Return when a host or a migration may have changed since the previous return."""
 
-    async def remove_member(self, node: str, component: str) -> None:
-        """The operator's command: deregister the member and fence its incarnations."""
 
-    async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
-        """Fence the host's members, release its reservations and return its guests' IDs.
+class Driver(
+    CoreDriver,
+    MembersCapability,
+    SchemaCapability,
+    CordonCapability,
+    HostsCapability,
+    MigrationCapability,
+    Protocol,
+):
+    """What the orchestrator calls. `hitless.drivers.adapter` supplies what a driver omits."""
 
-        Their volumes are released only with `powered_off`.
-        """
+    async def find_release_problems(self, bundle: Bundle) -> list[str]:
+        """Return each reason, with its remedy, why the cloud cannot be upgraded to `bundle`."""
+
+    async def record_baseline(self, node: str) -> bytes:
+        """Observe what works before maintenance. The result is opaque, and can be journaled."""
+
+    async def check_cloud(self) -> list[Blocker]:
+        """Check what is not specific to a node, such as API health."""
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        """Replace the set of hosts that new guests go to first."""

@@ -10,6 +10,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.routing import Route
 
 from hitless.database.client import Database
+from hitless.drivers.discovery import DriverFactory
 from hitless.linux.notify import notify_ready
 from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
@@ -17,7 +18,6 @@ from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
 from hitless.server import fleet_routes, monitor_routes, upgrade_routes
 from hitless.server.config import ServerConfig
-from hitless.server.drivers import DriverFactory
 from hitless.server.leadership import Leadership
 from hitless.server.monitor import Monitor
 from hitless.server.notifications import WebhookSender

@@ -14,6 +14,8 @@ from collections.abc import Coroutine
 from typing import Any, NoReturn, TypeVar
 
 from hitless.database.client import Database
+from hitless.drivers.adapter import DriverAdapter
+from hitless.drivers.discovery import DriverContext, DriverFactory
 from hitless.node.client import NodeClient
 from hitless.orchestrator.calls import map_concurrently, run_concurrently
 from hitless.orchestrator.clock import SystemClock
@@ -21,6 +23,7 @@ from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Node
 from hitless.orchestrator.manual import ManualOperations
+from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import create_context
@@ -28,7 +31,7 @@ from hitless.server.bundle_store import PostgresBundleStore
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
 from hitless.server.directory import publish_url
-from hitless.server.drivers import DriverFactory
+from hitless.server.drivers import ClosableDriver
 from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
@@ -55,7 +58,8 @@ class Term:
         journal = self._journal = PostgresJournal(leadership.store)
         tls_context = create_context(config.tls, server_side=False)
         self._nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
-        self.driver = leadership.create_driver(self._nodes)
+        context = DriverContext(self._nodes, self._get_bundle, config.journal, config.tls)
+        self.driver: ClosableDriver = DriverAdapter(leadership.create_driver(context))
         self.orchestrator = Orchestrator(
             clock=SystemClock(),
             journal=journal,
@@ -109,6 +113,9 @@ class Term:
             raise StaleEpochError(f"the term of epoch {self.epoch} has ended")
         return task.result()
 
+    def _get_bundle(self, release: str) -> Bundle:
+        return self.orchestrator.environment.get_bundle(release)
+
     async def _hold_lease(self) -> NoReturn:
         self._journal.epoch = await self._leadership.candidate.win_election()
         _log.info("%s is the leader of epoch %d", self._leadership.config.name, self.epoch)
@@ -141,6 +148,8 @@ class Term:
             await leadership.candidate.wait_for_renewal()
             try:
                 await step()
+            except NotImplementedError:
+                pass
             except Exception as error:  # It only makes a takeover slower.
                 _log.warning("the standby's %s failed: %r", step.__name__, error)
 

@@ -119,7 +119,7 @@ class Monitor:
                 continue
             probe = asyncio.create_task(term.run_command(term.driver.measure_api_latency()))
             await asyncio.wait([probe])
-            if probe.exception() is None:  # Otherwise the term has ended.
+            if probe.exception() is None:  # Otherwise the term has ended, or the driver has no API.
                 self._add_sample(probe.result())
 
     def _add_sample(self, latency_s: float | None) -> None:

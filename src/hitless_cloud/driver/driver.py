@@ -60,9 +60,7 @@ AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
 
 
 class BuiltinDriver:
-    guarantees = Guarantees(
-        atomic_reservations=True, fenced_effects=True, rollback_after_activation=True
-    )
+    guarantees = Guarantees(rollback_after_activation=True)
 
     def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
         context = create_anonymous_context(tls.authority)

@@ -30,9 +30,7 @@ T = TypeVar("T")
 
 
 class SimulatedDriver:
-    guarantees = Guarantees(
-        atomic_reservations=True, fenced_effects=True, rollback_after_activation=True
-    )
+    guarantees = Guarantees(rollback_after_activation=True)
 
     def __init__(self, session: Session) -> None:
         self._session = session
