@@ -16,6 +16,7 @@ from hitless_lab.checker.timeline import (
     get_lifetime,
     overlaps_any,
 )
+from hitless_lab.scenario_faults import REPLICATION_ACTIONS
 
 HYPERVISOR_WATCHDOG_S = 3.0
 HYPERVISOR_RECOVERY_S = 5.0
@@ -25,9 +26,8 @@ STORAGE_RECOVERY_S = 10.0
 AGENT_RECOVERY_S = 10.0
 API_RECOVERY_S = 5.0
 _STORAGE_ACTIONS = ("fill_disk", "slow_disk")
-_REPLICATION_ACTIONS = ("cut_replication", "slow_replication")
 _DISRUPTIVE_ACTIONS = (
-    *(*STOPPING_ACTIONS, *ORDERLY_ACTIONS, *PARTITIONS, *_STORAGE_ACTIONS, *_REPLICATION_ACTIONS),
+    *(*STOPPING_ACTIONS, *ORDERLY_ACTIONS, *PARTITIONS, *_STORAGE_ACTIONS, *REPLICATION_ACTIONS),
     *("slow_link", "set_rack_uplink", "reset_connections"),
 )
 _API_LOAD_ACTIONS = ("hold_read_transaction", "set_api_rate")
@@ -101,7 +101,7 @@ class FaultModel:
         self._control_windows.append(window)
         if fault.component in DATABASE_COMPONENTS:
             self.database_windows.append(window)
-        is_database_only = fault.action in (*_STORAGE_ACTIONS, *_REPLICATION_ACTIONS)
+        is_database_only = fault.action in (*_STORAGE_ACTIONS, *REPLICATION_ACTIONS)
         if fault.component in ("", "api", "haproxy") and not is_database_only:
             self.serving_windows.append(get_fault_window(fault, API_RECOVERY_S))
 

@@ -13,6 +13,7 @@ from hitless_lab.launcher.node_init import NODE_MOUNT
 
 SLOW_DISK_SOURCE = Path(__file__).with_name("slow_disk.c")
 _FILLER_FILE = "filler"
+_REFILL_INTERVAL_S = 0.1
 _SYNC_QUEUE_FILE = "sync-queue"
 
 
@@ -58,6 +59,17 @@ def fill_disk(node: LabNode) -> None:
     """Shrink the tmpfs to a little more than it holds, and take the rest."""
     used_bytes = shutil.disk_usage(node.disk_directory).used
     _resize_disk(node, str(used_bytes + (32 << 20)))
+    _take_free_space(node)
+
+
+async def keep_disk_full(node: LabNode) -> None:
+    """Take the space that the node frees, as when it deletes a release, until cancelled."""
+    while True:
+        await asyncio.sleep(_REFILL_INTERVAL_S)
+        _take_free_space(node)
+
+
+def _take_free_space(node: LabNode) -> None:
     with open(node.disk_directory / _FILLER_FILE, "ab", buffering=0) as file:
         try:
             while True:

@@ -47,6 +47,7 @@ class Supervisor:
         self._fabric = Fabric(self._description)
         self._boots: dict[str, _Boot] = {}
         self._restarts: dict[str, asyncio.Task[None]] = {}
+        self._disk_fillers: dict[str, asyncio.Task[None]] = {}
         self._reboot_extensions_s: dict[str, float] = collections.defaultdict(float)
         self._tasks = TaskSet()
 
@@ -105,7 +106,12 @@ class Supervisor:
                     await disks.replace_disk(node, request.disk)
                 case "fill_disk":
                     disks.fill_disk(node)
+                    if node.name not in self._disk_fillers:
+                        filler = self._tasks.spawn(disks.keep_disk_full(node))
+                        self._disk_fillers[node.name] = filler
                 case "free_disk":
+                    if node.name in self._disk_fillers:
+                        self._disk_fillers.pop(node.name).cancel()
                     disks.free_disk(node)
                 case "set_sync_rate":
                     disks.set_sync_rate(node, request.value)
