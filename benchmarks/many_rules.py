@@ -62,6 +62,7 @@ def measure_release(overlay, release):
 def measure_flows(overlay):
     guest, (source, destination) = overlay.guests[0], overlay.hosts
     apply_ports(destination, (guest.build_port(incoming=True),))
+    destination.stop_agent()  # Its audits would share this interpreter.
 
     def move_flows():
         flows = source.call(udp_flows.export_flows, guest.address)
@@ -70,20 +71,30 @@ def measure_flows(overlay):
 
     print_samples("moving no UDP flow", [measure_ms(move_flows) for _ in range(REPEAT_COUNT)])
     fill_flows(guest)
-    print_samples("moving 16,384 UDP flows", [measure_ms(move_flows) for _ in range(REPEAT_COUNT)])
+    samples = []
+    for _ in range(REPEAT_COUNT):
+        destination.execute("nft", f"flush set inet hitless udp_flows_{guest.address}")
+        samples.append(measure_ms(move_flows))
+    print_samples("moving 16,384 UDP flows", samples)
+
+
+@contextlib.contextmanager
+def open_overlay(release):
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(Overlay(Path(directory), release)) as overlay,
+    ):
+        overlay.wait_until_applied()
+        yield overlay
 
 
 def main():
+    with open_overlay(4) as overlay:
+        measure_flows(overlay)
     for release in 1, 3, 4:
-        with (
-            tempfile.TemporaryDirectory() as directory,
-            contextlib.closing(Overlay(Path(directory), release)) as overlay,
-        ):
-            overlay.wait_until_applied()
-            print(f"release {release}")
+        print(f"release {release}")
+        with open_overlay(release) as overlay:
             measure_release(overlay, release)
-            if release == 4:
-                measure_flows(overlay)
 
 
 if __name__ == "__main__":

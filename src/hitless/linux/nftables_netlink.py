@@ -4,8 +4,9 @@ libnftables takes 4 s to list 50,000 rules, because it decodes their expressions
 """
 
 import errno
+import re
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from hitless.linux.netlink import (
@@ -51,7 +52,6 @@ class Element(NamedTuple):
     key: bytes  # Empty for a catch-all element.
     value: bytes = b""
     verdict: str = ""
-    expiration_ms: int = 0  # The time until it expires.
 
 
 def pack_text(kind: int, text: str) -> bytes:
@@ -80,7 +80,7 @@ def parse_element(content: bytes) -> Element:
         name = _VERDICT_NAMES.get(int.from_bytes(fields[1], signed=True), "other")
         verdict = f"{name} {_parse_text(fields.get(2, b''))}".strip()
     key = attributes.get(1, b"")[4:]  # After the header of the nested value.
-    return Element(key, data.get(1, b""), verdict, int.from_bytes(attributes.get(5, b"")))
+    return Element(key, data.get(1, b""), verdict)
 
 
 def _parse_text(content: bytes) -> str:
@@ -94,14 +94,14 @@ def _build_message(kind: int, table: Table, attributes: bytes = b"", flags: int 
 
 
 def _build_elements_message(
-    kind: int, table: Table, name: str, elements: Iterable[Element], flags: int = 0
+    kind: int, table: Table, name: str, keys: Sequence[tuple[bytes, int]], flags: int = 0
 ) -> Message:
-    items = (
-        pack_value(1, item.key)
-        + (pack_attribute(5, item.expiration_ms.to_bytes(8)) if item.expiration_ms else b"")
-        for item in elements
-    )
-    content = b"".join(pack_attribute(1 | NLA_F_NESTED, item) for item in items)
+    """`keys` have one size, a multiple of 4. Each has its time to live; 0 is the default."""
+    size = len(keys[0][0])
+    # LIST_ELEM { KEY { VALUE }, EXPIRATION }. A migration's pause can wait for thousands.
+    headers = (size + 24, 1 | NLA_F_NESTED, size + 8, 1 | NLA_F_NESTED, size + 4, 1)
+    prefix, infix = struct.pack("=6H", *headers), struct.pack("=2H", 12, 5)
+    content = b"".join([prefix + key + infix + time_ms.to_bytes(8) for key, time_ms in keys])
     attributes = pack_text(2, name) + pack_attribute(3 | NLA_F_NESTED, content)
     return _build_message(kind, table, attributes, flags)
 
@@ -161,13 +161,30 @@ class NftablesNetlink:
         return [item for attributes in messages for item in split_attributes(attributes[3])]
 
     def has_element(self, table: Table, name: str, key: bytes) -> bool:
-        request = _build_elements_message(_GET_ELEMENTS, table, name, [Element(key)])
+        request = _build_elements_message(_GET_ELEMENTS, table, name, [(key, 0)])
         return self._netlink.get(request) is not None
 
-    def add_elements(self, table: Table, name: str, elements: Sequence[Element]) -> None:
-        """Add keys and their expirations to a set, in one transaction for each thousand."""
-        for start in range(0, len(elements), _MAX_ELEMENT_COUNT):
-            batch = elements[start : start + _MAX_ELEMENT_COUNT]
+    def list_expiring_keys(
+        self, table: Table, name: str, key_prefix: bytes, key_size: int
+    ) -> dict[bytes, int]:
+        """Return each key that starts with `key_prefix`, and its milliseconds to live."""
+        key_header = struct.pack("=2H", key_size + 4, 1)
+        timeout_header, expiration_header = (struct.pack("=2H", 12, kind) for kind in (4, 5))
+        pattern = b"%s(%s.{%d})(?:%s.{8})?%s(.{8})" % (
+            re.escape(key_header),
+            re.escape(key_prefix),
+            key_size - len(key_prefix),
+            re.escape(timeout_header),
+            re.escape(expiration_header),
+        )
+        messages = self._dump(_build_message(_GET_ELEMENTS, table, pack_text(2, name)))
+        items = re.findall(pattern, b"".join(item[3] for item in messages), re.DOTALL)
+        return {key: int.from_bytes(time_ms) for key, time_ms in items}
+
+    def add_keys(self, table: Table, name: str, keys: Sequence[tuple[bytes, int]]) -> None:
+        """Add keys with their milliseconds to live, in one transaction for each thousand."""
+        for start in range(0, len(keys), _MAX_ELEMENT_COUNT):
+            batch = keys[start : start + _MAX_ELEMENT_COUNT]
             self._commit([_build_elements_message(_NEW_ELEMENTS, table, name, batch, NLM_F_CREATE)])
 
     def replace_rules(self, table: Table, chain: str, rules: dict[str, bytes]) -> None:

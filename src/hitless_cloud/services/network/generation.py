@@ -61,6 +61,7 @@ class Generation:
         self._base = build_base(self.prefix)
         self._owner = _take_ownership(self.prefix)
         self._loaded = Ruleset()
+        self._verified = Ruleset()  # What `_loaded` was at the last comparison.
         self._others: dict[str, Ruleset] = {}
         # While the kernel's commit count has this value, its rules are known to match.
         self._verified_commit_count: int | None = None
@@ -124,8 +125,14 @@ class Generation:
         commit_count = self._nftables.netlink.get_commit_count()
         if commit_count == self._verified_commit_count:
             return
-        installed = self._reader.list_objects()
-        differences = list(self._reader.find_differences(installed, self._loaded))
+        if commit_count != self._expected_commit_count:
+            self._verified = Ruleset()  # Another process may have changed any object.
+        installed, loaded, verified = self._reader.list_objects(), self._loaded, self._verified
+        unverified = Ruleset(
+            {key: item for key, item in loaded.chains.items() if verified.chains.get(key) != item},
+            {key: item for key, item in loaded.sets.items() if verified.sets.get(key) != item},
+        )
+        differences = list(self._reader.find_differences(installed, unverified))
         if self.active:
             differences += self._reader.find_differences(installed, self._base)
         if differences:
@@ -133,6 +140,7 @@ class Generation:
         matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
         prefixes = {match[0] for match in matches if match} - {self.prefix}
         self._others = {prefix: installed.select(prefix) for prefix in prefixes}
+        self._verified = Ruleset(dict(loaded.chains), dict(loaded.sets))
         self._verified_commit_count = self._expected_commit_count = commit_count
 
     def activate(self) -> None:

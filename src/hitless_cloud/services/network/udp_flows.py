@@ -16,7 +16,7 @@ import sys
 import threading
 from collections.abc import Collection, Iterator, Sequence
 
-from hitless.linux.nftables_netlink import Element, NftablesNetlink, parse_element
+from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.linux.packets import compute_checksum
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.network.generation import ENTRY_CHAIN
@@ -96,29 +96,21 @@ def export_flows(address: str) -> list[tuple[bytes, int]]:
     flows: dict[bytes, int] = {}
     with _open_netlink() as netlink:
         for name in _list_set_names(address):
-            items = (
-                item for item in netlink.dump_elements(TABLE_ID, name) if packed_address in item
-            )
-            flows |= {item.key: item.expiration_ms for item in map(parse_element, items)}
-    return [item for item in flows.items() if item[0].startswith(packed_address) and item[1]]
+            flows |= netlink.list_expiring_keys(TABLE_ID, name, packed_address, _KEY_SIZE)
+    return [item for item in flows.items() if item[1]]
 
 
 def import_flows(address: str, flows: Sequence[tuple[bytes, int]]) -> None:
-    """Add the result of `export_flows` on another host. Raises OSError if no set takes it."""
+    """Add the result of `export_flows` on another host."""
     packed_address = socket.inet_aton(address)
     for key, expiration_ms in flows:
         if len(key) != _KEY_SIZE or not key.startswith(packed_address) or expiration_ms <= 0:
             raise ValueError(f"key={key.hex()} with {expiration_ms=} is no flow of {address}")
-    elements = [Element(key, expiration_ms=expiration_ms) for key, expiration_ms in flows]
-    names, errors = _list_set_names(address), []
     with _open_netlink() as netlink:
-        for name in names:
-            try:
-                netlink.add_elements(TABLE_ID, name, elements)
-            except OSError as error:  # The shared set can be full, and the other one missing.
-                errors.append(f"{name}: {error}")
-    if len(errors) == len(names):
-        raise OSError(f"cannot add {len(flows)} UDP flows: {'; '.join(errors)}")
+        try:
+            netlink.add_keys(TABLE_ID, _GUEST_SET_PREFIX + address, flows)
+        except FileNotFoundError:  # The network agent is an earlier build.
+            netlink.add_keys(TABLE_ID, _SHARED_SET, flows)
 
 
 def mark_departed(address: str) -> None:
@@ -126,7 +118,7 @@ def mark_departed(address: str) -> None:
     try:
         key = socket.if_nametoindex(get_interface_name(address)).to_bytes(4, sys.byteorder)
         with _open_netlink() as netlink:
-            netlink.add_elements(TABLE_ID, _DEPARTED_SET, [Element(key)])
+            netlink.add_keys(TABLE_ID, _DEPARTED_SET, [(key, 0)])
     except OSError as error:  # The guest must start on its destination nevertheless.
         _log.warning("replies on new UDP flows of %s are not forwarded: %s", address, error)
 
