@@ -127,6 +127,9 @@ class NftablesNetlink:
             return False
         return not int.from_bytes(parse_attributes(reply, _HEADER_SIZE)[2]) & _TABLE_DORMANT
 
+    def has_chain(self, table: Table, name: str) -> bool:
+        return self._netlink.get(_build_message(_GET_CHAIN, table, pack_text(3, name))) is not None
+
     def list_chains(self, table: Table) -> dict[str, Hook | None]:
         chains: dict[str, Hook | None] = {}
         for attributes in self._dump(_build_message(_GET_CHAIN, table)):

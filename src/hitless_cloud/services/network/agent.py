@@ -150,7 +150,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         if not netlink.is_enabled(TABLE_ID):
             problem = f"table {TABLE} is missing or dormant"
             yield Drift(problem, lambda: commit([f"add table {TABLE}"]))
-        if "dispatch" not in netlink.list_chains(TABLE_ID):
+        if not netlink.has_chain(TABLE_ID, "dispatch"):
             denial = build_commands(Ruleset(), self.build_base(""))
             yield Drift("chain dispatch is missing", lambda: commit(denial))
 

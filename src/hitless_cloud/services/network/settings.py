@@ -5,9 +5,9 @@ before it takes the next one ends with all settings in effect.
 """
 
 import asyncio
-import contextlib
 import errno
 import functools
+import os
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -112,10 +112,17 @@ def find_sysctl_drift(desired: Mapping[str, int]) -> Iterator[Drift]:
     """`desired` has paths under /proc/sys/net/ipv4. A write takes the global RTNL."""
     for name, value in desired.items():
         path = f"/proc/sys/net/ipv4/{name}"
-        with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
-            if (installed := int(file.read(16))) != value:
-                write_value = functools.partial(Path(path).write_text, str(value))
-                yield Drift(f"{path} is {installed}, expected {value}", write_value)
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except FileNotFoundError:  # Its interface does not exist.
+            continue
+        try:
+            installed = int(os.read(descriptor, 16))
+        finally:
+            os.close(descriptor)
+        if installed != value:
+            write_value = functools.partial(Path(path).write_text, str(value))
+            yield Drift(f"{path} is {installed}, expected {value}", write_value)
 
 
 class ChangeMonitor:
