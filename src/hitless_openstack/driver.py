@@ -39,7 +39,7 @@ from hitless_openstack.nova import COMPUTE_BINARY, Nova, Service
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.providers import Providers
 from hitless_openstack.reservations import Reservations
-from hitless_openstack.state import StateStore
+from hitless_openstack.state import State, StateStore
 
 UNPIN_COMMAND = "unpin"
 _UNPIN_OWNER = "unpin"
@@ -55,7 +55,9 @@ class OpenStackDriver:
         self._config = config
         self._nodes = nodes
         self._database = Database(database)
-        self._store = StateStore(self._database, config.initial_release)
+        release = config.initial_release
+        initial_state = State(1, CloudVersion(release, release, release))
+        self._store = StateStore(self._database, "openstack_state", initial_state)
         self._nova = Nova(config)
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
@@ -97,10 +99,10 @@ class OpenStackDriver:
         return list(await asyncio.gather(*map(self._describe_member, services)))
 
     async def get_version(self) -> CloudVersion:
-        return self._store.state.version
+        return (await self._store.get_confirmed_state()).version
 
     async def set_cap(self, release: str) -> None:
-        version = self._store.state.version
+        version = await self.get_version()
         if release == version.contracted:
             if version.cap != release:
                 detail = f"Nova cannot return to {release} once {version.cap} is unpinned"

@@ -1,0 +1,1 @@
+"""The static driver: an inventory file, and commands from the manifest."""

@@ -1,0 +1,120 @@
+"""The nodes and their members, from the inventory file and the node agents.
+
+The inventory registers a node, and only `hitless host remove` deregisters it. So a leader with an
+outdated file cannot overlook a node that still runs the old release.
+"""
+
+import os
+
+from hitless.drivers.static.config import Inventory, InventoryNode
+from hitless.drivers.static.state import StateStore
+from hitless.orchestrator.calls import map_concurrently
+from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.protocol.configuration import ConfigurationError, load_toml
+from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
+
+_UNKNOWN_COMPONENT = "node_agent"  # The only member of a node that has never answered.
+
+
+class Fleet:
+    def __init__(self, inventory_path: str, store: StateStore, nodes: NodeApi) -> None:
+        self._path = inventory_path
+        self._store = store
+        self._nodes = nodes
+        self._inventory = Inventory(())
+        self._file_identity: tuple[int, ...] = ()
+        self._inventory_error = ""
+        self._agent_roles: dict[str, str] = {}
+
+    async def list_nodes(self) -> list[InventoryNode]:
+        """Register the inventory's new and changed nodes, and return all registered ones."""
+        self._load_inventory()
+        registered = {record.node for record in self._store.state.nodes.values()}
+        if changed := [node for node in self._inventory.nodes if node not in registered]:
+            async with self._store.edit() as state:
+                for node in changed:
+                    state.set_node(node)
+        return [record.node for _, record in sorted(self._store.state.nodes.items())]
+
+    async def get_status(self, node: str) -> NodeStatus:
+        status = await self._nodes.get_status(node)
+        await self._record_statuses({node: status})
+        return status
+
+    async def list_members(self) -> list[Member]:
+        async def get_status(node: str) -> NodeStatus | None:
+            try:
+                return await self._nodes.get_status(node)
+            except (NodeUnreachableError, NodeRefusedError):
+                return None
+
+        names = [node.name for node in await self.list_nodes()]
+        replies, _ = await map_concurrently(get_status, names)
+        statuses = {name: status for name, status in replies.items() if status}
+        await self._record_statuses(statuses)
+        state, members = self._store.state, []
+        for name in filter(state.nodes.__contains__, names):
+            if status := statuses.get(name):
+                members += describe_members(status)
+                continue
+            releases = state.nodes[name].releases or {_UNKNOWN_COMPONENT: state.version.floor}
+            members += (
+                Member(name, component, "", release, reachable=False, acknowledged=False)
+                for component, release in releases.items()
+            )
+        return members
+
+    async def remove_node(self, name: str) -> None:
+        self._load_inventory()
+        if self._inventory_error or any(node.name == name for node in self._inventory.nodes):
+            detail = self._inventory_error or f"delete it from {self._path} on every server first"
+            raise BlockedError(Blocker("precondition_failed", name, detail))
+        async with self._store.edit() as state:
+            state.nodes.pop(name, None)
+
+    async def find_inventory_blockers(self) -> list[Blocker]:
+        blockers = [
+            Blocker(
+                "precondition_failed",
+                node.name,
+                f"has role={node.role!r} in the inventory, and {role!r} in its node agent",
+            )
+            for node in await self.list_nodes()
+            if (role := self._agent_roles.get(node.name, node.role)) != node.role
+        ]
+        if self._inventory_error:
+            blockers.append(Blocker("precondition_failed", "inventory", self._inventory_error))
+        return blockers
+
+    def _load_inventory(self) -> None:
+        """An unusable file leaves the nodes as they are, and blocks upgrades."""
+        try:
+            stat = os.stat(self._path)
+            identity = (stat.st_ino, stat.st_ctime_ns, stat.st_size)
+            if identity != self._file_identity:
+                self._inventory, self._file_identity = load_toml(self._path, Inventory), identity
+            self._inventory_error = ""
+        except (OSError, ConfigurationError) as error:
+            self._inventory_error = str(error)
+
+    async def _record_statuses(self, statuses: dict[str, NodeStatus]) -> None:
+        """A rollback has to know what a node ran before it became unreachable."""
+        self._agent_roles |= {name: status.role for name, status in statuses.items()}
+        records = self._store.state.nodes
+        if changed := {
+            name: status.selected
+            for name, status in statuses.items()
+            if name in records and records[name].releases != status.selected
+        }:
+            async with self._store.edit() as state:
+                for name in changed.keys() & state.nodes.keys():
+                    state.nodes[name].releases = changed[name]
+
+
+def describe_members(status: NodeStatus) -> list[Member]:
+    """A component is reachable while a process of it serves."""
+    serving = {p.component: p.incarnation for p in status.processes if p.phase == "serving"}
+    return [
+        Member(status.name, name, serving.get(name, ""), release, name in serving, True)
+        for name, release in sorted(status.selected.items())
+    ]

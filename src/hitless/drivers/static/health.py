@@ -1,0 +1,45 @@
+"""Probes `health_url`, which should go through the fleet's load balancer."""
+
+import asyncio
+import ssl
+import time
+
+import httpx
+
+from hitless.drivers.static.config import StaticConfig
+from hitless.orchestrator.driver import Blocker
+from hitless.rpc.tls import create_anonymous_context
+
+_REQUEST_TIMEOUT_S = 3.0
+_ATTEMPT_COUNT = 3  # One failed request is no evidence of an outage.
+_RETRY_INTERVAL_S = 0.1
+
+
+class HealthProbe:
+    def __init__(self, config: StaticConfig) -> None:
+        authority = config.health_authority
+        context = create_anonymous_context(authority) if authority else ssl.create_default_context()
+        self._http = httpx.AsyncClient(verify=context, timeout=_REQUEST_TIMEOUT_S, trust_env=False)
+        self._url = config.health_url
+
+    async def close(self) -> None:
+        await self._http.aclose()
+
+    async def find_blockers(self) -> list[Blocker]:
+        for _ in range(_ATTEMPT_COUNT):
+            if not (failure := await self._send_request()):
+                return []
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        return [Blocker("api_unhealthy", "health_url", f"{self._url} failed: {failure}")]
+
+    async def measure_latency(self) -> float | None:
+        started_at = time.monotonic()
+        return None if await self._send_request() else time.monotonic() - started_at
+
+    async def _send_request(self) -> str:
+        """Return the cause of a failure, or "" after a success."""
+        try:
+            response = await self._http.get(self._url)
+        except (httpx.HTTPError, httpx.InvalidURL, ssl.SSLError) as error:
+            return repr(error)
+        return "" if response.is_success else f"HTTP {response.status_code}"
