@@ -12,6 +12,7 @@ from typing import Any
 import httpx
 
 from hitless.orchestrator.calls import run_concurrently
+from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.clients import create_api_client
 from hitless_lab.description import LabDescription, LabError, LabGuest
 from hitless_lab.guest.protocol import (
@@ -44,6 +45,7 @@ def create_workload(seed: int, plan: PlannedGuest) -> Workload:
 
 def build_rules(rule_count: int) -> list[dict[str, Any]]:
     """Return the three rules that the probes need, and unused ports up to `rule_count` rules."""
+    rule_count = min(rule_count, MAX_RULE_COUNT - 1)  # The load adds and removes one more.
     ports = [("tcp", SERVICE_PORT), ("udp", SERVICE_PORT)]
     ports += [("tcp", _FIRST_FILLER_PORT + 2 * index) for index in range(rule_count - 3)]
     rules = [{"protocol": protocol, "port_min": port, "port_max": port} for protocol, port in ports]

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from hitless_lab.guests import build_rules
 from hitless_lab.layout import expand_scenario
 from hitless_lab.scenario import ScenarioError, convert_scenario, load_scenario
 from tests.support.lab import run_lab_command, write_scenario
@@ -51,6 +52,10 @@ def test_scenario_past_a_limit_is_refused_before_the_lab_boots(tmp_path, tables,
     result = run_lab_command("up", path, "--directory", directory, expected_code=1)
     assert message in result.stderr
     assert not directory.exists()
+
+
+def test_guest_at_the_rule_limit_has_room_for_the_rule_that_the_load_adds():
+    assert len(build_rules(2000)) == 1999
 
 
 def test_gib_keys_are_converted():
