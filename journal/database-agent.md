@@ -53,3 +53,6 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
   panicked at each start. The agent now erases such a tail before it votes. For the whole kind, a standby whose log does
   not advance for 5 s beside a committing primary is cloned, whatever the cause.
 - `wait_event = 'SyncRep'` also names a lock that WAL senders take, so the clean-up of abandoned commits sometimes ended one.
+- The independent check lost writes in two ways that neither the model nor the fault test has. A data directory that was
+  emptied under a *running* agent kept its vote; the agent now tracks the control file's inode and the log's end, and exits.
+  And `force-election` stayed in force on a member that remained the primary, and silently forced a later election.

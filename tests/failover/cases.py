@@ -12,6 +12,7 @@ import pytest
 from hitless.database.client import BARRIER_CALL
 from hitless.database.config import NoPrimaryError
 from hitless_lab.description import LabError
+from hitless_lab.launcher.commands import run_program
 from tests.failover.cluster import POSTGRES_PORT, Cluster
 from tests.failover.load import Load
 from tests.support.waiting import wait_until
@@ -84,6 +85,54 @@ async def forced_election_loses_the_commits_that_it_names(cluster, load):
     assert any(item.startswith("lost write") for item in violations)
     load.history = [item for item in load.history if item.started_at > forced_at]
     assert await load.finish() == []
+
+
+async def replace_data_under_agent(cluster, load, script):
+    primary, replaced, lagging = await cluster.wait_until_healthy()
+    await replaced.save_disk()
+    async with lagging.drop_packets("input", f"tcp sport {POSTGRES_PORT}"):
+        await wait_for_commit(load)
+        await primary.cut_power()
+        replaced.send_signal(signal.SIGSTOP, b"python")
+        replaced.send_signal(signal.SIGKILL, b"postgres")
+        await run_program("sh", "-c", script, replaced.snapshot, replaced.disk)
+        replaced.send_signal(signal.SIGCONT, b"python")
+    await wait_for_reason(load, f"{primary.name} (unreachable); restarted")
+    await primary.boot()
+
+
+@register_case
+async def data_directory_is_emptied_while_its_agent_runs(cluster, load):
+    await replace_data_under_agent(cluster, load, 'rm -r "$1/data"')
+
+
+@register_case
+async def data_directory_is_overwritten_in_place_while_its_agent_runs(cluster, load):
+    script = 'rm "$1"/data/pg_wal/0*; cp -aT "$0" "$1"'
+    await replace_data_under_agent(cluster, load, script)
+
+
+@register_case
+async def forced_election_does_not_cover_a_later_outage(cluster, load):
+    primary, restarted, absent = await cluster.wait_until_healthy()
+    for node in (absent, restarted):
+        await node.cut_power()
+    await restarted.boot()
+    await wait_for_reason(load, f"{absent.name} (unreachable); restarted")
+    await restarted.run_command("force-election", "--without", absent.name, "--yes")
+    await wait_for_commit(load)
+    await absent.boot()
+    await cluster.wait_until_healthy()
+    await restarted.save_disk()
+    async with primary.drop_packets("input", ""):
+        await asyncio.sleep(1)
+        await wait_for_commit(load)
+        await restarted.cut_power("old")
+        await absent.cut_power()
+        await restarted.boot()
+    await wait_for_reason(load, f"{absent.name} (unreachable); restarted")
+    await asyncio.sleep(5)
+    await absent.boot()
 
 
 @register_case

@@ -19,7 +19,7 @@ from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_cloud.failover import rules
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.detector import Detector
-from hitless_cloud.failover.disk import Disk
+from hitless_cloud.failover.disk import DataReplacedError, Disk
 from hitless_cloud.failover.peers import Peers
 from hitless_cloud.failover.postgres import Postgres
 from hitless_cloud.failover.status import EMPTY, Status
@@ -102,8 +102,9 @@ class Agent:
             write_file(self._voter_path, postmaster.identity.encode(), sync=False)
 
     async def _decide(self) -> None:
-        own, excluded = self.status, self.excluded_names
         peers = list(self._peers.reachable.values())
+        self._end_exclusions(peers)
+        own, excluded = self.status, self.excluded_names
         if self._activity is None or self._activity.done():
             return await self._begin_holding()
         # A log from before this protocol has a timeline and no promise.
@@ -120,7 +121,6 @@ class Agent:
                 return None
             raise OSError(f"its data directory is of another cluster than that of {foreign[0]}")
         if rules.has_won(own, peers, excluded):
-            self.excluded_names = frozenset()
             return await self._begin(self._promote(), role="primary", is_voter=True)
         self._update(
             needs_primary=self._is_primary_needed(),
@@ -135,6 +135,12 @@ class Agent:
         if primary := rules.find_primary(own, peers):
             await self._join(primary)
         return None
+
+    def _end_exclusions(self, peers: list[Status]) -> None:
+        """An operator's consent covers one outage, and no member that returns with data."""
+        self.excluded_names -= {peer.name for peer in peers if peer.system_id}
+        if self.status.is_voter and not self.status.wait_reason:
+            self.excluded_names = frozenset()
 
     def _is_primary_needed(self) -> bool:
         own = self.status
@@ -214,6 +220,9 @@ class Agent:
             await activity
         except OSError as error:
             self._update(problem=str(error))
+        except DataReplacedError:
+            self._voter_path.unlink(missing_ok=True)
+            raise
         self._wakeup.set()
 
     async def _begin_holding(self) -> None:
@@ -225,6 +234,7 @@ class Agent:
         while True:
             try:
                 position = await self._postgres.freeze()
+                self._disk.check_continuity(position.lsn)
                 self._detector.record_replay(position.lsn)
                 self._record_voter()
                 system_id = 0 if position == EMPTY else self._postgres.wal.control.system_id
@@ -262,6 +272,7 @@ class Agent:
         self._update(problem="")
         while True:
             replayed_lsn = await self._postgres.get_replayed_lsn()
+            self._disk.check_continuity(replayed_lsn)
             self._detector.record_replay(replayed_lsn)
             primary = self._peers.reachable.get(member)
             if primary and primary.log and replayed_lsn < primary.log.oldest_lsn:
@@ -270,7 +281,6 @@ class Agent:
             target_lsn = self._detector.first_lsn
             if not self._detector.is_caught_up and target_lsn and replayed_lsn >= target_lsn:
                 self._detector.is_caught_up = True
-                self.excluded_names = frozenset()
                 self._update(is_voter=True)
                 self._record_voter()
             await asyncio.sleep(_INTERVAL_S)
@@ -285,6 +295,7 @@ class Agent:
         self.step_down_request.clear()
         await self._postgres.accept_standbys(self.status.epoch)
         while not self.step_down_request.is_set():
+            self._disk.check_continuity(await self._postgres.get_replicated_lsn(), is_end=False)
             self._update(log=await self._postgres.describe_log(self.status.epoch), problem="")
             await wait_for_event(self.step_down_request, 2 * _INTERVAL_S)
         await self._postgres.stop(is_clean=True)

@@ -6,11 +6,16 @@ import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import BinaryIO
 
 from hitless.linux.files import sync_directory, write_file
 
 _MIN_FREE_BYTES = 4 << 20
 _EPOCH_FORMAT = "hitless database epoch, format 1: {:020d}\n"
+
+
+class DataReplacedError(Exception):
+    """Ends the agent. Its successor assumes, as after any restart, that the disk is old."""
 
 
 class Disk:
@@ -19,6 +24,8 @@ class Disk:
         self._epoch_path = self._get_sibling("epoch")
         self._replacement = self._get_sibling("new")
         self._previous = self._get_sibling("previous")
+        self._control_file: BinaryIO | None = None  # Open, so that its inode is not reused.
+        self._greatest_lsn = 0
 
     def read_epoch(self) -> int:
         try:
@@ -45,6 +52,18 @@ class Disk:
         descriptor = os.open(self._get_sibling("probe"), os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
         with open(descriptor, "wb", buffering=0) as file:
             file.write(b"\n")
+
+    def check_continuity(self, lsn: int, *, is_end: bool = True) -> None:
+        """Raise DataReplacedError unless the log, which reaches `lsn`, is the one seen so far."""
+        path = self._data / "global/pg_control"
+        if self._control_file is None and path.exists():
+            self._control_file = path.open("rb")
+        is_same_file = self._control_file is None or (
+            path.exists() and os.path.samestat(os.fstat(self._control_file.fileno()), path.stat())
+        )
+        if not is_same_file or (is_end and lsn < self._greatest_lsn):
+            raise DataReplacedError(f"{self._data} was emptied or replaced while its agent ran")
+        self._greatest_lsn = max(lsn, self._greatest_lsn)
 
     def is_full(self) -> bool:
         return shutil.disk_usage(self._data.parent).free < _MIN_FREE_BYTES
@@ -76,6 +95,9 @@ class Disk:
                 shutil.rmtree(self._previous, ignore_errors=True)
                 self._data.rename(self._previous)
             self._replacement.rename(self._data)
+            if self._control_file is not None:
+                self._control_file.close()
+            self._control_file, self._greatest_lsn = None, 0
             sync_directory(self._data.parent)
 
     def _get_sibling(self, suffix: str) -> Path:

@@ -112,6 +112,12 @@ class Postgres:
         lsn: int = await self._fetch_value("SELECT pg_last_wal_replay_lsn()")
         return lsn
 
+    async def get_replicated_lsn(self) -> int:
+        """Of a primary. Unlike its own flush position, this is the end of a complete record."""
+        sql = "SELECT coalesce(max(replay_lsn), '0/0') FROM pg_stat_replication"
+        lsn: int = await self._fetch_value(sql)
+        return lsn
+
     async def stop(self, *, is_clean: bool = False) -> None:
         if is_clean and self._is_running():
             with contextlib.suppress(OSError):  # Shortens the stop's own checkpoint.
