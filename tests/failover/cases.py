@@ -115,11 +115,15 @@ async def data_directory_is_overwritten_in_place_while_its_agent_runs(cluster, l
 @register_case
 async def forced_election_does_not_cover_a_later_outage(cluster, load):
     primary, restarted, absent = await cluster.wait_until_healthy()
-    for node in (absent, restarted):
-        await node.cut_power()
+    await absent.cut_power()
+    await restarted.cut_power("empty")
     await restarted.boot()
     await wait_for_reason(load, f"{absent.name} (unreachable); restarted")
-    await restarted.run_command("force-election", "--without", absent.name, "--yes")
+    output = await restarted.run_command("force-election", "--without", absent.name, "--yes")
+    assert (
+        " after 0/0 " not in output
+        and f"on timeline {await get_epoch(cluster, primary)}," in output
+    )
     await wait_for_commit(load)
     await absent.boot()
     await cluster.wait_until_healthy()

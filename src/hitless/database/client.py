@@ -56,6 +56,7 @@ _SERVER_FAILURES = (
     asyncpg.InsufficientResourcesError,
     asyncpg.ReadOnlySQLTransactionError,
     asyncpg.IdleInTransactionSessionTimeoutError,
+    asyncpg.InternalClientError,  # Follows a FATAL message on an idle connection.
 )
 _LOCK_FAILURES = (asyncpg.LockNotAvailableError, asyncpg.TransactionRollbackError)
 

@@ -17,10 +17,10 @@ from hitless.cli.session import confirm, print_json, print_lines
 from hitless.protocol.configuration import load_toml
 from hitless.rpc.peer import RemoteError
 from hitless.rpc.tls import create_context
-from hitless_cloud.failover.client import EXCLUDE_MEMBERS, AgentClient, SwitchoverError
+from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_LOG_END, AgentClient, SwitchoverError
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.service import run_agent
-from hitless_cloud.failover.status import Status
+from hitless_cloud.failover.status import Position, Status
 
 
 @click.group()
@@ -97,12 +97,18 @@ def force_election(names: tuple[str, ...], yes: bool) -> None:
         raise click.ClickException(f"{min(missing)} is unreachable; start it, or add --without")
     if not all(status.wait_reason for status in answered.values()):
         raise click.ClickException("the database can commit, so nothing needs to be given up")
-    positions = [status.position for status in answered.values() if status.position]
-    end = f", after {max(positions)}" if positions else ""
+    remaining_names = answered.keys() - set(names)
+    if not remaining_names:
+        raise click.ClickException("no member would remain")
+    with report_errors(RemoteError):
+        replies = [asyncio.run(client.call(name, GET_LOG_END)) for name in remaining_names]
+    end = max(msgspec.msgpack.decode(reply, type=Position) for reply in replies)
     lost_names = " and ".join(names)
-    click.echo(f"Acknowledged commits that only {lost_names} still held{end}, will be lost.")
+    click.echo(
+        f"Acknowledged commits that only {lost_names} still held, after {end}, will be lost."
+    )
     confirm(f"Go on without {lost_names}?", yes=yes)
     with report_errors(RemoteError):
-        for name in answered.keys() - set(names):
+        for name in remaining_names:
             asyncio.run(client.call(name, EXCLUDE_MEMBERS, msgspec.msgpack.encode(names)))
     click.echo(f"The other members no longer wait for {lost_names}.")

@@ -22,7 +22,7 @@ from hitless_cloud.failover.detector import Detector
 from hitless_cloud.failover.disk import DataReplacedError, Disk
 from hitless_cloud.failover.peers import Peers
 from hitless_cloud.failover.postgres import Postgres
-from hitless_cloud.failover.status import EMPTY, Status
+from hitless_cloud.failover.status import EMPTY, Position, Status
 
 _INTERVAL_S = 0.1
 _RETRY_INTERVAL_S = 0.5
@@ -77,6 +77,10 @@ class Agent:
 
     async def stop(self) -> None:
         await self._postgres.stop(is_clean=True)
+
+    def get_log_end(self) -> Position:
+        """Also of a member that has not stopped its log, to within its last poll."""
+        return self.status.position or Position(self.status.epoch, self._disk.greatest_lsn)
 
     def _update(self, **changes: object) -> None:
         previous, self.status = self.status, msgspec.structs.replace(self.status, **changes)

@@ -11,6 +11,7 @@ from hitless.rpc.peer import RemoteError, connect_tls
 from hitless_cloud.failover.status import Status
 
 GET_STATUS = "get_status"  # The reply waits while the status equals the request's body.
+GET_LOG_END = "get_log_end"
 STEP_DOWN = "step_down"
 EXCLUDE_MEMBERS = "exclude_members"
 CALL_ERRORS = (OSError, RemoteError, msgspec.DecodeError)

@@ -25,7 +25,7 @@ class Disk:
         self._replacement = self._get_sibling("new")
         self._previous = self._get_sibling("previous")
         self._control_file: BinaryIO | None = None  # Open, so that its inode is not reused.
-        self._greatest_lsn = 0
+        self.greatest_lsn = 0
 
     def read_epoch(self) -> int:
         try:
@@ -61,9 +61,9 @@ class Disk:
         is_same_file = self._control_file is None or (
             path.exists() and os.path.samestat(os.fstat(self._control_file.fileno()), path.stat())
         )
-        if not is_same_file or (is_end and lsn < self._greatest_lsn):
+        if not is_same_file or (is_end and lsn < self.greatest_lsn):
             raise DataReplacedError(f"{self._data} was emptied or replaced while its agent ran")
-        self._greatest_lsn = max(lsn, self._greatest_lsn)
+        self.greatest_lsn = max(lsn, self.greatest_lsn)
 
     def is_full(self) -> bool:
         return shutil.disk_usage(self._data.parent).free < _MIN_FREE_BYTES
@@ -97,7 +97,7 @@ class Disk:
             self._replacement.rename(self._data)
             if self._control_file is not None:
                 self._control_file.close()
-            self._control_file, self._greatest_lsn = None, 0
+            self._control_file, self.greatest_lsn = None, 0
             sync_directory(self._data.parent)
 
     def _get_sibling(self, suffix: str) -> Path:

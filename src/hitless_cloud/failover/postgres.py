@@ -23,7 +23,8 @@ from hitless_cloud.failover.settings import SLOT_PREFIX, Settings, get_slot_name
 from hitless_cloud.failover.status import EMPTY, Position, PrimaryLog
 from hitless_cloud.failover.wal import WalDirectory
 
-SQL_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError)
+# The last one follows a FATAL message that arrives while the connection is idle.
+SQL_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _POLL_INTERVAL_S = 0.01
 _CONNECT_INTERVAL_S = 0.05
 _QUERY_TIMEOUT_S = 5.0  # A server that exceeds it is restarted.
@@ -178,11 +179,10 @@ class Postgres:
 
         The signal is sent directly, because the postmaster may be slow to pass it on.
         """
-        (startup,) = await self._fetch(_STARTUP_SQL)
-        os.kill(startup["pid"], signal.SIGHUP)
+        os.kill((await self._describe_startup())["pid"], signal.SIGHUP)
         deadline = asyncio.get_running_loop().time() + _QUERY_TIMEOUT_S
         replayed_lsn = 0
-        while not all((await self._fetch(_STARTUP_SQL))[0]):
+        while not all(await self._describe_startup()):
             await asyncio.sleep(_POLL_INTERVAL_S)
             now = asyncio.get_running_loop().time()
             if replayed_lsn != (replayed_lsn := await self.get_replayed_lsn()):
@@ -190,6 +190,12 @@ class Postgres:
             elif now > deadline:
                 self._is_standby = False
                 raise OSError("replication does not stop; is primary_conninfo set by ALTER SYSTEM?")
+
+    async def _describe_startup(self) -> asyncpg.Record:
+        if not (rows := await self._fetch(_STARTUP_SQL)):
+            self._is_standby = False
+            raise OSError("PostgreSQL has left recovery")
+        return rows[0]
 
     async def _replay_log(self, timeline: int) -> Position:
         """The receiver flushes as it exits, so the startup process can idle before the end."""

@@ -15,7 +15,7 @@ from hitless.protocol.escaping import EscapingFormatter
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
 from hitless_cloud.failover.agent import Agent
-from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_STATUS, STEP_DOWN
+from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_LOG_END, GET_STATUS, STEP_DOWN
 from hitless_cloud.failover.config import AgentConfig
 
 _TRUSTED_ROLES = ("control", ORCHESTRATOR_ROLE)  # Hosts have certificates of the same authority.
@@ -29,6 +29,8 @@ async def _answer_request(agent: Agent, peer: Peer, request: Frame) -> bytes:
     if request.method == GET_STATUS:
         if request.body == msgspec.msgpack.encode(agent.status):
             await agent.changed.wait(_LONG_POLL_S)
+    elif request.method == GET_LOG_END:
+        return msgspec.msgpack.encode(agent.get_log_end())
     elif request.method == STEP_DOWN:
         _log.info("%s asks this member to step down", peer.identity.name)
         agent.step_down_request.set()
