@@ -371,7 +371,7 @@ async def test_hooks_surround_each_host_and_a_failed_check_restores_it():
 
     async with Cloud() as cloud:
         environment = cloud.orchestrator.environment
-        cloud.orchestrator.environment = dataclasses.replace(environment, hooks=Hooks())
+        cloud.orchestrator.executor.environment = dataclasses.replace(environment, hooks=Hooks())
         await cloud.apply()
         await asyncio.sleep(60)
         first = cloud.hosts[0]

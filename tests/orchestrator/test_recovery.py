@@ -92,7 +92,9 @@ async def test_manual_switch_is_no_lost_upgrade():
         for step in bundle.manifest.schema_steps:
             if step.phase == "expand":
                 await cloud.orchestrator.environment.driver.advance_schema_step(bundle, step)
-        await cloud.orchestrator.jobs.switch_node("control-0", "2", actor="alice")
+        await cloud.orchestrator.executor.jobs.run_request(
+            "switch", "control-0", "2", actor="alice"
+        )
         cloud.leaders.kill()
         await asyncio.sleep(60)
         assert cloud.get_status().state == "idle"

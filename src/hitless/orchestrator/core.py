@@ -1,4 +1,4 @@
-"""One leader's orchestrator: the operator's commands, and the passes that carry them out."""
+"""One leader's orchestrator: the operator's commands, and the executor that carries them out."""
 
 import asyncio
 import contextlib
@@ -10,14 +10,14 @@ from hitless.orchestrator import records
 from hitless.orchestrator.bundles import BundleCatalog, BundleStore
 from hitless.orchestrator.calls import flatten_blockers
 from hitless.orchestrator.clock import Clock
-from hitless.orchestrator.context import PassContext, submit_pause
+from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.decisions.pauses import list_findings, merge_failures
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.environment import Environment, RefusedError, ServerCheck, Transition
 from hitless.orchestrator.executor import Executor
-from hitless.orchestrator.health import describe_unreachable
+from hitless.orchestrator.gates import describe_unreachable
 from hitless.orchestrator.hooks import Hooks
-from hitless.orchestrator.jobs.scheduler import JobScheduler
 from hitless.orchestrator.journal import Journal
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
@@ -75,29 +75,25 @@ class Orchestrator:
             check_servers,
         )
         self.state = self._recorder.state
-        self.jobs = JobScheduler(self.environment, self.restart_pass)
+        self.executor = Executor(self.environment)
         self._progress = LiveProgress()
         self._recorder.subscribe(self._progress.apply_event)
         self._is_ready = asyncio.Event()
         self._command_lock = asyncio.Lock()
-        self._pass_lock = asyncio.Lock()  # Held by a pass, or by a command that excludes one.
         self._recovery = UpgradeRecovery(self.environment, self._bundles, self._command_lock)
-        self._context: PassContext | None = None
-        self._executor: Executor | None = None
 
     async def run(self) -> None:
         """Lead until cancelled. Raises StaleEpochError once a newer leader exists."""
         try:
             await self._recorder.load()
-            await self._fence()
+            await self.executor.fence_driver()
             await self._recorder.retry_call(self._bundles.load)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
                 recovery = tasks.create_task(self._recovery.run())
                 await asyncio.wait([recovery], timeout=_RECOVERY_WAIT_S)
-                tasks.create_task(self.jobs.run())
                 self._is_ready.set()
-                await self._run_passes()
+                await self.executor.run()
         except BaseExceptionGroup as group:
             if group.subgroup(StaleEpochError):
                 raise StaleEpochError(f"epoch {self._recorder.epoch} is superseded") from None
@@ -118,6 +114,7 @@ class Orchestrator:
         ]
 
     def get_status(self, version: CloudVersion | None = None) -> Status:
+        observed = self.executor.observed
         status = build_status(
             self.state,
             self._progress,
@@ -125,9 +122,9 @@ class Orchestrator:
             epoch=self._recorder.epoch,
             now=self.environment.clock.get_time(),
             version=version,
-            findings=self._executor.health.blockers if self._executor else (),
-            job_blockers=self.jobs.list_blockers(),
-            removed_nodes=self.jobs.removed_nodes,
+            findings=list_findings(observed.current_pass) if observed.current_pass else (),
+            job_blockers=self.executor.jobs.list_blockers(),
+            removed_nodes=observed.jobs.removed_nodes,
         )
         return self._recovery.add_to_status(status)
 
@@ -172,7 +169,7 @@ class Orchestrator:
                 return
             if operation:
                 await self._get_upgrade(release)  # A refusal must not interrupt the rollback.
-            async with self._exclude_passes():
+            async with self.executor.suspend_passes():
                 transition = await self._get_upgrade(release)
                 plan = await self._build_plan(transition, policy)
                 if plan.blockers:
@@ -189,7 +186,7 @@ class Orchestrator:
             # Journaled first: if this command or this leader fails, the upgrade stays stopped.
             self._recorder.submit(records.ManualCommand("rollback", actor))
             # No pass runs now, so the contract cannot commit between the check and the record.
-            async with self._exclude_passes():
+            async with self.executor.suspend_passes():
                 await self._recorder.commit()
                 try:
                     plan = await self.create_rollback_plan(policy)
@@ -201,7 +198,8 @@ class Orchestrator:
     async def pause(self, *, actor: str, comment: str = "") -> None:
         async with self._run_command():
             blocker = Blocker("operator_hold", actor, comment or "paused by the operator")
-            submit_pause(self._recorder, self._get_operation("pause"), [blocker], actor=actor)
+            if pause := merge_failures(self._get_operation("pause"), [Failure((blocker,))]):
+                self._recorder.submit(pause, actor)
 
     async def resume(self, *, actor: str, changes: Mapping[str, object] | None = None) -> None:
         """End the pause and open a new window. `changes` replaces fields of the policy."""
@@ -213,7 +211,6 @@ class Orchestrator:
                 has_window = changes and "window_s" in changes
                 window_end = operation.window_end if has_window else self._get_default_window_end()
                 self._recorder.submit(records.Resumed(window_end), actor)
-                self.restart_pass()
 
     async def change_policy(self, changes: Mapping[str, object], *, actor: str) -> None:
         async with self._run_command():
@@ -229,44 +226,6 @@ class Orchestrator:
             if not operation.is_ready:
                 raise RefusedError(f"cannot finalize in the state {operation.state}")
             self._recorder.submit(records.FinalizeRequested(self._get_default_window_end()), actor)
-            self.restart_pass()
-
-    def restart_pass(self) -> None:
-        """Make the executor observe the fleet again."""
-        if self._context:
-            self._context.end()
-
-    async def _run_passes(self) -> None:
-        while True:
-            while not self.state.get_unfinished_operation():
-                await self._recorder.wait_for_change(self._recorder.revision, 3600)
-            async with self._pass_lock:
-                if operation := self.state.get_unfinished_operation():
-                    await self._run_pass(operation)
-                    await self._fence()  # Waits for the transactions of the cancelled tasks.
-
-    async def _run_pass(self, operation: Operation) -> None:
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                context = self._context = PassContext(self.environment, operation, tasks)
-                self._executor = Executor(context)
-                self._executor.start()
-                try:
-                    await context.is_ending.wait()
-                finally:
-                    context.end()
-        finally:
-            self._context = self._executor = None
-
-    async def _fence(self) -> None:
-        await self._recorder.retry_call(lambda: self.environment.driver.fence(self._recorder.epoch))
-
-    @contextlib.asynccontextmanager
-    async def _exclude_passes(self) -> AsyncIterator[None]:
-        """End the current pass, and start no other until the block ends."""
-        self.restart_pass()
-        async with self._pass_lock:  # A pass waits for its transactions before it releases this.
-            yield
 
     @contextlib.asynccontextmanager
     async def _run_command(self) -> AsyncIterator[None]:

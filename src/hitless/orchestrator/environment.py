@@ -53,24 +53,6 @@ class Environment:
     check_servers: ServerCheck | None
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
-    manual_drains: set[str] = dataclasses.field(default_factory=set)
-    # By node: why its job can neither go on nor end.
-    stalled_jobs: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
-
-    @property
-    def has_active_job(self) -> bool:
-        """Whether the operation has to wait. A stalled job of a deferred host only holds a slot."""
-        state = self.recorder.state
-        return bool(self.manual_drains) or any(
-            maintenance.job and not (node in self.stalled_jobs and node in state.deferred_hosts)
-            for node, maintenance in state.maintenances.items()
-        )
-
-    def get_blocking_jobs(self) -> dict[str, tuple[Blocker, ...]]:
-        deferred_hosts = self.recorder.state.deferred_hosts
-        return {
-            node: item for node, item in self.stalled_jobs.items() if node not in deferred_hosts
-        }
 
     def get_bundle(self, release: str) -> Bundle:
         if (bundle := self.bundles.get(release)) is None:

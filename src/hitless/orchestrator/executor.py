@@ -1,289 +1,238 @@
-"""Runs the steps of the plan in dependency order, for one pass."""
+"""The one loop: it observes, calls `decide`, and starts or cancels the actions.
+
+A pass is one attempt to finish the operation, from the journal and from what it observes. A resume,
+a rollback and a crash all end it the same way: its actions are cancelled, and the next pass adopts
+what they had started.
+"""
 
 import asyncio
 import contextlib
-import functools
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+import itertools
+import logging
+from collections.abc import AsyncIterator, Callable
+from typing import Any, NoReturn
 
 from hitless.orchestrator import records
-from hitless.orchestrator.calls import call_with_retry, flatten_blockers
-from hitless.orchestrator.context import PassContext
-from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.health import CHECK_INTERVAL_S, HealthMonitor
-from hitless.orchestrator.maintenance import NodeMaintenance
-from hitless.orchestrator.parts import get_role_name
-from hitless.orchestrator.plan import NodePlan, PlanStep
-from hitless.orchestrator.preflight import verify_platforms, wait_for_preconditions
-from hitless.orchestrator.roles import RoleRunner
-from hitless.orchestrator.survey import (
-    Survey,
-    find_remaining_nodes,
-    find_survey_blockers,
-    list_hosts,
-    select_part,
-    stage_bundle,
-    survey_nodes,
+from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.decisions.decide import decide
+from hitless.orchestrator.decisions.draft import Decision
+from hitless.orchestrator.decisions.observations import (
+    Backlog,
+    Failure,
+    Instant,
+    JobObservations,
+    Observations,
+    Outcome,
+    PassObservations,
 )
-from hitless.orchestrator.waves import Waves
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.effects.dispatch import OperationEffects
+from hitless.orchestrator.environment import Environment, RefusedError
+from hitless.orchestrator.jobs.queue import JobQueue
+from hitless.orchestrator.state import Operation
+from hitless.protocol.node_api import StaleEpochError
 
-T = TypeVar("T")
-# Every pass repeats these steps: they compare the fleet with the target, and change what differs.
-_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
-_SCHEMA_KINDS = ("expand", "migrate", "contract", "undo_schema")
-_ROLLBACK_RETRY_TIMEOUT_S = 20.0  # For the operator's client, which repeats a failed command.
+_MAX_WAIT_S = 3600.0
+_TIMER_MARGIN_S = 1e-4  # A timer can fire early by the resolution of the loop's clock.
+_ANNOUNCED_COUNT = 32
+_log = logging.getLogger(__name__)
 
 
 class Executor:
-    def __init__(self, context: PassContext) -> None:
-        self.health = HealthMonitor(context, self._handle_reverted_node)
-        self._context = context
-        self._operation = context.operation
-        self._steps = context.operation.plan.steps
-        self._finished = {step.name: asyncio.Event() for step in self._steps}
-        self._waves = Waves(context)
-        self._runners: dict[str, RoleRunner] = {}
-        self._survey: Survey | None = None
-        self._remaining: list[NodePlan] | None = None  # As of the preflight.
-        self._deferred: dict[str, list[Blocker]] = {}  # By the step that they keep unfinished.
+    def __init__(self, environment: Environment) -> None:
+        self.environment = environment
+        self.observed = Observations(JobObservations())
+        self.jobs = JobQueue(environment, self.observed.jobs, self.invalidate_pass)
+        self._recorder = environment.recorder
+        self._tasks = asyncio.TaskGroup()
+        self._pass: _PassRunner | None = None
+        self._suspension_count = 0
+        self._is_fenced = asyncio.Event()  # No request of an ended pass can take effect.
+        self._is_fenced.set()
 
-    def start(self) -> None:
-        context = self._context
-        context.spawn("rollback request", self._report_failed_rollback_command)
-        context.spawn("health monitor", self.health.run)
-        for node, maintenance in list(context.state.maintenances.items()):
-            if maintenance.job is None:
-                context.spawn(node, functools.partial(self._adopt_maintenance, node))
-        for step in self._steps:
-            context.spawn(step.name, functools.partial(self._run_step, step))
-        context.spawn("operation", self._finish_operation)
-
-    async def _report_failed_rollback_command(self) -> None:
-        """`roll_back` excludes passes while it runs, so the command has failed, or its leader."""
-        if (actor := self._operation.rollback_requested_by) is not None:
-            await asyncio.sleep(_ROLLBACK_RETRY_TIMEOUT_S)  # Nothing starts meanwhile.
-            detail = "requested a rollback, which did not start; repeat `hitless rollback`"
-            raise BlockedError(Blocker("operator_hold", actor, detail))
-
-    def _handle_reverted_node(self, node: str) -> None:
-        if self._remaining is not None and all(item.name != node for item in self._remaining):
-            self._context.end()
-
-    async def _adopt_maintenance(self, node: str) -> None:
-        context = self._context
-        role = get_role_name(context.state.maintenances[node].start.role)
-        if any(item.name == role and item.after for item in context.transition.new.manifest.roles):
-            await self.health.wait_for_dependencies()
-        while True:
-            try:
-                await NodeMaintenance(context, node).run(is_adopted=True)
-                context.live_blockers.pop("deferred maintenance", None)
-                return
-            except BlockedError:
-                if node not in context.state.deferred_hosts:
-                    raise
-            await asyncio.sleep(CHECK_INTERVAL_S)
-
-    async def _finish_operation(self) -> None:
-        context = self._context
-        for finished in self._finished.values():
-            await finished.wait()
-        await self._wait_for_dependencies(tuple(self._finished))
-        await call_with_retry(lambda: context.driver.set_preferred(()))
-        is_rollback = self._operation.is_rollback
-        context.recorder.submit(
-            records.OperationFinished("rolled_back" if is_rollback else "finalized")
-        )
-        context.end()
-
-    async def _wait_for_dependencies(self, names: tuple[str, ...]) -> None:
-        for name in names:
-            await self._finished[name].wait()
-        if blockers := tuple(item for name in names for item in self._deferred.get(name, ())):
-            self._context.report_live_blockers("deferred hosts", blockers)
-            raise BlockedError(*blockers)
-
-    async def _run_step(self, step: PlanStep) -> None:
-        context, operation = self._context, self._operation
-        await self._wait_for_dependencies(step.after)
-        is_recorded = step.name in operation.finished_steps
-        is_contracted = "commit_contract" in operation.finished_steps
-        if not is_recorded or (step.kind in _CONVERGING_KINDS and not is_contracted):
-            await context.wait_until(lambda: context.may_start)
-            if not is_recorded and step.kind != "hold":
-                context.check_window(step.name)
-            if step.ends_rollback or step.kind in ("activate", "commit_contract", "verify"):
-                await self._require_convergence(step)
-            if step.name not in operation.started_steps:
-                context.recorder.submit(records.StepStarted(step.name))
-            await context.recorder.commit()
-            await self._apply_step(step)
-            if not is_recorded and not self._deferred.get(step.name):
-                context.recorder.submit(records.StepFinished(step.name))
-        self._finished[step.name].set()
-
-    async def _apply_step(self, step: PlanStep) -> None:
-        driver, release = self._context.driver, self._operation.plan.target_release
-        if step.kind == "preflight":
-            await self._run_preflight()
-        elif step.kind == "stage":
-            await self._stage()
-        elif step.kind in ("role", "last_node"):
-            await self._change_role(step)
-        elif step.kind in _SCHEMA_KINDS:
-            await self._run_schema_step(step)
-        elif step.kind in ("activate", "deactivate"):
-            await call_with_retry(lambda: driver.set_cap(release))
-        elif step.kind == "commit_contract":
-            await self._retry_while_locked(
-                step, lambda: driver.commit_contract(self._context.transition.new)
-            )
-        elif step.kind == "hold" and not self._operation.may_finalize:
-            await self._hold()
-
-    async def _observe(self, role: str | None = None) -> tuple[Survey, list[NodePlan]]:
-        context = self._context
-        survey = await survey_nodes(context.environment, role)
-        # In a rollback, an unreachable node blocks only if it has to change, and only in its turn.
-        if not self._operation.is_rollback and (
-            blockers := find_survey_blockers(context.transition, survey)
-        ):
-            raise BlockedError(*blockers)
-        platforms, reboots = context.state.platforms, context.state.pending_reboots
-        remaining = find_remaining_nodes(context.transition, survey, platforms, {}, reboots)
-        if any(node.runs_guests for node in remaining):
-            hosts = await list_hosts(context.environment)
-            remaining = find_remaining_nodes(context.transition, survey, platforms, hosts, reboots)
-        return survey, remaining
-
-    async def _run_preflight(self) -> None:
-        driver, bundle = self._context.driver, self._context.transition.new
-        # An upgrade that an older server has started passed no such check.
-        if not self._operation.is_rollback and (
-            problems := await call_with_retry(lambda: driver.find_release_problems(bundle))
-        ):
-            detail = f"release {bundle.manifest.release} cannot be applied: {'; '.join(problems)}"
-            raise BlockedError(Blocker("step_failed", "preflight", detail))
-        self._survey, self._remaining = await self._observe()
-        await wait_for_preconditions(self._context, self._survey)
-
-    async def _stage_target(self, survey: Survey, role: str) -> None:
-        context = self._context
-        statuses = [
-            item for name, item in survey.statuses.items() if survey.nodes[name].role == role
-        ]
-        if blockers := await stage_bundle(context.environment, context.transition.target, statuses):
-            raise BlockedError(*blockers)
-
-    async def _stage(self) -> None:
-        context = self._context
-        assert self._survey is not None and self._remaining is not None
-        roles = context.transition.new.manifest.roles
-        for role in roles:  # The first roles warm up while the later ones are staged.
-            await self._stage_target(self._survey, role.name)
-            for part in role.list_parts():
-                self._runners[part] = RoleRunner(context, role, part, self._waves)
-            if not role.switch_first:  # Otherwise each part's step begins with a survey.
-                nodes = [node for node in self._remaining if node.role == role.name]
-                self._runners[role.name].set_nodes(
-                    self._select_ready(role.name, self._survey, nodes)
-                )
-                self._runners[role.name].prepare_ahead()
-        guest_roles = {role.name for role in roles if role.runs_guests}
-        hosts = {name for name, node in self._survey.nodes.items() if node.role in guest_roles}
-        changed = (
-            hosts - {node.name for node in self._remaining} - context.state.maintenances.keys()
-        )
-        # With every host changed, a preference would only outlive its purpose.
-        preferred = sorted(changed) if changed != hosts else []
-        await call_with_retry(lambda: context.driver.set_preferred(preferred))
-
-    def _select_ready(self, part: str, survey: Survey, remaining: list[NodePlan]) -> list[NodePlan]:
-        ready = [node for node in remaining if node.name in survey.statuses]
-        return ready[:-1] if self._keeps_last_node(part) else ready
-
-    def _keeps_last_node(self, part: str) -> bool:
-        name = f"last_node:{part}"
-        return name in self._finished and name not in self._operation.started_steps
-
-    async def _change_role(self, step: PlanStep) -> None:
-        """Repeat until a survey finds nothing to do: hosts can be added or reverted meanwhile."""
-        state, part = self._context.state, step.subject
-        role, runner = get_role_name(part), self._runners[part]
-        while True:
-            await runner.run()
-            survey, remaining = await self._observe(role)
-            remaining = select_part(self._context.transition, survey, remaining, part)
-            await self._stage_target(survey, role)
-            if ready := self._select_ready(part, survey, remaining):
-                runner.set_nodes(ready)
-                continue
-            names = {node.name for node in remaining} | (survey.nodes.keys() & state.maintenances)
-            if unreachable := {n: survey.unreachable[n] for n in names & survey.unreachable.keys()}:
-                raise BlockedError(*flatten_blockers(unreachable))
-            if not self._operation.is_rollback:
-                names = set(survey.nodes)  # Nothing confirms what a deferred host runs.
-            detail = f"is deferred, so release {self._operation.plan.target_release} is unconfirmed"
-            self._deferred[step.name] = [
-                Blocker("member_version_mismatch", name, detail)
-                for name in sorted(names & state.deferred_hosts)
-            ]
-            return
-
-    async def _require_convergence(self, step: PlanStep) -> None:
-        """Check the whole fleet afresh; if a node has changed since its step, start a new pass."""
-        context = self._context
-        await self.health.wait_for_fresh_check()
-        if step.ends_rollback:
-            await verify_platforms(context)
-        if step.kind == "last_node":
-            return
-        _, remaining = await self._observe()
-        if remaining or context.state.maintenances:
-            context.end()
-        await context.wait_until(lambda: context.may_start)
-
-    async def _hold(self) -> None:
-        self._remaining = []
-        if not self._operation.is_ready:
-            self._context.recorder.submit(records.ReadyToFinalize())
-        await asyncio.Event().wait()  # `finalize` starts a new pass, which repeats the preflight.
-
-    async def _run_schema_step(self, step: PlanStep) -> None:
-        context, bundle = self._context, self._context.transition.new
-        schema_step = next(s for s in bundle.manifest.schema_steps if s.name == step.subject)
-
-        async def advance() -> bool:
-            if step.kind == "undo_schema":
-                await context.driver.undo_schema_step(bundle, schema_step)
-                return True
-            progress = await context.driver.advance_schema_step(bundle, schema_step)
-            context.recorder.publish(
-                records.StepProgress(
-                    step.name, progress.completed_row_count, progress.total_row_count
-                )
-            )
-            return progress.done
-
-        while not await self._retry_while_locked(step, advance):
-            await context.wait_until(lambda: context.may_start)
-            context.check_window(step.name)
-
-    async def _retry_while_locked(self, step: PlanStep, advance: Callable[[], Awaitable[T]]) -> T:
-        """Only another attempt can show that a lock is free, so attempts go on during the pause."""
-        context = self._context
-        with contextlib.ExitStack() as stack:
-            stack.callback(context.live_blockers.pop, step.name, None)
-            while True:
+    async def run(self) -> NoReturn:
+        """Run until cancelled. Raises an exception group with StaleEpochError."""
+        recorder, loop = self._recorder, asyncio.get_running_loop()
+        self.observed.jobs.last_scan_s = loop.time()
+        with contextlib.closing(self.jobs):
+            async with self._tasks:
                 try:
-                    return await call_with_retry(advance)
-                except BlockedError as error:
-                    if any(item.reason != "schema_lock_timeout" for item in error.blockers):
-                        raise
-                    context.report_live_blockers(step.name, error.blockers)
-                await asyncio.sleep(CHECK_INTERVAL_S)
-                await context.wait_until(self._is_paused_only_by_locks)
+                    while True:
+                        revision = recorder.revision
+                        timeout_s = min(self._apply_next_decision() - loop.time(), _MAX_WAIT_S)
+                        if recorder.revision != revision:
+                            await asyncio.sleep(0)
+                        await recorder.wait_for_change(revision, timeout_s + _TIMER_MARGIN_S)
+                finally:
+                    if self._pass:
+                        self._pass.cancel_actions()
+                    self._pass = self.observed.current_pass = None
 
-    def _is_paused_only_by_locks(self) -> bool:
-        blockers = self._operation.pause.blockers if self._operation.pause else ()
-        return all(blocker.reason == "schema_lock_timeout" for blocker in blockers)
+    async def fence_driver(self) -> None:
+        await self._recorder.retry_call(lambda: self.environment.driver.fence(self._recorder.epoch))
+
+    def invalidate_pass(self) -> None:
+        """Report a change of the fleet that no record follows, so that a new pass observes it."""
+        if self.observed.current_pass:
+            self.observed.current_pass.is_outdated = True
+            self._recorder.notify_change()
+
+    @contextlib.asynccontextmanager
+    async def suspend_passes(self) -> AsyncIterator[None]:
+        """End the current pass, and start no other until the block ends."""
+        self._count_suspension(1)
+        try:
+            while self._pass:
+                self._apply_next_decision()
+            await self._is_fenced.wait()
+            yield
+        finally:
+            self._count_suspension(-1)
+
+    def _count_suspension(self, change: int) -> None:
+        self._suspension_count += change
+        self.observed.is_suspended = self._suspension_count > 0
+        self._recorder.notify_change()
+
+    def _apply_next_decision(self) -> float:
+        """Return the monotonic time at which the next decision is due at the latest."""
+        decision = decide(self._recorder.state, self.observed, _get_instant(self.environment))
+        if decision.record:
+            self._recorder.submit(decision.record, decision.actor)
+        if self._pass:
+            self._pass.apply_decision(decision)
+        if decision.pass_change == "start":
+            self._start_pass()
+        elif decision.pass_change == "end":
+            self._end_pass()
+        for action in decision.started:
+            if isinstance(action, actions.JobAction):
+                self._tasks.create_task(self.jobs.start_action(action))
+        if decision.refusal:
+            self.jobs.refuse_request(*decision.refusal)
+        return decision.wake_s
+
+    def _start_pass(self) -> None:
+        operation = self._recorder.state.get_unfinished_operation()
+        assert operation is not None
+        self._pass = _PassRunner(
+            self.environment, operation, self.observed.jobs, self._tasks, self._apply_next_decision
+        )
+        self.observed.current_pass = self._pass.observed
+        self._recorder.notify_change()
+
+    def _end_pass(self) -> None:
+        assert self._pass is not None
+        cancelled_tasks = self._pass.cancel_actions()
+        self._pass = self.observed.current_pass = None
+        self._is_fenced.clear()
+        self._count_suspension(1)
+        self._tasks.create_task(self._fence_pass(cancelled_tasks))
+
+    async def _fence_pass(self, cancelled_tasks: list[asyncio.Task[None]]) -> None:
+        """The driver waits for the transactions that `cancelled_tasks` have left in flight."""
+        await asyncio.gather(*cancelled_tasks, return_exceptions=True)
+        await self.fence_driver()
+        self._is_fenced.set()
+        self._count_suspension(-1)
+
+
+class _PassRunner:
+    """Runs the actions of one pass, and records what they return. Implements Reporter."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        jobs: JobObservations,
+        task_group: asyncio.TaskGroup,
+        apply_next_decision: Callable[[], object],
+    ) -> None:
+        state, manifest = environment.recorder.state, None
+        with contextlib.suppress(RefusedError):  # The first action that needs it reports this.
+            manifest = environment.get_transition(operation.plan).new.manifest
+        started_s = asyncio.get_running_loop().time()
+        self.observed = PassObservations(operation, state.replan_sequence, started_s, manifest)
+        self._environment = environment
+        self._recorder = environment.recorder
+        self._effects = OperationEffects(environment, operation, self, jobs)
+        self._task_group = task_group
+        self._apply_next_decision = apply_next_decision
+        self._tasks: dict[actions.Action[Any], asyncio.Task[None]] = {}
+        self._announced: dict[str, tuple[str, ...]] = {}  # By role.
+        self._is_cancelled = False
+
+    def apply_decision(self, decision: Decision) -> None:
+        self.observed.failures.clear()
+        for action in decision.discarded:
+            self.observed.outcomes.pop(action, None)
+        for action in decision.started:
+            if not isinstance(action, actions.JobAction):
+                self.observed.record_start(action)
+                self._effects.submit_intent(action)
+                self._tasks[action] = self._task_group.create_task(self._run_action(action))
+                self._publish_backlog(action)
+
+    def cancel_actions(self) -> list[asyncio.Task[None]]:
+        self._is_cancelled = True
+        for task in self._tasks.values():
+            task.cancel()
+        return list(self._tasks.values())
+
+    def report_failure(self, failure: Failure) -> None:
+        """Decide at once, so that the pause shares its commit with the action's own records."""
+        if not self._is_cancelled:
+            self.observed.failures.append(failure)
+            self._apply_next_decision()
+
+    def report_reservation(self, host: str) -> None:
+        if host in self.observed.reserving_hosts:
+            self.observed.reserving_hosts.remove(host)
+            self._recorder.notify_change()
+
+    async def _run_action(self, action: actions.Action[Any]) -> None:
+        started, value, blockers = _get_instant(self._environment), None, tuple[Blocker, ...]()
+        try:
+            value = await self._effects.perform(action)
+        except BlockedError as error:
+            blockers = () if action.is_speculative else error.blockers
+        except StaleEpochError:
+            raise
+        except Exception as error:
+            if self._is_cancelled or self._recorder.is_closed:
+                return
+            _log.exception("%s failed", action.subject)
+            blockers = (Blocker("step_failed", action.subject, f"{type(error).__name__}: {error}"),)
+        if self._is_cancelled:
+            return
+        del self._tasks[action]
+        finished_s = asyncio.get_running_loop().time()
+        self.observed.record_outcome(action, Outcome(started, finished_s, value))
+        if blockers:
+            self.observed.failures.append(Failure(blockers))
+        self._publish_backlog(action)
+        self._recorder.notify_change()
+
+    def _publish_backlog(self, action: actions.Action[Any]) -> None:
+        """Publish the notices of the backlog that `action` has changed."""
+        backlog: Backlog | None = None
+        match action:
+            case actions.MaintainNode(node=node):
+                backlog = self.observed.backlogs[node.role]
+            case actions.SurveyPart(part=part):
+                backlog = self.observed.backlogs[part]
+            case actions.StageRole(role=role):
+                backlog = self.observed.backlogs.get(role.name)
+        if backlog is None:
+            return
+        names = tuple(itertools.islice(backlog.queue, _ANNOUNCED_COUNT))
+        if names != self._announced.get(backlog.role.name, ()):
+            self._announced[backlog.role.name] = names
+            self._recorder.publish(records.UpcomingNodes(backlog.role.name, names))
+        completed_count = backlog.total_count - backlog.waiting_count - len(backlog.admitted)
+        step = f"role:{backlog.part}"
+        self._recorder.publish(records.StepProgress(step, completed_count, backlog.total_count))
+
+
+def _get_instant(environment: Environment) -> Instant:
+    return Instant(asyncio.get_running_loop().time(), environment.clock.get_time())

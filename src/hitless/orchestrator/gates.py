@@ -1,13 +1,12 @@
 """The checks that a node must pass after a change. Missing evidence is a failure."""
 
 import asyncio
-from collections.abc import Callable, Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any
 
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.environment import Environment
-from hitless.orchestrator.health import describe_unreachable
 from hitless.orchestrator.survey import is_on_release
 from hitless.protocol.manifest import Manifest
 
@@ -23,6 +22,18 @@ def compute_boot_timeout_s(manifest: Manifest, role: str) -> float:
     components = manifest.get_components(role)
     start_timeout_s = max((component.start_timeout_s for component in components), default=0)
     return max(_MIN_BOOT_GATE_TIMEOUT_S, start_timeout_s + _REGISTRATION_TIMEOUT_S)
+
+
+def describe_unreachable(members: Iterable[Member]) -> list[Blocker]:
+    return [
+        Blocker(
+            "member_unreachable",
+            f"{member.node}/{member.component}",
+            f"registered with release {member.release}, and sends no heartbeat",
+        )
+        for member in members
+        if not member.reachable
+    ]
 
 
 def is_known_failure(

@@ -5,30 +5,37 @@
     reboot          cordon, migrate all guests, install, reboot, verify, gate, uncordon
 
 `run` starts from the top each time and skips the actions that the journal shows as done, so it also
-adopts a node after a crash. A node whose upgrade fails, or is overtaken by a rollback, is restored.
+adopts a node after a crash. A node whose upgrade fails or is rolled back is restored.
 """
 
 import asyncio
-from typing import Literal
+from typing import Literal, Protocol
 
 from hitless.orchestrator import gates, records
 from hitless.orchestrator.actions import NodeActions
 from hitless.orchestrator.calls import run_concurrently
-from hitless.orchestrator.context import PassContext
-from hitless.orchestrator.drain_protocol import DrainScope
+from hitless.orchestrator.decisions.actions import DRAIN_SCOPES
+from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.hooks import HookKind
-from hitless.orchestrator.plan import Strategy
+from hitless.orchestrator.state import Operation
 from hitless.orchestrator.survey import is_reboot_postponed
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 
 CORDON_OWNER = "upgrade"
 _MAX_REACHABILITY_AGE_S = 1.0
-DRAIN_SCOPES: dict[Strategy, DrainScope] = {
-    "partial_drain": "guests_without_handoff",
-    "reboot": "all_guests",
-}
+
+
+class Reporter(Protocol):
+    """Receives what a decision needs to know before the maintenance returns."""
+
+    def report_failure(self, failure: Failure) -> None: ...
+
+    def report_reservation(self, host: str) -> None:
+        """The drain of `host` has reserved its destinations, or has failed to."""
 
 
 class _NodeFailedError(BlockedError):
@@ -50,12 +57,26 @@ def _names_other_node(blocker: Blocker, node: str) -> bool:
 
 
 class NodeMaintenance:
-    def __init__(self, context: PassContext, node: str) -> None:
-        self.actions = NodeActions(context.environment, context.transition, node)
-        self.is_reserved = asyncio.Event()
-        self._context = context
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        transition: Transition,
+        node: str,
+        drains: DrainSupport,
+        reporter: Reporter,
+    ) -> None:
+        self.actions = NodeActions(environment, transition, node)
+        self._environment = environment
+        self._driver = environment.driver
+        self._nodes = environment.nodes
+        self._recorder = environment.recorder
+        self._operation = operation
+        self._transition = transition
+        self._drains = drains
+        self._reporter = reporter
         self._node = node
-        self._maintenance = context.state.maintenances[node]
+        self._maintenance = self._recorder.state.maintenances[node]
         self._start = self._maintenance.start
         self._scope = DRAIN_SCOPES.get(self._start.strategy) if self._start.runs_guests else None
         # Nodes without guests keep their traffic during a switch, so that the gate tests it.
@@ -63,50 +84,47 @@ class NodeMaintenance:
 
     async def run(self, *, is_adopted: bool) -> records.MaintenanceResult:
         """Raises BlockedError, and leaves the node in maintenance, if its state is not safe."""
-        context = self._context
-        await context.recorder.commit()
+        await self._recorder.commit()
         if is_adopted and not await self._is_registered():
             return await self._end("abandoned")
         if self._is_withdrawn() and not self._maintenance.has_actions:
             return await self._end("abandoned")
-        is_overtaken = self._maintenance.operation_id != context.operation.operation_id
-        if self._maintenance.failure or is_overtaken:
-            return await self._restore(is_overtaken=is_overtaken)
+        is_superseded = self._maintenance.operation_id != self._operation.operation_id
+        if self._maintenance.failure or is_superseded:
+            return await self._restore(is_superseded=is_superseded)
         try:
             await self._change(is_adopted=is_adopted)
         except _AbandonedError as error:
-            context.pause(error.blockers)
+            self._reporter.report_failure(Failure(error.blockers))
             await self.actions.cancel_pending()
             return await self._end("abandoned")
         except _NodeFailedError as error:
-            if context.operation.is_rollback:
-                await self._pause_in_maintenance(error.blockers)
-            context.recorder.submit(records.NodeFailed(self._node, error.blockers))
-            context.pause(error.blockers, needs_resume=True)
-            await context.recorder.commit()
-            await self.actions.call(lambda: context.driver.set_preferred(()))
-            return await self._restore(is_overtaken=False)
+            if not self._operation.rules.restores_failed_node:
+                await self._fail_in_maintenance(error.blockers)
+            self._recorder.submit(records.NodeFailed(self._node, error.blockers))
+            self._reporter.report_failure(Failure(error.blockers, needs_operator=True))
+            await self._recorder.commit()
+            await self.actions.call(lambda: self._driver.set_preferred(()))
+            return await self._restore(is_superseded=False)
         if blockers := await self._run_hooks("after_host"):
             raise BlockedError(*blockers)
         return await self._end("completed")
 
     def _is_withdrawn(self) -> bool:
         """Whether the operator has deferred the node, or postponed its reboot."""
-        state = self._context.state
-        is_postponed = is_reboot_postponed(
-            self._context.transition, state.pending_reboots.get(self._node)
-        )
+        state = self._recorder.state
+        is_postponed = is_reboot_postponed(self._transition, state.pending_reboots.get(self._node))
         is_reboot = self._start.strategy == "reboot"
         return self._node in state.deferred_hosts or (is_reboot and is_postponed)
 
     async def _is_registered(self) -> bool:
-        nodes = await self.actions.call(self._context.driver.list_nodes)
+        nodes = await self.actions.call(self._driver.list_nodes)
         return any(node.name == self._node for node in nodes)
 
     async def _change(self, *, is_adopted: bool) -> None:
-        context, target = self._context, self._context.transition.target
+        target = self._transition.target
         blockers: tuple[Blocker, ...] | None
-        if self._scope or context.environment.hooks:  # A drain or a hook can take long.
+        if self._scope or self._environment.hooks:  # A drain or a hook can take long.
             await self._isolate(is_adopted=is_adopted)
             blockers = await self._check_reachable()
         else:
@@ -122,7 +140,7 @@ class NodeMaintenance:
         if self._start.strategy == "reboot":
             if not self._maintenance.has_actions:
                 await self.actions.prepare_reboot()
-                await context.drain_support.wait_until_running()
+                await self._drains.wait_until_running()
             await self._install(target, needs_reboot=True)
         else:
             await self._apply("switch", target)
@@ -134,60 +152,60 @@ class NodeMaintenance:
             await self._evacuate(cordoned_host)
 
     async def _cordon(self, *, is_adopted: bool) -> Host | None:
-        context, scope = self._context, self._scope
+        scope = self._scope
         try:
             if scope and not is_adopted:
-                planner = context.drain_planner
+                planner = self._drains.planner
                 if not await self.actions.call(lambda: planner.reserve(self._node, scope)):
                     raise _AbandonedError
             elif self._needs_cordon:
                 return await self.actions.call(
-                    lambda: context.driver.cordon(self._node, CORDON_OWNER)
+                    lambda: self._driver.cordon(self._node, CORDON_OWNER)
                 )
             return None
         except BlockedError as error:
             raise (error if is_adopted else _AbandonedError(*error.blockers)) from None
         finally:
-            self.is_reserved.set()
+            self._reporter.report_reservation(self._node)
 
     async def _evacuate(self, cordoned_host: Host | None) -> None:
-        context, node, scope = self._context, self._node, self._scope
+        node, scope = self._node, self._scope
         if blockers := await self._run_hooks("before_host"):
             raise _AbandonedError(*blockers)
         if scope is None:
             # Guests can arrive until the cordon. The next survey then chooses a partial drain.
             if not _can_hand_off(cordoned_host) and not _can_hand_off(
-                await self.actions.call(lambda: context.driver.get_host(node))
+                await self.actions.call(lambda: self._driver.get_host(node))
             ):
                 raise _AbandonedError
             return
         try:
-            is_drained = await self.actions.call(lambda: context.drain_planner.drain(node, scope))
+            is_drained = await self.actions.call(lambda: self._drains.planner.drain(node, scope))
         except BlockedError as error:
             raise _AbandonedError(*error.blockers) from None
         if not is_drained:
             raise _AbandonedError
-        await context.drain_support.wait_until_running()
+        await self._drains.wait_until_running()
 
     async def _check_reachable(self) -> tuple[Blocker, ...]:
-        """Once an action is sent, a silent node has to stay in maintenance and hold its slot."""
+        """Once an action is sent, an unreachable node stays in maintenance and holds its slot."""
         try:
             if self.actions.is_first_action_unsent:
-                await self.actions.call(lambda: self._context.nodes.get_status(self._node))
+                await self.actions.call(lambda: self._nodes.get_status(self._node))
         except BlockedError as error:
             return error.blockers
         return ()
 
     async def _install(self, bundle: Bundle, *, needs_reboot: bool) -> None:
-        is_new = bundle is self._context.transition.new
+        is_new = bundle is self._transition.new
         await self._apply("install" if is_new else "undo", bundle)
         if needs_reboot:
             await self._apply("reboot", bundle)
         await self._apply("verify" if is_new else "verify_undo", bundle)
         # A node that lost its state directory in the reboot starts its initial release.
-        status = await self.actions.call(lambda: self._context.nodes.get_status(self._node))
+        status = await self.actions.call(lambda: self._nodes.get_status(self._node))
         if set(status.selected.values()) - {bundle.manifest.release}:
-            await self.actions.call(lambda: self._context.nodes.stage(self._node, bundle))
+            await self.actions.call(lambda: self._nodes.stage(self._node, bundle))
             await self._apply("switch", bundle)
 
     async def _apply(self, action: records.NodeAction, bundle: Bundle) -> None:
@@ -201,25 +219,26 @@ class NodeMaintenance:
             raise _NodeFailedError(Blocker("step_failed", subject, detail))
 
     async def _pass_gate(self, bundle: Bundle, *, versions_only: bool = False) -> None:
-        context, environment, node = self._context, self._context.environment, self._node
+        environment, node = self._environment, self._node
         has_rebooted = self._start.strategy == "reboot"
+        is_tolerant = self._operation.rules.tolerates_source_failures
         excluded = self.actions.excluded_components
         checks: list[gates.Check] = [
             lambda: gates.check_versions(environment, node, bundle.manifest, excluded)
         ]
         if not versions_only:
-            checks.append(lambda: context.driver.check_node(node, self._maintenance.baseline))
-            checks.append(context.driver.check_cloud)
+            checks.append(lambda: self._driver.check_node(node, self._maintenance.baseline))
+            checks.append(self._driver.check_cloud)
             if environment.hooks:
                 checks.append(lambda: self._run_hooks("check_host", bundle))
             if has_rebooted:
                 checks.append(lambda: gates.check_members(environment, node))
-            if has_rebooted and excluded and not context.operation.is_rollback:
+            if has_rebooted and excluded and not is_tolerant:
                 checks.append(lambda: gates.check_serving(environment, node, excluded))
         timeout_s = gates.SWITCH_GATE_TIMEOUT_S
         if has_rebooted:
             timeout_s = gates.compute_boot_timeout_s(bundle.manifest, self._start.role)
-        known_blockers = self._start.known_blockers if context.operation.is_rollback else ()
+        known_blockers = self._start.known_blockers if is_tolerant else ()
         blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
         if known_blockers and not blockers:  # No earlier failure excuses a wrong version.
             blockers = await gates.run_gate(environment, node, checks[:1], timeout_s)
@@ -229,11 +248,11 @@ class NodeMaintenance:
             # A guest's own firewall looks like its host's fault, so a resume must get past that.
             # A host's guests stay the evidence for it, and wait for the node that drops them.
             if not self._start.runs_guests:
-                await self._pause_in_maintenance(tuple(foreign))
+                await self._fail_in_maintenance(tuple(foreign))
             raise BlockedError(*foreign)
         if blockers:
-            # A process that runs and is silent proves nothing about the release, and a host cannot
-            # break the API. Such a gate is repeated once the cause is gone.
+            # A process that runs and is unreachable proves nothing about the release, and a host
+            # cannot break the API. Such a gate is repeated once the cause is gone.
             causes = [
                 item
                 for item in blockers
@@ -247,59 +266,58 @@ class NodeMaintenance:
     async def _run_hooks(self, kind: HookKind, bundle: Bundle | None = None) -> list[Blocker]:
         if not self._start.runs_guests:
             return []
-        release = (bundle or self._context.transition.target).manifest.release
-        return await self._context.environment.run_hooks(kind, self._node, release)
+        release = (bundle or self._transition.target).manifest.release
+        return await self._environment.run_hooks(kind, self._node, release)
 
-    async def _restore(self, *, is_overtaken: bool) -> Literal["restored", "abandoned"]:
-        context, old = self._context, self._context.transition.old
+    async def _restore(self, *, is_superseded: bool) -> Literal["restored", "abandoned"]:
+        old = self._transition.old
         await self.actions.cancel_pending()
         # Once the cap may be raised, the old release cannot register; a rollback lowers it first.
-        version = await self.actions.call(context.driver.get_version)
+        version = await self.actions.call(self._driver.get_version)
         if not self._maintenance.has_actions or version.floor != old.manifest.release:
             await self._end("abandoned")
             return "abandoned"
         try:
             if self._needs_cordon:
-                await self.actions.call(lambda: context.driver.cordon(self._node, CORDON_OWNER))
-            await self.actions.call(lambda: context.nodes.stage(self._node, old))
+                await self.actions.call(lambda: self._driver.cordon(self._node, CORDON_OWNER))
+            await self.actions.call(lambda: self._nodes.stage(self._node, old))
             if self._start.strategy == "reboot":
                 await self._drain_again()
-                booted_new = ("reboot", context.transition.new.manifest.release)
+                booted_new = ("reboot", self._transition.new.manifest.release)
                 has_booted_new = booted_new in self._maintenance.succeeded
                 needs_reboot = has_booted_new or self._maintenance.is_reversed
                 await self._install(old, needs_reboot=needs_reboot)
             else:
                 await self._apply("restore", old)
-            await self._pass_gate(old, versions_only=is_overtaken)
+            await self._pass_gate(old, versions_only=is_superseded)
         except _NodeFailedError as error:
-            await self._pause_in_maintenance(error.blockers)
+            await self._fail_in_maintenance(error.blockers)
         await self._end("restored")
         return "restored"
 
     async def _drain_again(self) -> None:
         """A crash between the uncordon and its record may have let guests onto the host."""
-        context, node, scope = self._context, self._node, self._scope
-        if scope and not await self.actions.call(lambda: context.drain_planner.drain(node, scope)):
+        node, scope = self._node, self._scope
+        if scope and not await self.actions.call(lambda: self._drains.planner.drain(node, scope)):
             raise BlockedError(Blocker("insufficient_capacity", node, "cannot be emptied again"))
 
-    async def _pause_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
+    async def _fail_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
         """No restore is possible or would help. A resume accepts the guests as they are now."""
-        context = self._context
-        context.pause(blockers, needs_resume=True)
-        baseline = await self.actions.call(lambda: context.driver.record_baseline(self._node))
-        context.recorder.submit(records.BaselineRecorded(self._node, baseline))
+        self._reporter.report_failure(Failure(blockers, needs_operator=True))
+        baseline = await self.actions.call(lambda: self._driver.record_baseline(self._node))
+        self._recorder.submit(records.BaselineRecorded(self._node, baseline))
         raise BlockedError(*blockers)
 
     async def _end(self, result: records.MaintenanceResult) -> records.MaintenanceResult:
-        context, node = self._context, self._node
+        node = self._node
         if self._needs_cordon:  # Also of a removed node, which may rejoin.
-            pause = context.operation.pause
+            pause = self._operation.pause
             is_preferred = result == "completed" and not (pause and pause.needs_resume)
             preferred = is_preferred if self._start.runs_guests else None
             await self.actions.call(
-                lambda: context.driver.uncordon(node, CORDON_OWNER, preferred=preferred)
+                lambda: self._driver.uncordon(node, CORDON_OWNER, preferred=preferred)
             )
         if self._scope:
-            await self.actions.call(lambda: context.drain_planner.release(node))
-        context.recorder.submit(records.MaintenanceEnded(node, result))
+            await self.actions.call(lambda: self._drains.planner.release(node))
+        self._recorder.submit(records.MaintenanceEnded(node, result))
         return result

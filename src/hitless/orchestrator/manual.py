@@ -8,23 +8,22 @@ from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
 from hitless.orchestrator.gates import check_members
+from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER, find_node, get_node_status
 from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.orchestrator.manifest_checks import find_component_blockers
 from hitless.orchestrator.status import HostState, HostStatus
 from hitless.orchestrator.survey import list_hosts
 from hitless.protocol.node_api import NodeStatus
 
-CORDON_OWNER = "operator"
-
 
 class ManualOperations:
     def __init__(self, orchestrator: Orchestrator) -> None:
-        self._orchestrator = orchestrator
+        self._executor = orchestrator.executor
         self._environment = orchestrator.environment
         self._driver = orchestrator.environment.driver
         self._nodes = orchestrator.environment.nodes
         self._recorder = orchestrator.environment.recorder
-        self._jobs = orchestrator.jobs
+        self._jobs = orchestrator.executor.jobs
         self._baselines: dict[str, bytes] = {}  # From before a switch, until a check passes.
 
     async def list_hosts(self) -> list[HostStatus]:
@@ -53,17 +52,17 @@ class ManualOperations:
 
     async def cordon_host(self, host: str, *, actor: str) -> None:
         await self._record_host_command("host cordon", host, actor)
-        await self._driver.cordon(host, CORDON_OWNER)
+        await self._driver.cordon(host, OPERATOR_CORDON_OWNER)
 
     async def uncordon_host(self, host: str, *, actor: str) -> None:
         await self._record_host_command("host uncordon", host, actor)
-        for owner in (CORDON_OWNER, FAILURE_CORDON_OWNER):
+        for owner in (OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER):
             await self._driver.uncordon(host, owner)
 
     async def drain_host(self, host: str, *, actor: str) -> None:
         """Return once `host` is empty. It stays cordoned, also after a failure."""
         await self._require_host(host)
-        await self._jobs.drain_host(host, CORDON_OWNER, actor=actor)
+        await self._jobs.run_request("drain", host, actor=actor)
 
     async def postpone_reboot(self, host: str, *, actor: str) -> None:
         """Have the operation switch `host` in place, and record its reboot as pending."""
@@ -83,24 +82,23 @@ class ManualOperations:
             if has_started or state.platforms.get(host) == ("old" if is_undo else "new"):
                 raise RefusedError(f"the reboot of {host} has started, or is not needed")
             self._recorder.submit(reboot, actor)
-            self._orchestrator.restart_pass()
         await self._recorder.commit()
 
     async def reboot_host(self, node: str, *, actor: str) -> None:
         """Return once `node` has no pending reboot."""
-        await self._jobs.reboot_node(node, actor=actor)
+        await self._jobs.run_request("reboot", node, actor=actor)
 
     async def defer_host(self, host: str, *, deferred: bool, actor: str) -> None:
         """An undo returns once the host is current, or the operation is able to switch it."""
-        await (self._require_host(host) if deferred else self._jobs.find_node(host))
+        await (self._require_host(host) if deferred else find_node(self._environment, host))
         await self._set_deferred(host, deferred, actor)
         if not deferred:
             await self.update_node(host, actor=actor)
 
     async def update_node(self, node: str, *, actor: str) -> NodeStatus:
-        await self._jobs.update_node(node, actor=actor)
+        await self._jobs.run_request("update", node, actor=actor)
         status = await self.get_node_status(node)
-        _, is_registered = await self._jobs.find_node(node)
+        _, is_registered = await find_node(self._environment, node)
         if not is_registered:
             detail = "is removed and fenced, and its release has no rejoin command; restart it"
             raise BlockedError(Blocker("member_unreachable", node, detail))
@@ -117,12 +115,12 @@ class ManualOperations:
     async def remove_host(self, host: str, *, powered_off: bool, actor: str) -> list[str]:
         """Can be repeated for a removed host, to confirm that it is powered off."""
         if host not in self._recorder.state.removed_nodes:
-            await self._jobs.find_node(host)
+            await find_node(self._environment, host)
         record = records.ManualCommand("host remove", host, f"powered_off={powered_off}")
         await self._recorder.record(record, actor)
         guest_ids = await self._driver.remove_host(host, powered_off=powered_off)
         await self._set_deferred(host, False, actor)
-        self._orchestrator.restart_pass()
+        self._executor.invalidate_pass()
         return guest_ids
 
     async def remove_member(self, node: str, component: str, *, actor: str) -> None:
@@ -134,8 +132,8 @@ class ManualOperations:
         await self._driver.remove_member(node, component)
 
     async def get_node_status(self, node: str) -> NodeStatus:
-        await self._jobs.find_node(node)
-        return await self._jobs.get_node_status(node)
+        await find_node(self._environment, node)
+        return await get_node_status(self._environment, node)
 
     async def stage_node(self, node: str, release: str, *, actor: str) -> NodeStatus:
         bundle = self._environment.get_bundle(release)
@@ -155,11 +153,11 @@ class ManualOperations:
             await self._require_components(node, floor, release)
         if node not in self._baselines:
             self._baselines[node] = await self._driver.record_baseline(node)
-        await self._jobs.switch_node(node, release, actor=actor)
+        await self._jobs.run_request("switch", node, release, actor=actor)
         return await self.get_node_status(node)
 
     async def check_node(self, node: str) -> list[Blocker]:
-        await self._jobs.find_node(node)
+        await find_node(self._environment, node)
         baseline = self._baselines.get(node) or await self._driver.record_baseline(node)
         node_blockers, cloud_blockers = await run_concurrently(
             self._driver.check_node(node, baseline), self._driver.check_cloud()
@@ -170,7 +168,7 @@ class ManualOperations:
 
     async def _require_components(self, name: str, old_release: str, new_release: str) -> None:
         """The preflight does not cover a switch in place that the operator asks for."""
-        node, _ = await self._jobs.find_node(name)
+        node, _ = await find_node(self._environment, name)
         old, new = (self._environment.get_bundle(r).manifest for r in (old_release, new_release))
         if blockers := find_component_blockers(old, new, [node], is_in_place=True):
             raise BlockedError(*blockers)
@@ -178,7 +176,6 @@ class ManualOperations:
     async def _set_deferred(self, host: str, deferred: bool, actor: str) -> None:
         if deferred != (host in self._recorder.state.deferred_hosts):
             self._recorder.submit(records.HostDeferred(host, deferred), actor)
-            self._orchestrator.restart_pass()
         await self._recorder.commit()
 
     def _get_host_state(self, host: str, releases: set[str]) -> HostState:

@@ -1,12 +1,10 @@
 """Verifies what an upgrade and its rollback depend on, before the steps that need it."""
 
-import asyncio
 import functools
 from collections.abc import Collection, Sequence
 
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
-from hitless.orchestrator.context import PassContext
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.manifest_checks import (
@@ -17,8 +15,6 @@ from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postpon
 from hitless.protocol.bundle import Bundle, open_bundle
 from hitless.protocol.node_api import NodeApi
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
-
-_RECHECK_INTERVAL_S = 5.0
 
 
 async def find_unmet_preconditions(
@@ -67,51 +63,39 @@ async def check_nodes(
     return flatten_blockers((await map_concurrently(check_node, sorted(names)))[1])
 
 
-async def wait_for_preconditions(context: PassContext, survey: Survey) -> None:
-    """Pause an upgrade for as long as a precondition is unmet. A rollback has to go on anyway."""
-    operation = context.operation
-    if operation.is_rollback or operation.is_ready:
-        return
-    while blockers := await find_unmet_preconditions(
-        context.environment, context.transition, survey, operation.window_end
-    ):
-        context.report_live_blockers("preconditions", tuple(blockers))
-        await asyncio.sleep(_RECHECK_INTERVAL_S)
-    context.live_blockers.pop("preconditions", None)
-
-
-async def verify_platforms(context: PassContext) -> None:
+async def verify_platforms(environment: Environment, transition: Transition) -> None:
     """Run `reboot.verify` again on every upgraded node, which may have booted since its own turn.
 
     A node that fails counts as not upgraded, so `resume` drains and reboots it again.
     """
-    manifest, state = context.transition.new.manifest, context.state
+    manifest, state = transition.new.manifest, environment.recorder.state
     if manifest.reboot is None:
         return
-    time_us = int(context.clock.get_time() * 1e6)
-    step_id = f"verify-{context.recorder.epoch}-{state.sequence}-{time_us}"
+    time_us = int(environment.clock.get_time() * 1e6)
+    step_id = f"verify-{environment.recorder.epoch}-{state.sequence}-{time_us}"
 
     async def verify_node(node: str) -> str:
         outcome = await call_with_retry(
-            lambda: context.nodes.run_reboot_action(node, step_id, manifest.release, "verify"), node
+            lambda: environment.nodes.run_reboot_action(node, step_id, manifest.release, "verify"),
+            node,
         )
         if outcome.state == "interrupted":
             raise BlockedError(Blocker("member_unreachable", node, "restarted during its verify"))
         return "" if outcome.state == "succeeded" else f"{outcome.state}: {outcome.detail}"
 
-    survey = await survey_nodes(context.environment)
+    survey = await survey_nodes(environment)
     names = [
         name
         for name, status in survey.statuses.items()
         if manifest.requires_reboot(name)
         and is_on_release(status, manifest)
-        and not is_reboot_postponed(context.transition, state.pending_reboots.get(name))
+        and not is_reboot_postponed(transition, state.pending_reboots.get(name))
     ]
     failures, unanswered = await map_concurrently(verify_node, names)
     blockers = flatten_blockers(survey.unreachable | unanswered)
     for node, failure in sorted(failures.items()):
         if failure:
-            context.recorder.submit(records.PlatformObserved(node, "changing"))
+            environment.recorder.submit(records.PlatformObserved(node, "changing"))
             detail = f"verify for release {manifest.release} {failure}; a resume reboots it again"
             blockers.append(Blocker("step_failed", node, detail))
     if blockers:

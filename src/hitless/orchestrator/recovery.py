@@ -12,7 +12,7 @@ from hitless.orchestrator.bundles import BundleCatalog
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.jobs import runner
-from hitless.orchestrator.jobs.decisions import find_older_releases
+from hitless.orchestrator.jobs.rules import find_older_releases
 from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan

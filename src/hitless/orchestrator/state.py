@@ -10,8 +10,16 @@ from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import State
+from hitless.orchestrator.targets import TARGET_RULES, TargetRules
 
 Platform = records.Platform
+_REPLAN_RECORDS = (
+    records.Resumed,
+    records.FinalizeRequested,
+    records.StepsReordered,
+    records.HostDeferred,
+    records.RebootPending,
+)
 
 
 class JournalError(Exception):
@@ -76,6 +84,10 @@ class Operation:
         return self.plan.direction == "rollback"
 
     @property
+    def rules(self) -> TargetRules:
+        return TARGET_RULES[self.plan.direction]
+
+    @property
     def may_finalize(self) -> bool:
         return self.is_finalize_requested or self.policy.finalize
 
@@ -106,6 +118,7 @@ class Operation:
 @dataclasses.dataclass
 class JournalState:
     sequence: int = 0
+    replan_sequence: int = 0  # Of the latest entry that outdates what a pass has observed.
     operation: Operation | None = None  # The latest, finished or not.
     # The following outlive an upgrade that turns into a rollback.
     maintenances: dict[str, Maintenance] = dataclasses.field(default_factory=dict)
@@ -186,6 +199,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             assert operation is not None
             _apply_to_operation(state, operation, entry)
     state.sequence = entry.sequence
+    if isinstance(record, _REPLAN_RECORDS):
+        state.replan_sequence = entry.sequence
 
 
 def _discard_progress(state: JournalState) -> None:
@@ -342,6 +357,8 @@ def _apply_to_maintenance(
             maintenance.failure = blockers
         case records.MaintenanceEnded(_, result):
             del state.maintenances[node]
+            if maintenance.job:
+                state.replan_sequence = entry.sequence
             if result == "completed":
                 _complete_maintenance(state, maintenance)
             elif maintenance.job and maintenance.failure and not maintenance.is_removed:

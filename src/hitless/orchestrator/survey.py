@@ -84,8 +84,10 @@ def _is_switched(
 ) -> bool:
     if status := survey.statuses.get(node):
         return is_on_release(status, target, excluded)
-    members = (item for item in survey.members.get(node, ()) if item.component not in excluded)
-    return all(item.release == target.release for item in members)
+    members = survey.members.get(node, ())  # A driver may have none, which confirms nothing.
+    return bool(members) and all(
+        item.release == target.release for item in members if item.component not in excluded
+    )
 
 
 def is_reboot_postponed(transition: Transition, reboot: RebootPending | None) -> bool:

@@ -5,8 +5,8 @@ import collections
 import pytest
 
 from hitless.orchestrator import records
-from hitless.orchestrator.context import DrainSupport
 from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
 from hitless_lab.layout import expand_scenario
 from hitless_lab.simulator.loop import run_virtual

@@ -3,8 +3,8 @@
 import asyncio
 
 from hitless.orchestrator.calls import call_with_retry
-from hitless.orchestrator.context import DrainSupport
 from hitless.orchestrator.drain_protocol import DrainPlanner
+from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment
 
@@ -13,7 +13,7 @@ _MAX_ATTEMPT_COUNT = 10
 
 async def empty_host(environment: Environment, host: str, cordon_owner: str) -> None:
     """Return once the cordoned `host` has no guest, or release its reservations and raise."""
-    planner = environment.create_drain_planner(DrainSupport(environment, None, cordon_owner))
+    planner = DrainSupport(environment, None, cordon_owner).planner
     following = asyncio.create_task(planner.run())
     try:
         await _drain(planner, host)

@@ -15,8 +15,8 @@ from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.hooks import HookKind
-from hitless.orchestrator.jobs.decisions import find_handoff_blockers
 from hitless.orchestrator.jobs.drain import empty_host
+from hitless.orchestrator.jobs.rules import find_handoff_blockers
 from hitless.placement.model import Guest
 from hitless.protocol.bundle import Bundle
 
@@ -45,7 +45,7 @@ class JobRunner:
         self._actions = NodeActions(environment, transition, job.node)
 
     async def run(self) -> None:
-        """Raises BlockedError. A silent node stays in maintenance once an action was sent."""
+        """Raises BlockedError. An unreachable node stays in maintenance once an action was sent."""
         await self._environment.recorder.commit()
         try:
             if self._maintenance.failure:

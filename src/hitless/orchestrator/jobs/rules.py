@@ -1,10 +1,8 @@
-"""Pure functions that decide which job a node needs, and whether it may start."""
+"""Pure functions that derive which job a node needs."""
 
 from collections.abc import Iterable, Mapping
 
-from hitless.orchestrator.driver import Blocker, Member, Node
-from hitless.orchestrator.parts import get_role_name
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.driver import Blocker, Member
 from hitless.orchestrator.records import RebootPending
 from hitless.orchestrator.state import JournalState
 from hitless.placement.model import Guest
@@ -88,21 +86,6 @@ def list_due_reboots(state: JournalState, removed_nodes: Iterable[str]) -> list[
     skipped = state.deferred_hosts.union(removed_nodes, state.job_failures, state.maintenances)
     reboots = state.pending_reboots.values()
     return [reboot for reboot in reboots if reboot.is_automatic and reboot.node not in skipped]
-
-
-def list_slot_holders(state: JournalState, node: Node, *, runs_guests: bool) -> list[str]:
-    """Return the other nodes in maintenance if they leave `node` no slot; otherwise nothing."""
-    starts = [item.start for name, item in state.maintenances.items() if name != node.name]
-    if not runs_guests:
-        return [start.node for start in starts if get_role_name(start.role) == node.role]
-    operation = state.get_unfinished_operation()
-    policy = operation.policy if operation else Policy()
-    hosts = [start.node for start in starts if start.runs_guests]
-    if len(hosts) >= policy.max_hosts_in_maintenance:
-        return hosts
-    in_rack = [start.node for start in starts if start.runs_guests and start.rack == node.rack]
-    rack_limit = policy.max_hosts_in_maintenance_per_rack
-    return in_rack if rack_limit and len(in_rack) >= rack_limit else []
 
 
 def find_handoff_blockers(node: str, guests: Iterable[Guest]) -> list[Blocker]:

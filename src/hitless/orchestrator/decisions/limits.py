@@ -1,0 +1,76 @@
+"""The limits on maintenance. Operations, manual commands and returning nodes share them."""
+
+import collections
+import dataclasses
+
+from hitless.orchestrator.decisions.actions import DrainHost
+from hitless.orchestrator.decisions.observations import JobObservations
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.parts import get_role_name
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.records import MaintenanceStarted
+from hitless.orchestrator.state import JournalState, Operation
+
+
+@dataclasses.dataclass(frozen=True)
+class Occupancy:
+    holders: list[MaintenanceStarted]  # The maintenances that count against the limit.
+    active_count: int  # Of `holders`, without the deferred ones.
+    is_full: bool
+    full_racks: frozenset[str]
+
+
+def get_occupancy(
+    state: JournalState, role: str, *, runs_guests: bool, excluded_node: str = ""
+) -> Occupancy:
+    """All hosts share the policy's limits. Any other role changes one node at a time."""
+    holders = [
+        item.start
+        for node, item in state.maintenances.items()
+        if node != excluded_node
+        and (item.start.runs_guests if runs_guests else get_role_name(item.start.role) == role)
+    ]
+    active_count = sum(start.node not in state.deferred_hosts for start in holders)
+    if not runs_guests:
+        return Occupancy(holders, active_count, bool(holders), frozenset())
+    operation = state.get_unfinished_operation()
+    policy = operation.policy if operation else Policy()
+    full_racks: frozenset[str] = frozenset()
+    if rack_limit := policy.max_hosts_in_maintenance_per_rack:
+        counts = collections.Counter(start.rack for start in holders)
+        full_racks = frozenset(rack for rack, count in counts.items() if count >= rack_limit)
+    is_full = len(holders) >= policy.max_hosts_in_maintenance
+    return Occupancy(holders, active_count, is_full, full_racks)
+
+
+def find_window_blocker(
+    operation: Operation, unix_s: float, subject: str, duration_s: float = 0
+) -> Blocker | None:
+    remaining_s = operation.window_end - unix_s
+    if duration_s <= remaining_s:
+        return None
+    detail = (
+        f"needs {duration_s:.0f} s, and the window ends in {remaining_s:.0f} s"
+        if remaining_s > 0
+        else f"the window ended {-remaining_s:.0f} s ago"
+    )
+    return Blocker("window_closing", subject, detail)
+
+
+def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
+    """Whether the operation has to wait. A stalled job of a deferred host only holds a slot."""
+    return any(isinstance(action, DrainHost) for action in jobs.running) or any(
+        maintenance.job and not (node in jobs.stalled and node in state.deferred_hosts)
+        for node, maintenance in state.maintenances.items()
+    )
+
+
+def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) -> bool:
+    """Whether a drain in progress must start no migration or reboot.
+
+    A closing window stops admission only: a host in maintenance was admitted because it fits.
+    """
+    if has_active_job(state, jobs) or operation.rollback_requested_by is not None:
+        return True
+    blockers = operation.pause.blockers if operation.pause else ()
+    return any(blocker.reason != "window_closing" for blocker in blockers)

@@ -1,0 +1,209 @@
+"""Decides which steps of the plan run, in dependency order, and what each does next."""
+
+from collections.abc import Callable
+
+from hitless.orchestrator import records
+from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.decisions.admission import admit_next_node
+from hitless.orchestrator.decisions.draft import Draft
+from hitless.orchestrator.decisions.limits import find_window_blocker
+from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S, get_health
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.parts import get_role_name
+from hitless.orchestrator.plan import PlanStep, StepKind
+
+# None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
+StepResult = tuple[Blocker, ...] | None
+# Every pass repeats these steps: they compare the fleet with the target, and change what differs.
+_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
+_KINDS_THAT_NEED_CONVERGENCE = ("activate", "commit_contract", "verify")
+_PRECONDITION_INTERVAL_S = 5.0
+_PREFLIGHT = actions.RunPreflight("preflight")
+_HOLD = actions.CommitStart("hold")
+
+
+def advance_steps(draft: Draft) -> None:
+    operation = draft.operation
+    results: dict[str, tuple[Blocker, ...]] = {}  # Of the steps that this pass has ended.
+    for step in operation.plan.steps:
+        if (
+            _may_follow(draft, step.after, results)
+            and (result := _advance_step(draft, step)) is not None
+        ):
+            results[step.name] = result
+    if (
+        len(results) == len(operation.plan.steps)
+        and _may_follow(draft, tuple(results), results)
+        and draft.observe(actions.ClearPreferredHosts("operation"))
+    ):
+        draft.propose(records.OperationFinished(operation.rules.result))
+    draft.ends_pass |= _has_reverted_node(draft)
+
+
+def _may_follow(
+    draft: Draft, names: tuple[str, ...], results: dict[str, tuple[Blocker, ...]]
+) -> bool:
+    blockers: list[Blocker] = []
+    for name in names:
+        if name not in results:
+            return False
+        blockers += results[name]
+    draft.blockers += blockers
+    return not blockers
+
+
+def _advance_step(draft: Draft, step: PlanStep) -> StepResult:
+    finished_steps, name = draft.operation.finished_steps, step.name
+    is_recorded = name in finished_steps
+    if is_recorded and (step.kind not in _CONVERGING_KINDS or "commit_contract" in finished_steps):
+        return ()
+    commit = actions.CommitStart(name)
+    if (outcome := draft.get_outcome(commit)) is None:
+        if draft.may_start and not draft.is_running(commit):
+            _start_step(draft, step, commit)
+        return None
+    result = _STEP_FUNCTIONS[step.kind](draft, step) if outcome.value else None
+    if result == () and not is_recorded:
+        draft.propose(records.StepFinished(name))
+        return None
+    return result
+
+
+def _start_step(draft: Draft, step: PlanStep, commit: actions.CommitStart) -> None:
+    operation = draft.operation
+    needs_window = step.name not in operation.finished_steps and step.kind != "hold"
+    if needs_window and not _fits_window(draft, step):
+        return
+    needs_convergence = step.ends_rollback or step.kind in _KINDS_THAT_NEED_CONVERGENCE
+    if needs_convergence and not _require_convergence(draft, step):
+        return
+    if step.name in operation.started_steps:
+        draft.start(commit)
+    else:
+        draft.propose(records.StepStarted(step.name), commit)
+
+
+def _fits_window(draft: Draft, step: PlanStep) -> bool:
+    if blocker := find_window_blocker(draft.operation, draft.now.unix_s, step.name):
+        draft.blockers.append(blocker)
+    return blocker is None
+
+
+def _require_convergence(draft: Draft, step: PlanStep) -> bool:
+    """Check the whole fleet again. If a node has changed since its step, start a new pass."""
+    if not draft.require(actions.CheckHealth(step.name)):
+        return False
+    if step.ends_rollback and not draft.require(actions.VerifyPlatforms(step.name)):
+        return False
+    if step.kind == "last_node":
+        return True
+    if (remaining_count := draft.require(actions.CountRemainingNodes(step.name))) is None:
+        return False
+    is_converged = not (remaining_count or draft.state.maintenances)
+    draft.ends_pass |= not is_converged
+    return is_converged
+
+
+def _has_reverted_node(draft: Draft) -> bool:
+    """Whether a node runs the source release again, and no step of this pass will switch it."""
+    preflight, health = draft.get_outcome(_PREFLIGHT), get_health(draft.observed)
+    if not (health and health.reverted_nodes and preflight and preflight.value):
+        return False
+    hold = draft.get_outcome(_HOLD) if draft.operation.is_holding else None
+    assert draft.observed.health is not None
+    if draft.observed.health.started.monotonic_s < (hold or preflight).finished_s:
+        return False
+    return hold is not None or any(
+        n not in preflight.value.remaining for n in health.reverted_nodes
+    )
+
+
+def _advance_preflight(draft: Draft, step: PlanStep) -> StepResult:
+    operation = draft.operation
+    if (inventory := draft.require(_PREFLIGHT)) is None:
+        return None
+    if operation.is_ready or not operation.rules.requires_whole_fleet:
+        return ()
+    check = actions.CheckPreconditions(step.name, inventory)
+    if blockers := draft.observe(check):
+        draft.blockers += blockers
+        draft.repeat(check, _PRECONDITION_INTERVAL_S)
+        return None
+    return blockers
+
+
+def _advance_stage(draft: Draft, step: PlanStep) -> StepResult:
+    """One role at a time, so that the first roles' successors start while the others are staged."""
+    inventory = draft.require(_PREFLIGHT)
+    assert inventory is not None
+    for role in inventory.roles:
+        keeps_last_node = _keeps_last_node(draft, role.name)
+        if not draft.require(actions.StageRole(step.name, role, inventory, keeps_last_node)):
+            return None
+    return () if draft.require(actions.PreferChangedHosts(step.name, inventory)) else None
+
+
+def _keeps_last_node(draft: Draft, part: str) -> bool:
+    operation = draft.operation
+    return f"last_node:{part}" not in operation.started_steps and any(
+        step.kind == "last_node" and step.subject == part for step in operation.plan.steps
+    )
+
+
+def _advance_role(draft: Draft, step: PlanStep) -> StepResult:
+    """The step ends when a survey finds nothing to do, since nodes can be added or reverted."""
+    state, backlog = draft.state, draft.observed.backlogs[step.subject]
+    survey = actions.SurveyPart(step.name, step.subject, _keeps_last_node(draft, step.subject))
+    if outcome := draft.get_outcome(survey):
+        return outcome.value.deferred if outcome.value else None
+    if backlog.waiting_count:
+        admit_next_node(draft, backlog)
+    elif not backlog.admitted and not any(
+        get_role_name(item.start.role) == backlog.role.name and node not in state.deferred_hosts
+        for node, item in state.maintenances.items()
+    ):
+        draft.start(survey)
+    return None
+
+
+def _advance_hold(draft: Draft, step: PlanStep) -> StepResult:
+    if draft.operation.may_finalize:
+        return ()
+    if not draft.operation.is_ready:
+        draft.propose(records.ReadyToFinalize())
+    return None
+
+
+def _advance_cloud(draft: Draft, step: PlanStep) -> StepResult:
+    """Repeat the step's action until the driver reports that it is done."""
+    action = actions.AdvanceStep(step.name, step)
+    if (result := draft.require(action)) is None:
+        return None
+    if result.is_done:
+        return ()
+    if result.lock_blockers:
+        # Only another attempt can show that a lock is free, so attempts go on during the pause.
+        draft.blockers += result.lock_blockers
+        pause = draft.operation.pause
+        if pause and all(item.reason == "schema_lock_timeout" for item in pause.blockers):
+            draft.repeat(action, CHECK_INTERVAL_S)
+    elif draft.may_start and not draft.is_running(action) and _fits_window(draft, step):
+        draft.start(action)
+    return None
+
+
+_STEP_FUNCTIONS: dict[StepKind, Callable[[Draft, PlanStep], StepResult]] = {
+    "preflight": _advance_preflight,
+    "stage": _advance_stage,
+    "role": _advance_role,
+    "last_node": _advance_role,
+    "hold": _advance_hold,
+    "verify": lambda draft, step: (),  # Its start has required convergence.
+    "expand": _advance_cloud,
+    "migrate": _advance_cloud,
+    "activate": _advance_cloud,
+    "commit_contract": _advance_cloud,
+    "contract": _advance_cloud,
+    "deactivate": _advance_cloud,
+    "undo_schema": _advance_cloud,
+}
