@@ -46,7 +46,7 @@ lint: setup
 
 # Labs check time limits, so they run apart from the other tests and with 8 cores each.
 test: lint
-	@scripts/setup.sh chromium etcd-client etcd-server fonts-dejavu-core prometheus systemd
+	@scripts/setup.sh chromium etcd-client etcd-server fonts-dejavu-core prometheus sqlite3 systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 

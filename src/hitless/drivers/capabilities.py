@@ -36,7 +36,7 @@ def detect_capabilities(driver: object) -> frozenset[Capability]:
     for capability in ("migration", "hosts"):
         if capability in capabilities:
             capabilities.add(_PREREQUISITES[capability])
-    required = {"the core": ("guarantees", *CORE_METHODS)} | {
+    required = {"the core": CORE_METHODS} | {
         f"the capability {item!r}": CAPABILITY_METHODS[item] for item in sorted(capabilities)
     }
     for group, names in required.items():

@@ -99,6 +99,8 @@ class SimulatedDriver:
         release = bundle.manifest.release
 
         def commit() -> None:
+            if self._world.version.cap != release:
+                raise BlockedError(Blocker("step_failed", "cap", f"{release} is not activated"))
             has_steps = (release, "expand_servers") in self._world.converted_row_counts
             if has_steps and self._world.schema_lock_count:
                 raise BlockedError(

@@ -72,7 +72,8 @@ class Ledger:
 
     def list_changed_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         changed = self._revisions.items() - known_revisions.items()
-        return {name: self.hosts[name] for name, _ in sorted(changed)}
+        removed = dict.fromkeys(known_revisions.keys() - self._revisions.keys())
+        return removed | {name: self.hosts[name] for name, _ in sorted(changed)}
 
     def add_guest(self, plan: PlannedGuest, *, running: bool) -> SimulatedGuest | None:
         """Place a guest without a host as the scheduler does. Return None if it fits nowhere."""

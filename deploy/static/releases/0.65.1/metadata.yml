@@ -1,0 +1,4 @@
+databases:
+  shop:
+    queries:
+      prices: SELECT name, cents FROM products

@@ -1,0 +1,38 @@
+"""What the conformance suite needs from a driver's author."""
+
+from typing import Protocol
+
+from hitless.orchestrator.driver import CoreDriver, Move
+from hitless.protocol.bundle import Bundle
+
+
+class Harness(Protocol):
+    """A disposable, healthy cloud of two or more nodes, on a release that `bundle` upgrades from.
+
+    It changes and observes the cloud without the driver. Each check needs a new one. A method that
+    names a capability is called only for a driver with that capability.
+    """
+
+    bundle: Bundle  # With `schema`, it has an expand step.
+    node: str  # With `hosts`, a host.
+
+    async def create_driver(self, epoch: int) -> CoreDriver:
+        """Return a new driver of this cloud, not yet fenced, for the server that wins `epoch`."""
+
+    async def upgrade_nodes(self) -> None:
+        """Return once every node that is not stopped runs only the release of `bundle`."""
+
+    async def stop_node(self) -> None:
+        """Return once the cloud has noticed that the services of `node` have stopped."""
+
+    async def count_expansions(self) -> int:
+        """`schema`: how often the first expand step has had an effect that is not undone."""
+
+    async def is_cordoned(self) -> bool:
+        """`cordon`: whether the cloud keeps new work off `node`."""
+
+    async def create_move(self) -> Move:
+        """`migration`: start a guest on `node`, and return a move that the cloud can perform."""
+
+    async def finish_migration(self, move: Move) -> None:
+        """`migration`: let the started `move` complete, cleanup included."""

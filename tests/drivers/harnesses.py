@@ -1,0 +1,182 @@
+"""The conformance suite's harnesses for the built-in, OpenStack and simulated clouds."""
+
+import json
+import types
+
+import msgspec
+
+from hitless.orchestrator.driver import Move
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import Manifest, Role, SchemaStep
+from hitless.protocol.node_api import NodeUnreachableError, StepOutcome
+from hitless_cloud.compat import cap
+from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.driver import BuiltinDriver
+from hitless_cloud.services.checks import CheckReply
+from hitless_lab.layout import expand_scenario
+from hitless_lab.simulator.driver import SimulatedDriver
+from hitless_lab.simulator.session import Session
+from hitless_lab.simulator.world import World
+from hitless_openstack.config import OpenStackConfig, OpenStackNode
+from hitless_openstack.driver import OpenStackDriver
+from tests.control.test_releases import retire_old_release
+from tests.support.control_plane import report_guest
+from tests.support.releases import create_bundle
+from tests.support.simulation import build_scenario
+
+HOSTS = ("host-0", "host-1")
+
+
+class BuiltinHarness:
+    """The real control services and schema, with scripted agents. It is also their `NodeApi`."""
+
+    node = HOSTS[0]
+
+    def __init__(self, cloud, database_config):
+        self.bundle = create_bundle(2)
+        self._cloud = cloud
+        self._database_config = database_config
+        self._links = {}
+
+    async def start(self):
+        await self._cloud.start(1)
+        self._links = {name: await self._cloud.add_node(name) for name in HOSTS}
+        self._api = self._cloud.api
+
+    async def create_driver(self, epoch):
+        url = f"https://{self._api.control.api_listen}/health/database"
+        tls = self._cloud.issue_certificate("server", "orchestrator")
+        return BuiltinDriver(BuiltinConfig("builtin", self._database_config, url), self, tls)
+
+    async def query(self, node, component, name, argument=b""):
+        if node not in self._links:
+            raise NodeUnreachableError(f"{node} is stopped")
+        return msgspec.msgpack.encode(CheckReply(()))
+
+    async def get_status(self, node):
+        raise NodeUnreachableError(f"{node} has no node agent")
+
+    async def upgrade_nodes(self):
+        self._api = await self._cloud.start_api(2)
+        conductor = await self._cloud.start_conductor(2)
+        for name, link in self._links.items():
+            await link.close()
+            self._links[name] = await self._cloud.add_node(name, release=2, conductor=conductor)
+        await retire_old_release(self._cloud)
+
+    async def stop_node(self):
+        await (link := self._links.pop(self.node)).close()
+        await self._cloud.run_operation(cap.mark_exited, [link.registration.incarnation])
+
+    async def count_expansions(self):
+        sql = "SELECT count(*) FROM information_schema.columns WHERE column_name = 'label_key'"
+        return await self._cloud.database.fetch_value(sql)
+
+    async def is_cordoned(self):
+        sql = "SELECT cordons <> '{}' FROM node_state WHERE name = $1"
+        return await self._cloud.database.fetch_value(sql, self.node)
+
+    async def create_move(self):
+        return Move("move", await self._cloud.run_server(self._links[self.node]), *HOSTS)
+
+    async def finish_migration(self, move):
+        for host, status in (
+            (move.destination, "listening"),
+            (move.source, "switched"),
+            (move.source, "finished"),
+            (move.destination, "finished"),
+        ):
+            await report_guest(self._links[host], move.guest_id, "incoming", "move", status)
+
+
+class OpenStackHarness:
+    """The mock of Nova. It is also the `NodeApi` of nodes that apply each step ID once."""
+
+    node = HOSTS[0]
+
+    def __init__(self, nova, clouds_entry, directory, database_config):
+        step = SchemaStep("sync", "expand", command=("true",), role="compute")
+        roles = (Role("compute", runs_guests=True),)
+        self.bundle = Bundle(Manifest(1, "33", roles, (), ("32",), (step,)), "digest")
+        path = directory / "clouds.yaml"
+        path.write_text(json.dumps({"clouds": {"mock": clouds_entry}}))
+        nodes = tuple(OpenStackNode(name, "compute", "") for name in HOSTS)
+        self._config = OpenStackConfig("openstack", str(path), "mock", "32", nodes)
+        self._nova = nova
+        self._database_config = database_config
+        self._releases = dict.fromkeys(HOSTS, "32")
+        self._commands = {}  # By node and step ID.
+
+    async def create_driver(self, epoch):
+        return OpenStackDriver(self._config, self, self._database_config)
+
+    async def get_status(self, node):
+        if node not in self._releases:
+            raise NodeUnreachableError(f"{node} is stopped")
+        return types.SimpleNamespace(selected={"nova-compute": self._releases[node]})
+
+    async def run_command(self, node, step_id, release, name):
+        self._commands[node, step_id] = name
+        return StepOutcome("succeeded")
+
+    async def upgrade_nodes(self):
+        self._releases = dict.fromkeys(self._releases, "33")
+
+    async def stop_node(self):
+        del self._releases[self.node]
+        self._nova.services[self.node]["state"] = "down"
+
+    async def count_expansions(self):
+        return list(self._commands.values()).count("sync")
+
+    async def is_cordoned(self):
+        return self._nova.services[self.node]["status"] == "disabled"
+
+    async def create_move(self):
+        return Move("move", self._nova.add_server(self.node).id, *HOSTS)
+
+    async def finish_migration(self, move):
+        server = self._nova.servers[move.guest_id]
+        self._nova.arrive(server)
+        self._nova.clean_up_source(server)
+
+
+class SimulatorHarness:
+    """Create it on a virtual loop."""
+
+    node = HOSTS[0]
+
+    def __init__(self):
+        scenario = build_scenario(host_count=2, guests={"sizes": [{"memory_mib": 64, "count": 2}]})
+        layout = expand_scenario(scenario)
+        self._world = World(scenario, layout)
+        self._guest_plan = next(guest for guest in layout.guests if guest.host == self.node)
+        for guest in list(self._world.ledger.guests.values()):
+            self._world.ledger.remove_guest(guest)
+        self.bundle = self._world.bundles["2"]
+
+    async def create_driver(self, epoch):
+        return SimulatedDriver(Session(self._world))
+
+    async def upgrade_nodes(self):
+        for node in self._world.nodes.values():
+            if node.is_powered:
+                await node.stage("2", self.bundle.digest)
+                await node.switch("upgrade", "2")
+
+    async def stop_node(self):
+        self._world.nodes[self.node].is_powered = False
+        self._world.update_members(self._world.nodes[self.node])
+
+    async def count_expansions(self):
+        return int(("2", "expand_servers") in self._world.converted_row_counts)
+
+    async def is_cordoned(self):
+        return bool(self._world.ledger.hosts[self.node].cordons)
+
+    async def create_move(self):
+        guest = self._world.ledger.add_guest(self._guest_plan, running=True)
+        return Move("move", guest.view.guest_id, *HOSTS)
+
+    async def finish_migration(self, move):
+        """It completes as virtual time passes."""
