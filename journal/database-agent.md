@@ -56,3 +56,6 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
 - The independent check lost writes in two ways that neither the model nor the fault test has. A data directory that was
   emptied under a *running* agent kept its vote; the agent now tracks the control file's inode and the log's end, and exits.
   And `force-election` stayed in force on a member that remained the primary, and silently forced a later election.
+  It also found that an agent killed during its promotion lost its vote, and that asyncpg's `InternalClientError`, after a
+  FATAL message on an idle connection, crashed the agent. Keeping the vote by boot ID alone, so that it would survive the
+  end of both processes, was rejected: a disk can be replaced without a reboot.

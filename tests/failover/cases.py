@@ -189,6 +189,20 @@ async def killed_or_stopped_agents_cause_no_election(cluster, load):
 
 
 @register_case
+async def agent_that_is_killed_in_its_promotion_stays_a_voter(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    for node in standbys:
+        node.set_sync_delay(50)
+    await primary.cut_power()
+    [winner] = await wait_until(lambda: [n for n in standbys if "promote request" in n.read_log()])
+    winner.send_signal(signal.SIGKILL, b"python")
+    for node in standbys:
+        node.set_sync_delay(0)
+    await wait_for_commit(load)
+    await primary.boot()
+
+
+@register_case
 async def standby_is_cloned_once_its_wal_is_removed(cluster, load):
     primary, standby, _ = await cluster.wait_until_healthy()
     clone_count = standby.read_log().count("role=cloning")

@@ -94,9 +94,10 @@ class Agent:
         postmaster = self._postgres.postmaster
         with contextlib.suppress(OSError):
             if postmaster is not None and self._voter_path.read_text() == postmaster.identity:
-                is_primary = await self._postgres.adopt()
-                self._update(is_voter=True, system_id=self._postgres.wal.control.system_id)
-                if is_primary:
+                self._disk.check_continuity(0)
+                self._update(is_voter=True)
+                if await self._postgres.adopt():
+                    self._update(system_id=self._postgres.wal.control.system_id)
                     await self._begin(self._lead(), role="primary")
                     return
         await self._begin_holding()
@@ -290,9 +291,8 @@ class Agent:
             await asyncio.sleep(_INTERVAL_S)
 
     async def _promote(self) -> None:
-        self._voter_path.unlink(missing_ok=True)  # A successor must not adopt it halfway.
-        await self._postgres.promote(self.status.epoch)
         self._record_voter()
+        await self._postgres.promote(self.status.epoch)
         await self._lead()
 
     async def _lead(self) -> None:

@@ -50,14 +50,16 @@ class Postgres:
         self._settings.write_access_files()
         self._connection: Connection | None = None
         self._is_standby = False  # False from the request for a promotion.
+        self._promotion_path = Path(config.runtime_directory, "promoted")  # Tells a successor so.
         self.wal = WalDirectory(self._data_directory, self._bin_directory)
         self.postmaster = Postmaster.find(self._data_directory)
 
     async def adopt(self) -> bool:
-        """Return whether the running server, which no agent is promoting, is a primary."""
+        """Return whether the running server is a primary. `freeze` restarts one in promotion."""
         await self.wal.read_control_data()
-        self._is_standby = await self._fetch_value("SELECT pg_is_in_recovery()")
-        return not self._is_standby
+        is_in_recovery = await self._fetch_value("SELECT pg_is_in_recovery()")
+        self._is_standby = is_in_recovery and not self._promotion_path.exists()
+        return not is_in_recovery
 
     def publish_wait_reason(self, reason: str) -> None:
         self._settings.wait_reason = reason
@@ -91,6 +93,7 @@ class Postgres:
 
     async def promote(self, epoch: int) -> None:
         self._is_standby = False
+        self._promotion_path.touch()
         self.wal.reserve_timelines(epoch)
         await self._fetch_value("SELECT pg_promote(false)")
         while await self._fetch_value("SELECT pg_is_in_recovery()"):
@@ -167,7 +170,8 @@ class Postgres:
         await self.wal.remove_unreached_timelines()
         for slot in directory.glob(f"pg_replslot/{SLOT_PREFIX}*"):
             shutil.rmtree(slot)
-        (directory / "promote").unlink(missing_ok=True)
+        for path in (directory / "promote", self._promotion_path):
+            path.unlink(missing_ok=True)
         (directory / "standby.signal").touch()
         self._settings.write()
         program = str(self._bin_directory / "postgres")
