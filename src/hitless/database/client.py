@@ -83,9 +83,10 @@ async def _handle_lock_failure(connection: Connection, error: Exception) -> Lock
 class Database:
     """Raises DatabaseUnavailableError (no effect) or OutcomeUnknownError, both promptly."""
 
-    def __init__(self, config: DatabaseConfig) -> None:
+    def __init__(self, config: DatabaseConfig, *, session_sql: str = "") -> None:
+        """`session_sql` runs once on each new connection."""
         self._config = config
-        self._finder = PrimaryFinder(config)
+        self._finder = PrimaryFinder(config, session_sql)
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
 

@@ -54,6 +54,15 @@ def _terminate_if_unreplicated(connection: Any, message: Any) -> None:
         connection.terminate()
 
 
+async def _run_session_sql(connection: Connection, sql: str) -> None:
+    try:
+        async with asyncio.timeout(_ATTEMPT_TIMEOUT_S):
+            await connection.execute(sql)
+    except BaseException:
+        connection.terminate()
+        raise
+
+
 def count_synchronous_standbys(standby_names: str) -> int:
     """Return how many standbys a commit waits for, under that synchronous_standby_names."""
     if match := re.match(r"\s*(?:ANY|FIRST)?\s*(\d+)\s*\(", standby_names, re.IGNORECASE):
@@ -111,8 +120,9 @@ class Primary:
 class PrimaryFinder:
     """Concurrent callers share one discovery. Methods raise DatabaseUnavailableError."""
 
-    def __init__(self, config: DatabaseConfig) -> None:
+    def __init__(self, config: DatabaseConfig, session_sql: str = "") -> None:
         self._config = config
+        self._session_sql = session_sql
         self._password = read_secret(config.password_file)
         self._tls = config.authority and create_anonymous_context(config.authority)
         self.primary: Primary | None = None
@@ -143,6 +153,8 @@ class PrimaryFinder:
                 server_settings=_SESSION_SETTINGS,
                 max_cached_statement_lifetime=0,
             )
+            if self._session_sql:
+                await _run_session_sql(connection, self._session_sql)
         except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
             raise DatabaseUnavailableError(f"{address}: {str(error) or 'timeout'}") from error
         connection.add_log_listener(_terminate_if_unreplicated)

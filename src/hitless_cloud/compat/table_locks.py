@@ -1,6 +1,6 @@
 """The locks on the tables that a schema file names."""
 
-from hitless.database.client import Connection, Database
+from hitless.database.client import Connection
 
 # In these two, $1 is the text of the file.
 IDENTIFIERS_SQL = r"regexp_split_to_array(lower($1), '\W+')"
@@ -39,6 +39,6 @@ async def stop_vacuums(connection: Connection, sql: str) -> None:
         )
 
 
-async def list_lock_holders(database: Database, sql: str) -> dict[str, str]:
+async def list_lock_holders(connection: Connection, sql: str) -> dict[str, str]:
     """Describe each lock on a table of `sql`, under a key that lasts as long as its transaction."""
-    return {row[0]: row[1] for row in await database.fetch(_HOLDERS_SQL, sql)}
+    return {row[0]: row[1] for row in await connection.fetch(_HOLDERS_SQL, sql)}

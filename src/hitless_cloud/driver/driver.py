@@ -35,6 +35,7 @@ from hitless_cloud.driver.acknowledgements import wait_for_acknowledgements
 from hitless_cloud.driver.bundle_checks import find_bundle_problems
 from hitless_cloud.driver.checks import Checks
 from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL
 from hitless_cloud.driver.schema_runner import SchemaRunner
 from hitless_cloud.failover.client import AgentClient, SwitchoverError
 from hitless_cloud.services.store import ledger, operations
@@ -65,10 +66,12 @@ class BuiltinDriver:
     def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
         context = create_anonymous_context(tls.authority)
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
-        self._database = Database(config.database)
+        self._database = Database(config.database, session_sql=USE_INTERFACE_SQL)
         self._nodes = nodes
         self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
-        self._schema = SchemaRunner(self._database, self._change, self._checks.measure_api_latency)
+        self._schema = SchemaRunner(
+            self._database, self._change_tables, self._checks.measure_api_latency
+        )
         self._database_agents = AgentClient(
             config.database_agents, create_context(tls, server_side=False)
         )
@@ -88,7 +91,8 @@ class BuiltinDriver:
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(
-                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {release_names.CREATE_TABLE_SQL}"
+                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {USE_TABLES_SQL};"
+                f" {release_names.CREATE_TABLE_SQL}"
             )
             await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
             await _hold_fence(connection, epoch)
@@ -125,8 +129,8 @@ class BuiltinDriver:
                 await release_names.move_cap(connection, release)
         await wait_for_acknowledgements(self._database, self._nodes, self._change)
         with _convert_refusal("member_unreachable"):
-            async with self._change() as connection:
-                await release_names.lower_floor(connection)
+            async with self._change_tables() as connection:
+                await release_names.lower_floor(connection)  # Runs the release's downgrade.
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         version = await self._database.fetch_value("SELECT contracted FROM version_state")
@@ -234,6 +238,15 @@ class BuiltinDriver:
         """A transaction that cannot commit after a newer leader's `fence` has returned."""
         async with self._database.transaction(timeout_s) as connection:
             await _hold_fence(connection, self._epoch)
+            yield connection
+
+    @contextlib.asynccontextmanager
+    async def _change_tables(
+        self, timeout_s: float = _TRANSACTION_TIMEOUT_S
+    ) -> AsyncIterator[Connection]:
+        """Like `_change`, for a release's own SQL: no view of the interface hides its table."""
+        async with self._change(timeout_s) as connection:
+            await connection.execute(USE_TABLES_SQL)
             yield connection
 
     async def _change_once(self, sql: str, *arguments: object) -> Any:

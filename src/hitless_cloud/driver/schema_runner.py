@@ -3,18 +3,19 @@
 import asyncio
 import functools
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import TypeVar
 
 import asyncpg
 
-from hitless.database.client import Connection, Database
+from hitless.database.client import OPERATION_TIMEOUT_S, Connection, Database
 from hitless.database.config import LockTimeoutError
 from hitless.orchestrator.driver import BlockedError, Blocker, SchemaProgress
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless_cloud.compat import release_names, schema, table_locks
+from hitless_cloud.driver.interface import USE_TABLES_SQL, verify_interface
 from hitless_cloud.releases.build import format_verification
 
 LOCK_RETRY_DURATION_S = 10.0
@@ -54,8 +55,9 @@ class SchemaRunner:
         async def apply_step() -> None:
             async with self._transaction() as connection:
                 await schema.apply_step(connection, bundle, step)
+                await verify_interface(connection)
             # Not fenced: it changes no data, and a new leader must not wait for its scan.
-            async with self._database.transaction(_VALIDATION_TIMEOUT_S) as connection:
+            async with self._begin_unfenced(_VALIDATION_TIMEOUT_S) as connection:
                 await schema.validate_constraints(connection, bundle, step)
 
         await self._run_with_lock_retries(step.name, sql, apply_step)
@@ -65,6 +67,7 @@ class SchemaRunner:
         async def undo_step() -> None:
             async with self._transaction() as connection:
                 await schema.undo_step(connection, bundle, step)
+                await verify_interface(connection)
 
         await self._run_with_lock_retries(step.name, _read_files(bundle, step.undo_file), undo_step)
 
@@ -83,6 +86,7 @@ class SchemaRunner:
                 await release_names.commit_contract(connection, manifest.release)
                 for step in steps:
                     await schema.apply_step(connection, bundle, step)
+                await verify_interface(connection)
 
         if steps:
             await self._run_with_lock_retries(
@@ -96,14 +100,25 @@ class SchemaRunner:
         if not sql:
             return
         last_key_sql, batch_sql = sql.split(schema.BATCH_SEPARATOR)
-        last_key = await self._database.fetch_value(last_key_sql) or 0
+        async with self._begin_unfenced() as connection:
+            last_key = await connection.fetchval(last_key_sql) or 0
         for key in range(0, last_key + 1, _MAX_BATCH_SIZE):
-            if rows := await self._database.fetch(batch_sql, key, key + _MAX_BATCH_SIZE):
+            async with self._begin_unfenced() as connection:
+                rows = await connection.fetch(batch_sql, key, key + _MAX_BATCH_SIZE)
+            if rows:
                 raise schema.SchemaStepError(
                     "the old and the new columns differ in the rows with the keys"
                     f" {sorted(row[0] for row in rows)[:10]}, and possibly in more; write the"
                     " right value to the old column again, and its trigger converts it"
                 )
+
+    @asynccontextmanager
+    async def _begin_unfenced(
+        self, timeout_s: float = OPERATION_TIMEOUT_S
+    ) -> AsyncIterator[Connection]:
+        async with self._database.transaction(timeout_s) as connection:
+            await connection.execute(USE_TABLES_SQL)
+            yield connection
 
     async def _run_with_lock_retries(
         self, subject: str, sql: str, attempt: Callable[[], Awaitable[T]]
@@ -117,10 +132,9 @@ class SchemaRunner:
             except (asyncpg.PostgresError, schema.SchemaStepError) as error:
                 raise BlockedError(Blocker("step_failed", subject, str(error))) from None
             except LockTimeoutError:
-                previous, holders = (
-                    holders,
-                    await table_locks.list_lock_holders(self._database, sql),
-                )
+                previous = holders
+                async with self._begin_unfenced() as connection:
+                    holders = await table_locks.list_lock_holders(connection, sql)
             if time.monotonic() > deadline:
                 break
             await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
