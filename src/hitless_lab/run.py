@@ -81,7 +81,9 @@ class _ScenarioRun:
         injected = [fault for fault in self._faults if fault not in self._external_faults.pending]
         self._schedule = FaultSchedule(injected, translator, self._injector.inject_fault)
         self._sensors: dict[str, asyncio.Task[Any]] = {}  # By step or migration ID.
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(
+            lambda error: self._schedule.errors.append(f"a task failed: {error!r}")
+        )
 
     async def aclose(self) -> None:
         await self._tasks.cancel()
@@ -99,7 +101,7 @@ class _ScenarioRun:
         self._tasks.spawn(self._follow_feed())
         self._tasks.spawn(self._follow_declared_faults())
         if show_status:
-            self._tasks.spawn(self._update_display(show_status))
+            self._tasks.spawn_isolated(self._update_display(show_status))
         await asyncio.sleep(description.scenario.warmup_s)
         violations = await self._operate()
         final_state = self._operator.status.state if self._operator.status else "idle"
@@ -177,12 +179,12 @@ class _ScenarioRun:
             case records.ActionStarted(node, "switch", step_id, release):
                 if schedule.is_waiting_for("step_effect_observed"):
                     sensor = sensors.watch_switch(schedule, get_node(node), release)
-                    self._sensors[step_id] = self._tasks.spawn(sensor)
+                    self._sensors[step_id] = self._tasks.spawn_isolated(sensor)
             case records.MigrationStarted(move) if move.migration_id not in self._sensors:
                 if schedule.is_waiting_for("migration_copied_ratio"):
                     source, destination = get_node(move.source), get_node(move.destination)
                     sensor = sensors.watch_migration(schedule, record, source, destination)
-                    self._sensors[move.migration_id] = self._tasks.spawn(sensor)
+                    self._sensors[move.migration_id] = self._tasks.spawn_isolated(sensor)
             case records.ActionFinished(step_id=key) if key in self._sensors:
                 self._sensors.pop(key).cancel()
             case records.MigrationFinished(move) if move.migration_id in self._sensors:

@@ -1,6 +1,8 @@
+import contextlib
 import socket
 
 import msgspec
+import pytest
 
 from hitless.node import certificates
 from hitless.rpc.peer import RemoteError, serve
@@ -10,8 +12,11 @@ from hitless_cloud.compat.membership import HeartbeatReply, VersionState
 from tests.compat.test_registry import CODEC, build_registration
 from tests.support.waiting import wait_until
 
+REPLY = msgspec.msgpack.encode(HeartbeatReply(VersionState(1, 1, 1, 1), "registered"))
 
-async def test_member_reconnects_once_in_each_database_outage(tmp_path):
+
+@contextlib.asynccontextmanager
+async def run_link(tmp_path, answer_heartbeat):
     authority = certificates.create_authority()
 
     def create_tls_context(name, role, server_side):
@@ -19,16 +24,8 @@ async def test_member_reconnects_once_in_each_database_outage(tmp_path):
         config = certificates.write_credential(tmp_path, name, credential, authority.certificate)
         return create_context(config, server_side=server_side)
 
-    heartbeat_peers = []
-    answered_index = 4  # All other heartbeats find the conductor isolated.
-
     async def handle_frame(peer, frame):
-        if frame.method == "identify":
-            return b""
-        heartbeat_peers.append(peer)
-        if len(heartbeat_peers) - 1 != answered_index:
-            raise RemoteError("isolated", "no database access")
-        return msgspec.msgpack.encode(HeartbeatReply(VersionState(1, 1, 1, 1), "registered"))
+        return b"" if frame.method == "identify" else answer_heartbeat(peer)
 
     with socket.create_server(("127.0.0.1", 0)) as listening_socket:
         context = create_tls_context("control-0", "control", True)
@@ -38,9 +35,36 @@ async def test_member_reconnects_once_in_each_database_outage(tmp_path):
     link = ConductorLink(addresses, context, build_registration(1), CODEC)
     link.start()
     try:
-        await wait_until(lambda: len(heartbeat_peers) >= 9)
+        yield link
     finally:
         await link.close()
         listener.close()
+
+
+@pytest.mark.parametrize("defect", ["refusal", "invalid_reply"])
+async def test_heartbeats_outlast_a_defective_conductor(tmp_path, defect):
+    defects = [defect] * 2
+
+    def answer_heartbeat(_peer):
+        if defects and defects.pop() == "refusal":
+            raise RemoteError("refused", "unknown membership method")
+        return b"invalid" if defects else REPLY
+
+    async with run_link(tmp_path, answer_heartbeat) as link:
+        await wait_until(link.state_known.is_set)
+
+
+async def test_member_reconnects_once_in_each_database_outage(tmp_path):
+    heartbeat_peers = []
+    answered_index = 4  # All other heartbeats find the conductor isolated.
+
+    def answer_heartbeat(peer):
+        heartbeat_peers.append(peer)
+        if len(heartbeat_peers) - 1 != answered_index:
+            raise RemoteError("isolated", "no database access")
+        return REPLY
+
+    async with run_link(tmp_path, answer_heartbeat):
+        await wait_until(lambda: len(heartbeat_peers) >= 9)
     connections = list(dict.fromkeys(heartbeat_peers))
     assert [connections.index(peer) for peer in heartbeat_peers[:9]] == [0, 1, 1, 1, 1, 1, 2, 2, 2]

@@ -277,7 +277,7 @@ class Database:
     async def _wait_for_connection(self, primary: Primary, timeout_s: float) -> str:
         """Return "" once `primary` has another idle connection, or else the cause."""
         if not primary.late_attempts:
-            attempt = self._tasks.spawn(self._add_connection(primary))
+            attempt = self._tasks.spawn_isolated(self._add_connection(primary))
             attempt.add_done_callback(primary.late_attempts.discard)
         else:
             attempt = primary.late_attempts.pop()

@@ -169,7 +169,7 @@ class PrimaryFinder:
         now = asyncio.get_running_loop().time()
         if self._discovery is None or self._discovery.done():
             self._discovery_started_at = now
-            self._discovery = self._tasks.spawn(self._discover_primary())
+            self._discovery = self._tasks.spawn_isolated(self._discover_primary())
         discovery = self._discovery
         # During an outage, callers that each waited for a silent server would fill the proxy.
         wait_s = max(self._discovery_started_at + _OUTAGE_WAIT_S - now, 0)
@@ -182,7 +182,9 @@ class PrimaryFinder:
         """Return the first server that passes the barrier, or record why none did."""
         silent = set(self._config.addresses)
         self._wait_reasons.clear()
-        attempts = {item: self._tasks.spawn(self._try_server(item, silent)) for item in silent}
+        attempts = {
+            item: self._tasks.spawn_isolated(self._try_server(item, silent)) for item in silent
+        }
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DISCOVERY_TIMEOUT_S):
                 while self.primary is None and not all(task.done() for task in attempts.values()):

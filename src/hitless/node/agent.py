@@ -278,7 +278,7 @@ class NodeAgent:
                 self._steps.record_outcome(intent, outcome)
 
         async def start_reboot() -> StepOutcome:
-            self._tasks.spawn(run_reboot_command())
+            self._tasks.spawn_isolated(run_reboot_command())
             return RUNNING
 
         return await self._steps.run(intent, start_reboot)

@@ -132,7 +132,9 @@ class HolderClient:
                 cwd="/",
                 start_new_session=True,
             )
-        self._tasks.spawn(wait_for_exit(child.pid)).add_done_callback(lambda _: child.poll())
+        self._tasks.spawn_isolated(wait_for_exit(child.pid)).add_done_callback(
+            lambda _: child.poll()
+        )
         self._channel = Channel(connection, lambda _, descriptors: close_descriptors(descriptors))
         self._attached = {key: item for key, item in self._attached.items() if key.fileno() >= 0}
         for channel, message in self._attached.items():

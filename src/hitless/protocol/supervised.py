@@ -112,7 +112,7 @@ class _Runner:
         if isinstance(message, Store):
             self._received[message.key] = StoredEntry(message.metadata, descriptors)
         else:
-            self._tasks.spawn(self._answer(self._channel, message, descriptors))
+            self._tasks.spawn_isolated(self._answer(self._channel, message, descriptors))
 
     async def _answer(
         self, channel: Channel | None, command: Command, descriptors: list[int]

@@ -106,7 +106,9 @@ class Acceptor:
     def _start_handshake(self, connection: socket.socket) -> None:
         if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
             self._handshakes.pop(next(iter(self._handshakes))).cancel()
-        task = self._handshakes[connection] = self._tasks.spawn(self._run_handshake(connection))
+        task = self._handshakes[connection] = self._tasks.spawn_isolated(
+            self._run_handshake(connection)
+        )
         task.add_done_callback(lambda _: self._handshakes.pop(connection, None))
 
     async def _run_handshake(self, connection: socket.socket) -> None:

@@ -4,24 +4,38 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 _log = logging.getLogger(__name__)
+FailureHandler = Callable[[BaseException], None]
+
+
+def exit_process(error: BaseException) -> None:
+    """Exit as in a crash, from which every process recovers. Cleanup could hang or lose guests."""
+    _log.critical("exiting, because a background task failed", exc_info=error)
+    os._exit(1)
+
+
+def log_failure(error: BaseException) -> None:
+    _log.error("background task failed", exc_info=error)
 
 
 class TaskSet:
-    """Keeps tasks alive and logs their failures."""
+    """Keeps tasks alive. Unlike `asyncio.TaskGroup`, it can outlive the call that creates it."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_failure: FailureHandler | None = None) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._on_failure = on_failure or exit_process
 
     def spawn(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.get_running_loop().create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._finish)
-        return task
+        """Run work that the process needs. A failure ends the process, or calls `on_failure`."""
+        return self._start_task(coroutine, self._on_failure)
+
+    def spawn_isolated(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Run work for one guest, connection or request. A failure is only logged."""
+        return self._start_task(coroutine, log_failure)
 
     def request_cancellation(self) -> None:
         for task in self._tasks:
@@ -31,10 +45,18 @@ class TaskSet:
         self.request_cancellation()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _finish(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
-        if not task.cancelled() and (error := task.exception()) is not None:
-            _log.error("background task failed", exc_info=error)
+    def _start_task(
+        self, coroutine: Coroutine[Any, Any, T], on_failure: FailureHandler
+    ) -> asyncio.Task[T]:
+        def finish_task(task: asyncio.Task[T]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and (error := task.exception()) is not None:
+                on_failure(error)
+
+        task = asyncio.get_running_loop().create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(finish_task)
+        return task
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:

@@ -281,7 +281,9 @@ class OperatorClient:
         async def query_server(url: str) -> str:
             while True:
                 # httpcore never frees the connection of a request that is cancelled as it ends.
-                reply = await asyncio.shield(self._tasks.spawn(self._query_leadership(url)))
+                reply = await asyncio.shield(
+                    self._tasks.spawn_isolated(self._query_leadership(url))
+                )
                 try:
                     if isinstance(reply, Exception):
                         raise reply

@@ -45,7 +45,7 @@ class Forecaster:
         is_old = inputs != self._inputs or status.time - self._requested_at > _REFRESH_INTERVAL_S
         if is_old and (self._refresh is None or self._refresh.done()):
             self._inputs, self._requested_at = inputs, status.time
-            self._refresh = self._tasks.spawn(self._estimate_finish(status))
+            self._refresh = self._tasks.spawn_isolated(self._estimate_finish(status))
             if self._expected_finish is None:
                 await asyncio.wait([self._refresh], timeout=_MAX_WAIT_S)
         return msgspec.structs.replace(status, expected_finish=self._expected_finish)

@@ -33,6 +33,16 @@ _ISOLATED_SWITCH_INTERVAL_RANGE_S = (10.0, 30.0)
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
 
+def _decode_reply(reply: bytes, reply_type: type[ReplyT]) -> ReplyT:
+    """Raises ConnectionError, so that a defective conductor cannot end every host's hypervisor."""
+    try:
+        return msgspec.msgpack.decode(reply, type=reply_type)
+    except msgspec.DecodeError as error:
+        raise ConnectionError(
+            f"the conductor's {reply_type.__name__} is invalid: {error}"
+        ) from None
+
+
 class _RemoteRegistry:
     """The registry behind one conductor at a time; a silent conductor is replaced."""
 
@@ -80,13 +90,16 @@ class _RemoteRegistry:
 
     async def register(self, registration: Registration) -> VersionState:
         reply = await self._call_on(await self.get_peer(), "register", registration)
-        return msgspec.msgpack.decode(reply, type=VersionState)
+        return _decode_reply(reply, VersionState)
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        try:
+            reply = await self._call_on(await self.get_peer(), "heartbeat", heartbeat)
+        except RegistrationRefusedError as error:  # Only a reply's status fences a member.
+            raise ConnectionError(f"the conductor refused a heartbeat: {error}") from None
         self.answered_at = time.monotonic()
         self._next_isolated_switch_at = 0.0
-        return msgspec.msgpack.decode(reply, type=HeartbeatReply)
+        return _decode_reply(reply, HeartbeatReply)
 
     async def retire(self, retirement: Retirement) -> None:
         await self._call_on(await self.get_peer(), "retire", retirement)

@@ -107,7 +107,7 @@ class Supervisor:
                 case "fill_disk":
                     disks.fill_disk(node)
                     if node.name not in self._disk_fillers:
-                        filler = self._tasks.spawn(disks.keep_disk_full(node))
+                        filler = self._tasks.spawn_isolated(disks.keep_disk_full(node))
                         self._disk_fillers[node.name] = filler
                 case "free_disk":
                     if node.name in self._disk_fillers:
@@ -138,7 +138,7 @@ class Supervisor:
                 stdout=log,
                 stderr=log,
             )
-        watcher = self._tasks.spawn(self._watch_node(node, process))
+        watcher = self._tasks.spawn_isolated(self._watch_node(node, process))
         self._boots[node.name] = _Boot(process, boot_id, watcher)
         node.init_directory.unlink(missing_ok=True)  # Left by a machine that lost power.
         node.init_directory.symlink_to(self._proc_directory / str(process.pid))
@@ -171,7 +171,7 @@ class Supervisor:
         boot = self._boots.pop(node.name)
         if boot.powered and exit_code == node_init.REBOOT_EXIT_CODE:
             _record_power_event(node, "reboot", boot.boot_id)
-            self._restarts[node.name] = self._tasks.spawn(self._restart_node(node))
+            self._restarts[node.name] = self._tasks.spawn_isolated(self._restart_node(node))
         elif boot.powered:
             print(f"error: the init process of {node.name} exited with {exit_code}", flush=True)
 

@@ -12,14 +12,14 @@ import socket
 import subprocess
 import sys
 import traceback
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import uvloop
 
 from hitless.linux.scheduling import set_autogroup_nice, shorten_time_slice
 from hitless.rpc.peer import Frame, Peer, RemoteError
-from hitless.rpc.tasks import TaskSet, wait_for_exit
+from hitless.rpc.tasks import TaskSet, log_failure, wait_for_exit
 from hitless_lab.checker.history import History
 
 P = ParamSpec("P")
@@ -34,17 +34,11 @@ class ObserverTasks(TaskSet):
     """Records each failure in `history`, so that a run with a dead observer cannot pass."""
 
     def __init__(self, history: History) -> None:
-        super().__init__()
-        self._history = history
+        def record_failure(error: BaseException) -> None:
+            log_failure(error)
+            history.observer_errors.append(f"an observer failed: {error!r}")
 
-    def spawn(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = super().spawn(coroutine)
-        task.add_done_callback(self._record_failure)
-        return task
-
-    def _record_failure(self, task: asyncio.Task[Any]) -> None:
-        if not task.cancelled() and (error := task.exception()) is not None:
-            self._history.observer_errors.append(f"an observer failed: {error!r}")
+        super().__init__(record_failure)
 
 
 class Worker(Generic[ObserverT]):

@@ -35,7 +35,7 @@ class Leader:
         self.orchestrator.subscribe(self._publish_notice)
         self.tasks = TaskSet()
         self.is_replaced = False
-        self.tasks.spawn(self._run())
+        self.tasks.spawn_isolated(self._run())
 
     async def stop(self) -> None:
         self.session.is_dead = self.is_replaced = True

@@ -169,7 +169,7 @@ class GuestTable:
         if guest not in self._destructions:
             guest.deleting = True
             self.store(guest)
-            self._destructions[guest] = self.tasks.spawn(self._destroy(guest))
+            self._destructions[guest] = self.tasks.spawn_isolated(self._destroy(guest))
         return self._destructions[guest]
 
     async def destroy(self, guest: Guest) -> None:
@@ -263,4 +263,4 @@ class GuestTable:
             self.save(guest)
         if guest.state == "exited":
             guest.inbound.hold()  # Its kernel would still answer pings.
-            self.tasks.spawn(self.stop_process(guest))
+            self.tasks.spawn_isolated(self.stop_process(guest))

@@ -162,7 +162,7 @@ class LocalRuntime:
             self._migrations.resume()
         table.poller.dispatch_events()
         if adopted:
-            table.tasks.spawn(self._store_guests())
+            table.tasks.spawn_isolated(self._store_guests())
 
     def release_state(self) -> None:
         self._migrations.close()

@@ -166,7 +166,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._monitor = ChangeMonitor(self.settings, self.netlink, self._kernel_changed)
         self.converge(rules_changed=False)
         self.tasks.spawn(repeat_forever(self.report_state))
-        self.tasks.spawn(self._store_sockets(stored.get(_SOCKETS_KEY)))
+        self.tasks.spawn_isolated(self._store_sockets(stored.get(_SOCKETS_KEY)))
 
     async def stop(self) -> None:
         if self._monitor is not None:

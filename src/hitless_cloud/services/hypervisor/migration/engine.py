@@ -70,13 +70,13 @@ class MigrationEngine:
 
     def resume(self) -> None:
         """Start, or continue after `quiesce`."""
-        self._monitor_task = self._monitor_task or self._tasks.spawn(
+        self._monitor_task = self._monitor_task or self._tasks.spawn_isolated(
             self._method.monitor_activity()
         )
         for guest_id, source in self._sources.items():
             if (guest := self._table.guests[guest_id]).state == "departed":
                 source.forwarder.start(None, [])
-                self._tasks.spawn(self._stop_departed_process(guest, source))
+                self._tasks.spawn_isolated(self._stop_departed_process(guest, source))
         try:
             self._update_listeners()
         except OSError as error:  # The guests must run regardless; the source will abort.
@@ -133,7 +133,9 @@ class MigrationEngine:
             elif guest.state != "running":
                 source.abort("failed", f"the guest is in state {guest.state}")
             else:
-                self._copies[guest_id] = self._tasks.spawn(self._copy(guest, source, migration))
+                self._copies[guest_id] = self._tasks.spawn_isolated(
+                    self._copy(guest, source, migration)
+                )
                 await asyncio.sleep(0)  # A task that is cancelled before its start reports nothing.
 
     async def _advance_destination(self, spec: GuestSpec, migration: MigrationSpec) -> None:
@@ -209,7 +211,7 @@ class MigrationEngine:
         finally:
             del self._copies[guest.spec.guest_id]
             if guest.state == "departed":
-                self._tasks.spawn(self._stop_departed_process(guest, source))
+                self._tasks.spawn_isolated(self._stop_departed_process(guest, source))
 
     async def _stop_departed_process(self, guest: Guest, source: Source) -> None:
         await source.forwarder.wait_until_delivered(0.1)  # This work would lengthen the pause.

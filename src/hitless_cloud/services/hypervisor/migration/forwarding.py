@@ -42,7 +42,7 @@ class Forwarder:
         self._delivered.clear()
         self._guest.inbound.divert(self._add_packet)
         self._guest.inbound.drain()
-        self._task = self._tasks.spawn(self._run())
+        self._task = self._tasks.spawn_isolated(self._run())
 
     async def wait_until_delivered(self, timeout_s: float) -> None:
         await wait_for_event(self._delivered, timeout_s)
@@ -80,7 +80,7 @@ class Forwarder:
         try:
             if stream.is_extended():
                 marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
-                await asyncio.wait([self._tasks.spawn(marking)], timeout=_MARK_TIMEOUT_S)
+                await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
             while True:
                 self._pending.clear()
                 packets = self._backlog.copy()

@@ -24,6 +24,7 @@ from hitless_cloud.services.hypervisor.migration.source import Source
 from hitless_cloud.services.hypervisor.migration.stream import Stream, finish_despite_cancellation
 from hitless_cloud.services.hypervisor.migration.switchover import Switchover
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec
+from hitless_cloud.services.retry import repeat_forever
 
 TRANSFERABLE_TIMEOUT_S = 15.0
 _ATTEMPT_INTERVAL_S = 0.1
@@ -94,7 +95,7 @@ class ProcessMethod:
         parking.resume_guest(guest)
 
     async def monitor_activity(self) -> None:
-        await self._monitor.run()
+        await repeat_forever(self._monitor.run)  # One guest's error must not end the sampling.
 
     def close(self) -> None:
         self._monitor.close()

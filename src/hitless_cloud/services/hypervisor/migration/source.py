@@ -147,7 +147,7 @@ class Source:
         migration_id = self._record.migration_id
         guest.migration_report = MigrationReport(migration_id, "switched", self.copied_mib)
         save_stage(self._table, guest, "switched")
-        self._table.tasks.spawn(asyncio.to_thread(self.decision.persist_switch))
+        self._table.tasks.spawn_isolated(asyncio.to_thread(self.decision.persist_switch))
 
     def report_progress(self, copied_mib: float) -> None:
         self.copied_mib = copied_mib

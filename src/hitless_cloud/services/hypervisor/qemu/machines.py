@@ -161,7 +161,7 @@ class MachineTable(GuestTable):
     def watch_exit(self, guest: Guest) -> None:
         super().watch_exit(guest)
         machine = get_machine(guest)
-        machine.monitor.on_stop = lambda: self.tasks.spawn(self._handle_stop(machine))
+        machine.monitor.on_stop = lambda: self.tasks.spawn_isolated(self._handle_stop(machine))
 
     async def create_emulator(self, machine: VirtualMachine) -> Emulator:
         """Start another QEMU process on the RAM and volume of `machine`, to receive its state."""
@@ -182,7 +182,7 @@ class MachineTable(GuestTable):
     def continue_machine(self, machine: VirtualMachine) -> None:
         """End a migration in any state, and run the guest in its present process."""
         if machine.continuation is None or machine.continuation.done():
-            machine.continuation = self.tasks.spawn(self._continue(machine))
+            machine.continuation = self.tasks.spawn_isolated(self._continue(machine))
 
     def store_spare(self, machine: VirtualMachine, emulator: Emulator) -> None:
         """Store `machine`, with `emulator` as the process that a recovery must kill."""

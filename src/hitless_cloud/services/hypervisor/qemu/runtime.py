@@ -110,7 +110,9 @@ class QemuRuntime(LocalRuntime):
     def _start_replacements(self) -> None:
         for machine in self._list_outdated_machines():
             if machine not in self._replacements and not self._quiescing.is_set():
-                self._replacements[machine] = self._machines.tasks.spawn(self._update(machine))
+                self._replacements[machine] = self._machines.tasks.spawn_isolated(
+                    self._update(machine)
+                )
 
     async def _update(self, machine: VirtualMachine) -> None:
         """Replace the process of `machine`, once it takes no part in a migration."""
