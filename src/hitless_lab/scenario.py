@@ -103,6 +103,7 @@ class Fleet(Strict, frozen=True):
     reboot_required_ranges: tuple[tuple[Count, Count], ...] = ()
     reboot_required_roles: tuple[Literal["control", "network"], ...] = ()
     reboot_duration_s: NonNegative = 5
+    own_installations: bool = False  # Each node has a copy of hitless, which it can then upgrade.
 
     def __post_init__(self) -> None:
         totals = {"host_classes": sum(item.count for item in self.host_classes)}

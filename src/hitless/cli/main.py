@@ -24,6 +24,7 @@ _COMMANDS = {
     "member": "host:member",
     "release": "release:release",
     "node": "node:node",
+    "self": "installation:installation",
     "certificate": "certificate:certificate",
     "server": "server:run_server",
 }

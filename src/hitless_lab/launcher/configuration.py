@@ -1,8 +1,8 @@
 """Describes a lab, and writes the certificates and configuration files of its nodes."""
 
 import hashlib
+import importlib.metadata
 import os
-import sys
 from pathlib import Path
 
 import msgspec
@@ -24,7 +24,17 @@ from hitless_cloud.services.config import (
 from hitless_lab import description as constants
 from hitless_lab.description import LabDescription, LabNode, LabTenant
 from hitless_lab.guest.program import describe_hypervisor, install_guest_files
-from hitless_lab.launcher import bundles, clock, database, disks, network, proxy, storage, topology
+from hitless_lab.launcher import (
+    bundles,
+    clock,
+    database,
+    disks,
+    installations,
+    network,
+    proxy,
+    storage,
+    topology,
+)
 from hitless_lab.launcher.credentials import LabCredentials
 from hitless_lab.launcher.node_init import BOOT_FILE, BOOT_ID_FILE
 from hitless_lab.launcher.units import BootFile, Unit, compute_serving_nice, count_cpus, select_cpus
@@ -34,7 +44,6 @@ from hitless_lab.scenario_values import Release
 
 NODE_AGENT_WATCHDOG_S = 30
 _MAX_POOL_SIZE = 10
-_HITLESS_COMMAND = (sys.executable, "-P", "-m", "hitless")
 
 
 def describe_lab(
@@ -139,6 +148,8 @@ def configure_node(
         commands.append(
             (bundles.KERNEL_TOOL_PATH, "load", description.scenario.upgrade.get_kernel(release))
         )
+        if description.scenario.fleet.own_installations:
+            installations.install_version(node, importlib.metadata.version("hitless"))
         tls = _issue_node_certificate(credentials, node, "node", node.role)
         units = [_configure_node_agent(description, node, tls, release)]
         if node.role == "control":
@@ -200,7 +211,7 @@ def _configure_node_agent(
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
     )
     config_path = _write_toml(directory / "node.toml", config)
-    command = (*_HITLESS_COMMAND, "node", "serve", "--config", config_path)
+    command = (*installations.get_command(description), "node", "serve", "--config", config_path)
     return Unit("node_agent", command, {"SSLKEYLOGFILE": str(node.key_log)}, NODE_AGENT_WATCHDOG_S)
 
 
@@ -303,4 +314,6 @@ def _configure_server(
         driver=msgspec.to_builtins(driver),
     )
     config_path = _write_toml(directory / "server.toml", OperatorConfig(server=server))
-    return Unit("server", (*_HITLESS_COMMAND, "server", "--config", config_path))
+    return Unit(
+        "server", (*installations.get_command(description), "server", "--config", config_path)
+    )

@@ -17,6 +17,7 @@ from hitless.rpc.tls import TlsConfig
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
 from hitless_cloud.releases.build import get_initial_schema
 from hitless_lab.description import DATABASE_AGENT_PORT, POSTGRES_PORT, LabDescription, LabNode
+from hitless_lab.launcher import installations
 from hitless_lab.launcher.commands import open_descriptor, run_program
 from hitless_lab.launcher.credentials import LabCredentials
 from hitless_lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
@@ -127,7 +128,13 @@ def configure_agent(
         postgres_port=POSTGRES_PORT,
         parameters={"shared_buffers": "512MB"},
     )
-    return install_agent(config, directory, mounted_directory)
+    unit = install_agent(config, directory, mounted_directory)
+    if not description.scenario.fleet.own_installations:
+        return unit
+    arguments = ("database", "serve", "--config", f"{mounted_directory}/database.toml")
+    environment = {name: value for name, value in unit.environment.items() if name != "PYTHONPATH"}
+    command = (*_AS_POSTGRES, installations.PROGRAM, *arguments)
+    return msgspec.structs.replace(unit, command=command, environment=environment)
 
 
 def install_agent(config: AgentConfig, directory: Path, mounted_directory: str) -> Unit:
