@@ -7,6 +7,7 @@ from typing import Protocol
 from hitless.orchestrator.environment import RefusedError, Transition
 from hitless.orchestrator.recorder import Recorder
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import LOCAL_DIGEST
 
 
 class BundleStore(Protocol):
@@ -63,7 +64,7 @@ class BundleCatalog(Mapping[str, Bundle]):
 
     async def save_transition(self, transition: Transition) -> None:
         """Call before the operation is journaled. Raises ConnectionError."""
-        await self._save([transition.old, transition.new])
+        await self._save([b for b in (transition.old, transition.new) if b.digest != LOCAL_DIGEST])
 
     async def _save(self, bundles: Sequence[Bundle]) -> None:
         digests = {bundle.digest for bundle in self._get_stored().values()}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import AsyncIterator, Callable, Mapping
 
 import msgspec
@@ -36,6 +37,7 @@ from hitless.orchestrator.survey import (
     survey_nodes,
 )
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeApi, StaleEpochError
 
 # The first status should show an unrecorded upgrade, but a slow cloud must not delay a takeover.
@@ -61,6 +63,7 @@ class Orchestrator:
         hooks: Hooks | None = None,
         bundle_store: BundleStore | None = None,
         check_servers: ServerCheck | None = None,
+        create_self_environment: Callable[[Environment], Environment] | None = None,
     ) -> None:
         self._recorder = Recorder(journal, clock)
         self._bundles = BundleCatalog(bundles, bundle_store, self._recorder)
@@ -74,6 +77,10 @@ class Orchestrator:
             hooks,
             check_servers,
         )
+        if create_self_environment:
+            self.environment = dataclasses.replace(
+                self.environment, self_environment=create_self_environment(self.environment)
+            )
         self.state = self._recorder.state
         self.executor = Executor(self.environment)
         self._progress = LiveProgress()
@@ -134,7 +141,8 @@ class Orchestrator:
 
     async def create_rollback_plan(self, policy: Policy) -> Plan:
         operation = self._get_operation("roll back")
-        transition = self.environment.get_transition(operation.plan)
+        environment = self.environment.select_for_release(operation.newer_release)
+        transition = environment.get_transition(operation.plan)
         if not operation.is_rollback:
             await self._check_reversible(operation)
         return await self._build_plan(
@@ -144,8 +152,9 @@ class Orchestrator:
     async def stage(self, release: str, *, actor: str) -> None:
         bundle = (await self._get_upgrade(release)).new
         await self._recorder.record(records.ManualCommand("stage", release), actor)
-        survey = await survey_nodes(self.environment, node_retry_s=0)
-        blockers = await stage_bundle(self.environment, bundle, survey.statuses.values())
+        environment = self.environment.select_for_release(release)
+        survey = await survey_nodes(environment, node_retry_s=0)
+        blockers = await stage_bundle(environment, bundle, survey.statuses.values())
         if blockers := flatten_blockers(survey.unreachable) + blockers:
             raise BlockedError(*blockers)
 
@@ -263,10 +272,14 @@ class Orchestrator:
         now = self.environment.clock.get_time()
         if (window_end := plan.policy.get_window_end(now)) < now:
             raise RefusedError(f"the plan's window ended {now - window_end:.0f} s ago")
+        if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
+            version = str(records.JOURNAL_FORMAT_VERSION)
+            self._recorder.submit(records.ManualCommand(records.LIMIT_FORMAT, version), actor)
         self._recorder.submit(records.OperationStarted(plan, window_end), actor)
 
     async def _get_upgrade(self, release: str) -> Transition:
-        new = self.environment.get_bundle(release)
+        environment = self.environment.select_for_release(release)
+        new = environment.get_bundle(release)
         if operation := self.state.get_unfinished_operation():
             plan = operation.plan
             # A rollback that cannot go on gives way to the upgrade that it replaced.
@@ -275,19 +288,20 @@ class Orchestrator:
                     f"the {plan.direction} from release {plan.source_release} to"
                     f" {plan.target_release} is {operation.state}, and must finish first"
                 )
-            transition = self.environment.get_transition(plan)
+            transition = environment.get_transition(plan)
             return Transition("upgrade", transition.old, transition.new)
-        current = (await self.environment.driver.get_version()).contracted
+        current = (await environment.driver.get_version()).contracted
+        subject = "hitless" if is_hitless_release(release) else "the cloud"
         if current == release:
-            raise RefusedError(f"the cloud is already on release {release}")
+            raise RefusedError(f"{subject} is already on release {release}")
         if current not in new.manifest.upgrades_from:
             raise RefusedError(
                 f"release {release} upgrades from {list(new.manifest.upgrades_from)},"
-                f" but the cloud is on release {current}"
+                f" but {subject} is on release {current}"
             )
-        if problems := await self.environment.driver.find_release_problems(new):
+        if problems := await environment.driver.find_release_problems(new):
             raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
-        return Transition("upgrade", self.environment.get_bundle(current), new)
+        return Transition("upgrade", environment.get_bundle(current), new)
 
     def _check_boundary(self, operation: Operation) -> None:
         if step := find_rollback_boundary(operation):
@@ -296,7 +310,8 @@ class Orchestrator:
     async def _check_reversible(self, operation: Operation) -> None:
         """The cloud decides: a step can have committed without its record."""
         self._check_boundary(operation)
-        driver, release = self.environment.driver, operation.plan.target_release
+        release = operation.plan.target_release
+        driver = self.environment.select_for_release(release).driver
         version = await driver.get_version()
         if version.contracted == release:
             raise _IrreversibleError(
@@ -306,7 +321,8 @@ class Orchestrator:
             raise _IrreversibleError(f"cannot roll back: release {release} is activated")
 
     async def _build_plan(self, transition: Transition, policy: Policy) -> Plan:
-        environment, state = self.environment, self.state
+        environment = self.environment.select_for_release(transition.new.manifest.release)
+        state = self.state
         survey = await survey_nodes(environment, node_retry_s=0)
         if state.get_unfinished_operation():
             platforms = state.platforms

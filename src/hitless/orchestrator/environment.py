@@ -12,6 +12,7 @@ from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.recorder import Recorder
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeApi
 
 # Verifies that the servers' certificates stay valid for that many seconds.
@@ -53,6 +54,11 @@ class Environment:
     check_servers: ServerCheck | None
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+    self_environment: "Environment | None" = None  # Its fleet is the daemons of hitless itself.
+
+    def select_for_release(self, release: str) -> "Environment":
+        """Return the environment of the operations from or to `release`."""
+        return (self.self_environment if is_hitless_release(release) else None) or self
 
     def get_bundle(self, release: str) -> Bundle:
         if (bundle := self.bundles.get(release)) is None:

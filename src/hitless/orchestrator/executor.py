@@ -115,8 +115,9 @@ class Executor:
     def _start_pass(self) -> None:
         operation = self._recorder.state.get_unfinished_operation()
         assert operation is not None
+        environment = self.environment.select_for_release(operation.newer_release)
         self._pass = _PassRunner(
-            self.environment, operation, self.observed.jobs, self._tasks, self._apply_next_decision
+            environment, operation, self.observed.jobs, self._tasks, self._apply_next_decision
         )
         self.observed.current_pass = self._pass.observed
         self._recorder.notify_change()

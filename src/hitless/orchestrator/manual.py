@@ -13,6 +13,7 @@ from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.orchestrator.manifest_checks import find_component_blockers
 from hitless.orchestrator.status import HostState, HostStatus
 from hitless.orchestrator.survey import list_hosts
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeStatus
 
 
@@ -186,6 +187,8 @@ class ManualOperations:
             return "in_maintenance"
         if (operation := state.get_unfinished_operation()) is None:
             return "idle"
+        if is_hitless_release(operation.newer_release):  # Members report the cloud's release.
+            return "completed" if host in operation.completed_hosts else "pending"
         return "completed" if releases == {operation.plan.target_release} else "pending"
 
     async def _require_host(self, host: str) -> None:

@@ -8,7 +8,7 @@ from typing import NoReturn, TypeVar
 from hitless.orchestrator import records
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.journal import Journal
-from hitless.orchestrator.state import JournalState, apply_entry
+from hitless.orchestrator.state import JournalError, JournalState, apply_entry
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless.rpc.warning_throttle import WarningThrottle
 
@@ -70,6 +70,12 @@ class Recorder:
 
     def submit(self, record: records.Record, actor: str = "") -> None:
         """Change the state. No effect may depend on the change before `commit` returns."""
+        limit = self.state.max_format_version
+        if limit and (version := records.get_format_version(record)) > limit:
+            raise JournalError(
+                f"{type(record).__name__} needs format version {version}, but the limit is {limit}"
+                " until the upgrade of hitless is finalized"
+            )
         time = self._clock.get_time()
         entry = records.Entry(self.state.sequence + 1, time, self.epoch, record, actor)
         apply_entry(self.state, entry)

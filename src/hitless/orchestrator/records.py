@@ -18,6 +18,9 @@ from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepState
 
 JOURNAL_FORMAT_VERSION = 2
+# A ManualCommand whose subject is a format version. No entry of the operation may exceed it, so
+# a new kind of record must wait while `JournalState.max_format_version` is below its own version.
+LIMIT_FORMAT = "limit journal format"
 
 # "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
 NodeAction = Literal[

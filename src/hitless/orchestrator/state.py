@@ -137,6 +137,8 @@ class JournalState:
     # The following last until the next operation starts.
     manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
     is_restored: bool = False
+    # While hitless itself is upgraded: the newest journal format that its previous version reads.
+    max_format_version: int | None = None
 
     def get_unfinished_operation(self) -> Operation | None:
         return self.operation if self.operation and not self.operation.result else None
@@ -170,6 +172,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             operation.rollback_requested_by = None
         case records.ManualCommand("node switch", node):
             state.manually_switched_nodes.add(node)
+        case records.ManualCommand(records.LIMIT_FORMAT, version):
+            state.max_format_version = int(version)
         case records.ManualCommand():
             pass
         case records.JournalRestored():
@@ -204,7 +208,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
 
 
 def _discard_progress(state: JournalState) -> None:
-    state.operation, state.is_restored = None, True
+    state.operation, state.is_restored, state.max_format_version = None, True, None
     state.maintenances.clear()
     state.migrations.clear()
     state.platforms.clear()
@@ -317,6 +321,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
         case records.OperationFinished(result):
             operation.end_pause(time)
             operation.result, operation.finished_at = result, time
+            state.max_format_version = None
             state.deferred_hosts.clear()
             _settle_reboots(state, operation)
             if operation.is_rollback:
