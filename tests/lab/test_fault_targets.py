@@ -1,7 +1,11 @@
 import asyncio
 
+import pytest
+
 from hitless.server.messages import LeaderReply
+from hitless_lab.description import LabNode
 from hitless_lab.faults.events import EventTranslator, LabEvent
+from hitless_lab.faults.node_faults import reset_connections
 from hitless_lab.faults.targets import TargetResolver
 from hitless_lab.scenario import load_scenario
 from hitless_lab.scenario_faults import Fault, Target, Trigger
@@ -55,3 +59,13 @@ async def test_concurrent_faults_kill_successive_leaders(tmp_path):
 
     await asyncio.gather(*map(kill_leader, scenario.faults[:2]))
     assert operator.running_nodes == ["control-2"]
+
+
+async def test_node_without_power_has_no_connections_to_reset(tmp_path):
+    node = LabNode("control-0", "control", str(tmp_path), {})
+    await reset_connections(node, None)
+
+    node.network_namespace.parent.mkdir(parents=True)
+    node.network_namespace.touch()
+    with pytest.raises(FileNotFoundError, match="net/tcp"):
+        await reset_connections(node, None)

@@ -58,12 +58,22 @@ def prevent_restart(victim: Victim) -> Iterator[None]:
 
 async def reset_connections(node: LabNode, processes: Sequence[LabProcess] | None) -> None:
     """Abort the TCP connections of `processes`, or all of those on the management network."""
-    # The search can take over 100 ms, and this event loop also starts the fast probes.
-    terms = await asyncio.to_thread(_list_connection_terms, node, processes)
-    # The kernel limits the size of one filter.
-    for start in range(0, len(terms), 100):
-        expression = " or ".join(terms[start : start + 100])
-        await run_program(*node.command_prefix, "ss", "--kill", "--tcp", "--numeric", expression)
+    try:
+        # The search can take over 100 ms, and this event loop also starts the fast probes.
+        terms = await asyncio.to_thread(_list_connection_terms, node, processes)
+        # The kernel limits the size of one filter.
+        for start in range(0, len(terms), 100):
+            command = (
+                "ss",
+                "--kill",
+                "--tcp",
+                "--numeric",
+                " or ".join(terms[start : start + 100]),
+            )
+            await run_program(*node.command_prefix, *command)
+    except (OSError, LabError):
+        if node.network_namespace.exists():  # Otherwise its connections ended with its power.
+            raise
 
 
 def _list_connection_terms(node: LabNode, processes: Sequence[LabProcess] | None) -> list[str]:

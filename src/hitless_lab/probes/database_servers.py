@@ -15,6 +15,13 @@ from hitless_lab.probes.worker import ObserverTasks
 
 POLL_INTERVAL_S = 0.1
 _TIMEOUT_S = 2
+# asyncpg raises the last if the server's final error arrives between two statements.
+_CONNECTION_ERRORS = (
+    OSError,
+    asyncpg.PostgresError,
+    asyncpg.InterfaceError,
+    asyncpg.InternalClientError,
+)
 _STATE_SQL = """
 SELECT pg_is_in_recovery(),
        CASE WHEN pg_is_in_recovery() THEN coalesce(pg_last_wal_receive_lsn(), '0/0')
@@ -43,7 +50,7 @@ class DatabaseServerObserver:
                 await self._poll_server(node)
             except asyncpg.CannotConnectNowError:
                 state = "replaying"
-            except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+            except _CONNECTION_ERRORS:
                 state = "cloning" if is_cloning_database(node) else None
             self._record_state(node, state)
             await asyncio.sleep(POLL_INTERVAL_S)
