@@ -230,7 +230,7 @@ class Observation:
             self._journal.call(JournalFollower.finish),
             *(shard.call(ProbeShard.finish) for shard in self._shards),
         )
-        # Last: a migrated guest has touched all of its RAM only after its final memory check.
+        # Last, so that the process table covers the final checks.
         await asyncio.gather(
             self._watcher.call(ProcessWatcher.finish),
             self._database.call(DatabaseObserver.finish),

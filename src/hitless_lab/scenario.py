@@ -249,6 +249,7 @@ class Probes(Strict, frozen=True):
 class ExpectedPause(Strict, frozen=True):
     reason: PauseReason
     subject: str | None = None  # A glob pattern.
+    during: Action | None = None  # Allowed only while such a fault hits the subject's node.
 
     def matches(self, reason: str, subject: str) -> bool:
         return reason == self.reason and fnmatch.fnmatchcase(subject, self.subject or "*")

@@ -140,6 +140,26 @@ def test_create_with_an_unknown_outcome_explains_only_its_own_record(labels, rep
     assert has_violation(history, "no acknowledged create made it") == reported
 
 
+@pytest.mark.parametrize(
+    ("action", "node", "ended", "reported"),
+    [
+        ("fill_disk", "host-1", 18, False),
+        ("fill_disk", "host-1", 14, True),
+        ("fill_disk", "host-0", 18, True),
+        ("slow_disk", "host-1", 18, True),
+    ],
+)
+def test_pause_can_be_allowed_only_during_a_fault_of_its_subject(action, node, ended, reported):
+    history = create_history()
+    expected = {"allowed_pauses": [{"reason": "precondition_failed", "during": "fill_disk"}]}
+    history.run.scenario = convert_scenario(SCENARIO | {"expected": expected})
+    history.faults.append(Fault("fault", action, [node], "", 12, ended))
+    paused = records.Paused((Blocker("precondition_failed", "host-1", ""),), False)
+    add_records(history, (17, paused), (18, records.Resumed(1e9)))
+
+    assert has_violation(history, "unexpected pause") == reported
+
+
 def add_unreachable_host(history, fault, reported, resumed):
     expected = {"allowed_pauses": ["member_unreachable"]}
     history.run.scenario = convert_scenario(SCENARIO | {"expected": expected})

@@ -20,6 +20,7 @@ from hitless_lab.probes.capture import decode_frames
 from hitless_lab.probes.selection import ProbeSelector
 from hitless_lab.probes.sockets import create_socket, receive_data
 from hitless_lab.probes.tls import Stream, load_secrets
+from hitless_lab.probes.watcher import read_allocated_mib
 from tests.checker.histories import create_plan
 
 
@@ -34,6 +35,14 @@ def test_arrival_time_does_not_include_the_readers_delay():
 
     assert data == b"ping"
     assert read_at - 10 < received < read_at
+
+
+def test_ram_counts_pages_that_are_allocated_and_not_mapped():
+    with open(os.memfd_create("ram"), "wb", buffering=0) as ram:
+        ram.truncate(8 << 20)
+        ram.write(b"x" * (2 << 20))
+
+        assert read_allocated_mib(os.getpid(), ram.fileno()) == 2
 
 
 def test_listing_finds_a_process_that_reuses_a_pid():

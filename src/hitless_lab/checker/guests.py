@@ -57,7 +57,11 @@ def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     if timeline.run.scenario.guests.runtime == "process":
         for guest_id, chain in timeline.guest_chains.items():
             guest, resident_mib = timeline.guests.get(guest_id), chain[-1].resident_mib
-            if guest and resident_mib and resident_mib < MIN_RESIDENT_RATIO * guest.memory_mib:
+            if (
+                guest
+                and resident_mib is not None
+                and resident_mib < MIN_RESIDENT_RATIO * guest.memory_mib
+            ):
                 detail = (
                     f"guest {guest_id} has {resident_mib:.1f} of {guest.memory_mib} MiB resident"
                 )

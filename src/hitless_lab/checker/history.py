@@ -209,7 +209,7 @@ class Process(msgspec.Struct, gc=False):
     release: int | str = 0  # Of the code that it runs.
     guest_id: str = ""
     exited: float | None = None
-    resident_mib: float | None = None  # Of a guest, at the end of the run.
+    resident_mib: float | None = None  # Allocated in a guest's RAM, at the end of the run.
 
 
 class PowerEvent(msgspec.Struct, frozen=True):

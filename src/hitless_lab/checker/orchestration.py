@@ -15,10 +15,12 @@ from hitless_lab.checker.timeline import (
     Succession,
     Timeline,
     get_fault_end,
+    get_fault_window,
     get_lifetime,
     overlaps_any,
 )
 
+_REPORT_DELAY_S = 2.0  # From a check that fails until its pause is journaled.
 _COMPONENTS = {
     "control": ("api", "scheduler", "conductor"),
     "network": ("network_agent",),
@@ -272,13 +274,22 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 yield Finding("O2", switch.time, detail)
 
 
+def _list_active_actions(timeline: Timeline, node: str, time: float) -> list[str]:
+    return [
+        fault.action
+        for fault in timeline.history.faults
+        if node in fault.nodes and get_fault_window(fault, _REPORT_DELAY_S).contains(time)
+    ]
+
+
 def check_pauses(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """O4."""
     expected = timeline.run.scenario.expected
     permitted = (*expected.required_pauses, *expected.allowed_pauses)
     blockers = [item for pause in timeline.pauses for item in pause.blockers.items()]
     for (reason, subject), time in blockers:
-        if not any(item.matches(reason, subject) for item in permitted):
+        actions = {None, *_list_active_actions(timeline, subject.partition("/")[0], time)}
+        if not any(item.matches(reason, subject) and item.during in actions for item in permitted):
             yield Finding("O4", time, f"unexpected pause {reason} of {subject}")
     for item in expected.required_pauses:
         if not any(item.matches(*blocker) for blocker, _ in blockers):

@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import os
-import re
 import time
 from pathlib import Path
 
 import msgspec
 
+from hitless.protocol.guest import MEMORY_DESCRIPTOR
 from hitless.rpc.tasks import Signal
 from hitless_lab.checker.history import History, PowerEvent, Process, save_history
 from hitless_lab.description import DESCRIPTION_FILE, load_description
@@ -24,7 +24,6 @@ MAX_SCAN_CPU_RATIO = 0.1
 # There is no timeout: a process that waits for a CPU can need any time to get there.
 EXAMINATION_INTERVAL_RATIO = 0.1
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-_RESIDENT_SIZE = re.compile(rb"VmRSS:\s+(\d+) kB")
 
 
 class _BootLine(msgspec.Struct):
@@ -35,6 +34,14 @@ class _BootLine(msgspec.Struct):
 class _Candidate(msgspec.Struct):
     found_at: float
     due_at: float
+
+
+def read_allocated_mib(pid: int, descriptor: int) -> float:
+    """Return the allocated size of a process's memfd.
+
+    Its resident size would omit the pages that it has not accessed since a migration.
+    """
+    return os.stat(f"/proc/{pid}/fd/{descriptor}").st_blocks * 512 / 2**20
 
 
 class ProcessWatcher:
@@ -82,9 +89,7 @@ class ProcessWatcher:
         for process in self._history.processes:
             if process.guest_id and process.exited is None:
                 with contextlib.suppress(OSError):
-                    status = Path(f"/proc/{process.pid}/status").read_bytes()
-                    if match := _RESIDENT_SIZE.search(status):
-                        process.resident_mib = int(match[1]) / 1024
+                    process.resident_mib = read_allocated_mib(process.pid, MEMORY_DESCRIPTOR)
         offset_s = time.time() - time.monotonic()
         for node in self._description.get_local_nodes():
             for line in node.boot_log.read_bytes().splitlines():
