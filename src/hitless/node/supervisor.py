@@ -16,6 +16,7 @@ from hitless.node.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.manifest import Component, Manifest
 from hitless.protocol.node_api import ProcessStatus
+from hitless.rpc.backoff import Backoff
 from hitless.rpc.tasks import TaskSet, wait_for_event
 
 PING_TIMEOUT_S = 2.0
@@ -145,20 +146,20 @@ class ProcessSupervisor:
             raise ServiceError(f"no process of {self._name} is serving")
         return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
 
-    async def prepare(self, release: StagedRelease, *, is_ahead: bool = True) -> None:
+    async def prepare(self, release: StagedRelease, *, is_prestart: bool = True) -> None:
         """Runs without the lock, so that a slow warm-up never delays a crash recovery."""
         if release.components[self._name].readiness_command:
             await self.discard_successor()  # One of another release must not be activated.
             return  # Such a service has no idle state.
         if self._successor is not None and self._successor.record.release == release.name:
             if self._successor.phase == "starting":  # From a launcher.
-                await self._warm_up(self._successor, is_ahead=is_ahead)
+                await self._warm_up(self._successor, is_prestart=is_prestart)
                 return
             with contextlib.suppress(ServiceError):
                 await self._successor.call("ping", PING_TIMEOUT_S)
                 return
         await self.discard_successor()
-        self._successor = await self._launch(release, is_ahead=is_ahead)
+        self._successor = await self._launch(release, is_prestart=is_prestart)
 
     @property
     def has_successor(self) -> bool:
@@ -176,7 +177,7 @@ class ProcessSupervisor:
             self._retirements.discard(successor.record.incarnation)  # It never registered.
 
     async def switch(self, release: StagedRelease) -> float | None:
-        await self.prepare(release, is_ahead=False)
+        await self.prepare(release, is_prestart=False)
         if self.get_serving() is None:
             # A release that cannot start must not keep the lock from its own replacement.
             await asyncio.gather(*(p.kill() for p in self.processes if p is not self._successor))
@@ -260,21 +261,21 @@ class ProcessSupervisor:
             )
         return result.duration_ms
 
-    async def _launch(self, release: StagedRelease, *, is_ahead: bool = False) -> ServiceProcess:
+    async def _launch(self, release: StagedRelease, *, is_prestart: bool = False) -> ServiceProcess:
         try:
             process = ServiceProcess.launch(self._config, release, self._name)
         except OSError as error:
             raise ServiceError(f"cannot start {self._name} of {release.name}: {error}") from None
         self.track(process)
-        await self._warm_up(process, is_ahead=is_ahead)
+        await self._warm_up(process, is_prestart=is_prestart)
         return process
 
-    async def _warm_up(self, process: ServiceProcess, *, is_ahead: bool) -> None:
+    async def _warm_up(self, process: ServiceProcess, *, is_prestart: bool) -> None:
         def change_priority(is_low: bool) -> None:
             if not process.exited.is_set():
                 set_priority(process.record.pid, is_low=is_low)
 
-        change_priority(is_ahead and process.is_supervised)
+        change_priority(is_prestart and process.is_supervised)
         if not process.is_supervised:
             return
         timer = asyncio.get_running_loop().call_later(MAX_LOW_PRIORITY_S, change_priority, False)
@@ -334,7 +335,7 @@ class ProcessSupervisor:
     async def _keep_serving(self) -> None:
         await self._stop_surplus_processes()
         self._tasks.spawn(self._run_watchdog())
-        restart_delay_s = 0.0
+        backoff = Backoff(0.1, _MAX_RESTART_DELAY_S, is_first_immediate=True)
         while True:
             self._changed.clear()
             if self.get_serving() is None:
@@ -344,15 +345,14 @@ class ProcessSupervisor:
                 except ServiceError as error:
                     _log.error("%s", error)
                 # No delay after a single crash; a growing one while crashes follow each other.
-                await asyncio.sleep(restart_delay_s)
-                restart_delay_s = min(restart_delay_s * 2 + 0.05, _MAX_RESTART_DELAY_S)
+                await asyncio.sleep(backoff.take_delay_s())
                 continue
             async with self._lock:
                 pass  # A running switch retires its own predecessor.
             if self._cleanup is None or self._cleanup.done():
                 self._tasks.spawn(self._retire_exited())
             if not await wait_for_event(self._changed, _MAX_RESTART_DELAY_S):
-                restart_delay_s = 0.0
+                backoff.reset()
 
     async def _stop_surplus_processes(self) -> None:
         """End what an interrupted switch left beside the serving process."""

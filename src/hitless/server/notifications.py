@@ -17,6 +17,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
 from hitless.protocol.escaping import encode_json
+from hitless.rpc.backoff import Backoff
 from hitless.server.config import Webhook
 from hitless.server.leadership import Leadership
 
@@ -90,7 +91,7 @@ class WebhookSender:
         body = encode_json(notification)
         signature = hmac.new(self._secret, body, hashlib.sha256).hexdigest()
         headers = {"Content-Type": "application/json", "X-Hitless-Signature": f"sha256={signature}"}
-        delay_s = _POLL_INTERVAL_S
+        backoff = Backoff(_POLL_INTERVAL_S, _MAX_RETRY_DELAY_S)
         while time.time() - notification.time < MAX_AGE_S:
             # The URL often holds a secret, so only the webhook's name is logged.
             try:
@@ -104,8 +105,7 @@ class WebhookSender:
             except (httpx.HTTPError, httpx.InvalidURL) as error:
                 cause = type(error).__name__ + _describe_tls_cause(error)
             _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
-            await asyncio.sleep(delay_s)
-            delay_s = min(delay_s * 2, _MAX_RETRY_DELAY_S)
+            await asyncio.sleep(backoff.take_delay_s())
         _log.error("dropped an expired notification", name=self._name, id=notification.id)
 
 

@@ -4,12 +4,12 @@ import asyncio
 import collections
 import contextlib
 import logging
-import random
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 import msgspec
 
+from hitless.rpc.backoff import Backoff
 from hitless.rpc.tasks import Signal, TaskSet
 from hitless.rpc.warning_throttle import WarningThrottle
 from hitless_cloud.compat.membership import (
@@ -23,22 +23,22 @@ from hitless_cloud.compat.membership import (
 )
 
 T = TypeVar("T")
-_MAX_RETRY_DELAY_S = 0.5
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.007, 0.7
+_UNLOGGED_RETRY_COUNT = 5  # Shorter failures accompany every switch.
 _log = logging.getLogger(__name__)
 _warnings = WarningThrottle(_log)
 
 
 async def retry_until_answered(attempt: Callable[[], Awaitable[T]]) -> T:
     """Repeat `attempt` while it raises OSError, with a short and jittered backoff."""
-    delay_s = 0.005
+    backoff = Backoff(_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S, factor=3)
     while True:
         try:
             return await attempt()
         except OSError as error:
-            if delay_s == _MAX_RETRY_DELAY_S:  # Shorter failures accompany every switch.
+            if backoff.retry_count >= _UNLOGGED_RETRY_COUNT:
                 _warnings.log_warning(f"retrying after {type(error).__name__}: {error}")
-        await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
-        delay_s = min(delay_s * 3, _MAX_RETRY_DELAY_S)
+        await asyncio.sleep(backoff.take_delay_s())
 
 
 class Member:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from hitless.protocol.configuration import Strict
+from hitless.rpc.backoff import Backoff
 
 FLOWS_QUERY = "flows"  # network_agent: the kernel's active rules and routes are the desired ones.
 ATTACHMENTS_QUERY = "attachments"  # storage_agent: its attachments are adopted and consistent.
@@ -30,12 +31,11 @@ async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> byt
 
     Stopped guests cause no wait and displace no other problem. The driver knows which are new.
     """
-    deadline, delay_s = time.monotonic() + CONVERGENCE_TIMEOUT_S, 0.002
+    deadline, backoff = time.monotonic() + CONVERGENCE_TIMEOUT_S, Backoff(0.002, 0.2)
     while True:
         found = await find_problems()
         problems = [item for item in found if not _STOPPED_GUEST.fullmatch(item)]
         if not problems or time.monotonic() >= deadline:
             stopped = filter(_STOPPED_GUEST.fullmatch, found)
             return msgspec.msgpack.encode(CheckReply((*problems[:_MAX_PROBLEM_COUNT], *stopped)))
-        await asyncio.sleep(delay_s)
-        delay_s = min(delay_s * 2, 0.2)
+        await asyncio.sleep(backoff.take_delay_s())

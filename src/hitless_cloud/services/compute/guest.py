@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.compute.host import HostServices
@@ -23,6 +24,7 @@ from hitless_cloud.services.network.messages import ConnectPort
 
 PREPARATION_TIMEOUT_S = 10.0
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
+_UNLOGGED_RETRY_COUNT = 7
 _log = logging.getLogger(__name__)
 
 
@@ -60,16 +62,15 @@ class GuestController:
         self._executed_spec = None
 
     async def _run(self) -> None:
-        delay_s = _MIN_RETRY_DELAY_S
+        backoff = Backoff(_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S)
         while self._changed.is_set() and not self.retired:
             self._changed.clear()
             try:
                 await self._reconcile(self.spec)
             except Exception as error:
-                if delay_s < _MAX_RETRY_DELAY_S <= delay_s * 2:  # Once, when it keeps failing.
+                if backoff.retry_count == _UNLOGGED_RETRY_COUNT:  # Once, when it keeps failing.
                     _log.warning("guest %s: %r; retrying", self.spec.guest_id, error)
-                await wait_for_event(self._changed, delay_s)
-                delay_s = min(delay_s * 2, _MAX_RETRY_DELAY_S)
+                await wait_for_event(self._changed, backoff.take_delay_s())
                 self._changed.set()
 
     def _get_observed(self) -> GuestReport | None:

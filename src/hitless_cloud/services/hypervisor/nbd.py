@@ -17,6 +17,7 @@ import struct
 from collections.abc import Callable
 
 from hitless.protocol.service import DescriptorStore
+from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import split_address
 from hitless_cloud.services import nbd_protocol as wire
 from hitless_cloud.services.hypervisor.poller import Poller
@@ -30,7 +31,7 @@ _EXPORT_FLAG_MASK = _REQUIRED_EXPORT_FLAGS | wire.EXPORT_READ_ONLY
 _SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _RECEIVE_BYTES = 64 << 10
 _CONNECT_TIMEOUT_MS = 2000
-# Giving up on a silent server would skip the fence, so only its FIN or RST ends a connection.
+# A timeout would skip the fence, so only the server's FIN or RST ends a connection.
 _ESTABLISHED_TIMEOUT_MS = (1 << 31) - 1
 _KEEPALIVE_INTERVAL_S = 10  # A server that rebooted answers a probe with RST.
 _MIN_RETRY_DELAY_S = 0.005
@@ -85,7 +86,7 @@ class NbdClient:
         self._received = bytearray()
         self._events = 0
         self._retry_timer: asyncio.TimerHandle | None = None
-        self._retry_delay_s = 0.0
+        self._backoff = Backoff(_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S, is_first_immediate=True)
         self._stall_timer: asyncio.TimerHandle | None = None
         self._idle: asyncio.Event | None = None
 
@@ -212,9 +213,7 @@ class NbdClient:
         self._end_connection()
         if self._requests:
             loop = asyncio.get_running_loop()
-            self._retry_timer = loop.call_later(self._retry_delay_s, self._retry)
-            delay_s = self._retry_delay_s * 2 + _MIN_RETRY_DELAY_S
-            self._retry_delay_s = min(delay_s, _MAX_RETRY_DELAY_S)
+            self._retry_timer = loop.call_later(self._backoff.take_delay_s(), self._retry)
 
     def _retry(self) -> None:
         self._retry_timer = None
@@ -234,7 +233,7 @@ class NbdClient:
             self._schedule_stall_check()
 
     def _log_stall(self, reason: str) -> None:
-        if self._requests and not self._retry_delay_s:  # Once for each outage.
+        if self._requests and not self._backoff.retry_count:  # Once for each outage.
             spec = self._spec
             _log.warning("volume %s at %s stalls: %s", spec.volume_id, spec.server_address, reason)
 
@@ -314,7 +313,7 @@ class NbdClient:
                 return
             data = bytes(received[wire.REPLY.size : end])
             del received[:end], self._requests[cookie]
-            self._retry_delay_s = 0.0
+            self._backoff.reset()
             self._on_reply(cookie, command, length, data)
         if not self._requests:
             self._notify_idle()
