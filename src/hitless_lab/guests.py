@@ -126,9 +126,9 @@ async def _send_write(
         await asyncio.sleep(0.2)
 
 
-async def find_silent_addresses(addresses: Collection[str]) -> set[str]:
+async def find_unresponsive_addresses(addresses: Collection[str]) -> set[str]:
     """Send one echo request to each guest, and return the addresses that did not answer."""
-    silent, request = set(addresses), encode_request(Operation.ECHO, 0)
+    unresponsive, request = set(addresses), encode_request(Operation.ECHO, 0)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.setblocking(False)
 
@@ -136,11 +136,11 @@ async def find_silent_addresses(addresses: Collection[str]) -> set[str]:
             await asyncio.sleep(delay_s)
             with contextlib.suppress(BlockingIOError):
                 while True:
-                    silent.discard(probe.recvfrom(2048)[1][0])
+                    unresponsive.discard(probe.recvfrom(2048)[1][0])
 
         for count, address in enumerate(addresses, 1):
             probe.sendto(request, (address, SERVICE_PORT))
             if count % _PING_BATCH_SIZE == 0:
                 await receive_replies(0.01)
         await receive_replies(0.1)
-    return silent
+    return unresponsive

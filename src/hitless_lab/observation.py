@@ -120,10 +120,10 @@ class Observation:
         await asyncio.gather(
             self._database.call(DatabaseObserver.start), self._journal.call(JournalFollower.start)
         )
-        if silent_ids := await self._wait_until_connected(START_TIMEOUT_S):
+        if unresponsive_ids := await self._wait_until_connected(START_TIMEOUT_S):
             raise LabError(
-                f"{len(silent_ids)} guests did not answer within {START_TIMEOUT_S} s,"
-                f" such as {silent_ids[0]}"
+                f"{len(unresponsive_ids)} guests did not answer within {START_TIMEOUT_S} s,"
+                f" such as {unresponsive_ids[0]}"
             )
         if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
             # With a lower priority, each ping would wake a hypervisor that preempts its sender.

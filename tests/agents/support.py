@@ -80,7 +80,7 @@ def connect_agent(agent, conductor, cap=None, contracted=None):
     agent.conductor_wait_s = 0.2
     agent.link.start = lambda: agent.link._apply_state(VersionState(1, cap, cap, contracted or cap))
     agent.link.call = conductor.answer
-    agent.link.get_silence_s = lambda: 1
+    agent.link.get_heartbeat_age_s = lambda: 1
     return agent
 
 

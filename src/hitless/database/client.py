@@ -243,7 +243,7 @@ class Database:
             connection = await self._take_connection(primary, deadline)
             primary.busy.add(connection)
             timer = loop.call_at(deadline, connection.terminate)
-            # A silent primary is then given up a barrier's timeout after its loss, and not two.
+            # An unresponsive primary is then detected after one BARRIER_TIMEOUT_S, and not two.
             check = loop.call_later(_SLOW_OPERATION_S, primary.start_barrier)
             try:
                 yield primary, connection

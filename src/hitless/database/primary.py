@@ -171,7 +171,7 @@ class PrimaryFinder:
             self._discovery_started_at = now
             self._discovery = self._tasks.spawn_isolated(self._discover_primary())
         discovery = self._discovery
-        # During an outage, callers that each waited for a silent server would fill the proxy.
+        # In an outage, callers that each waited for an unresponsive server would fill the proxy.
         wait_s = max(self._discovery_started_at + _OUTAGE_WAIT_S - now, 0)
         await asyncio.wait([discovery], timeout=wait_s if now < self._outage_expires_at else None)
         if discovery.done() and (primary := discovery.result()):
@@ -180,10 +180,11 @@ class PrimaryFinder:
 
     async def _discover_primary(self) -> Primary | None:
         """Return the first server that passes the barrier, or record why none did."""
-        silent = set(self._config.addresses)
+        unresponsive = set(self._config.addresses)
         self._wait_reasons.clear()
         attempts = {
-            item: self._tasks.spawn_isolated(self._try_server(item, silent)) for item in silent
+            item: self._tasks.spawn_isolated(self._try_server(item, unresponsive))
+            for item in unresponsive
         }
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DISCOVERY_TIMEOUT_S):
@@ -213,20 +214,20 @@ class PrimaryFinder:
         self._outage_expires_at = asyncio.get_running_loop().time() + 2 * DISCOVERY_TIMEOUT_S
         return self.primary
 
-    async def _try_server(self, address: str, silent: set[str]) -> str:
-        """Set `primary`, or return why not. `silent` has the addresses that are yet to answer."""
+    async def _try_server(self, address: str, unresponsive: set[str]) -> str:
+        """Set `primary`, or return why not. `unresponsive` has the addresses without a reply."""
         try:
             primary = Primary(address, await self.connect(address), self._config)
         except DatabaseUnavailableError as error:
             return str(error)
         finally:
-            silent.discard(address)
+            unresponsive.discard(address)
         try:
             # A dead server's timeout must not delay the notice of a standby's promotion.
             with contextlib.suppress(Exception):
                 async with asyncio.timeout(_ATTEMPT_TIMEOUT_S):
                     while await self._is_standby(primary):
-                        if not silent:
+                        if not unresponsive:
                             return f"{address} is a standby"
                         await asyncio.sleep(_PROMOTION_POLL_INTERVAL_S)
             if not await primary.pass_barrier():

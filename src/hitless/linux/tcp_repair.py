@@ -96,7 +96,7 @@ def get_accept_queue_length(listener: socket.socket) -> int:
     return int(_U32.unpack_from(listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32), 24)[0])
 
 
-def close_silently(connection: socket.socket) -> None:
+def close_without_reset(connection: socket.socket) -> None:
     """Discard a connection that has no other descriptor, and send nothing to its peer."""
     _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
     connection.close()

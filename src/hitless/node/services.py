@@ -192,10 +192,10 @@ class Services:
     def _select_serving_process(
         self, supervisor: ProcessSupervisor, selected_release: str | None
     ) -> None:
-        """Decide which adopted process serves. A silent one counts until its Hello denies it."""
-        silent = [item for item in supervisor.processes if not item.connected.is_set()]
-        if supervisor.get_serving() is None and silent:
-            silent[0].phase = "serving"
+        """Decide which adopted process serves. One without a Hello counts until it sends one."""
+        unresponsive = [item for item in supervisor.processes if not item.connected.is_set()]
+        if supervisor.get_serving() is None and unresponsive:
+            unresponsive[0].phase = "serving"
         serving = supervisor.get_serving()
         name = selected_release
         if serving is not None and (serving.connected.is_set() or not serving.is_supervised):
@@ -225,7 +225,7 @@ class Services:
         hello: supervision.Hello,
     ) -> None:
         if process.phase == "serving" and not hello.serving:
-            channel.close()  # It was silent because it was starting. It exits, and is replaced.
+            channel.close()  # It sent no Hello because it was starting. It exits, and is replaced.
             return
         if hello.serving and process.phase in ("starting", "serving"):
             process.phase = "serving"

@@ -67,7 +67,7 @@ class SystemdSupervisor:
         return self._ready and self.release.name == release.name
 
     async def check_responsive(self) -> None:
-        """A unit has no ping; the driver reports a silent service."""
+        """A unit has no ping; the driver reports an unresponsive service."""
 
     async def prepare(self, release: StagedRelease) -> None:
         """A unit has no idle state."""

@@ -27,7 +27,7 @@ def _replace_command_line(command: list[str]) -> None:
         os.pwrite(memory.fileno(), content.ljust(end - start, b"\0"), start)
 
 
-def _become_service(request: LaunchRequest, index: int, connection: socket.socket) -> None:
+def _run_service_module(request: LaunchRequest, index: int, connection: socket.socket) -> None:
     os.setsid()
     _replace_command_line(request.command)
     connection.send(msgspec.json.encode((index, os.getpid())))
@@ -49,7 +49,7 @@ def main() -> None:
     requests = msgspec.json.decode(connection.recv(MAX_LAUNCH_BYTES), type=list[LaunchRequest])
     for index, request in enumerate(requests):
         if os.fork() == 0:
-            return _become_service(request, index, connection)
+            return _run_service_module(request, index, connection)
     os._exit(0)
 
 

@@ -56,7 +56,7 @@ class Component(Strict, frozen=True):
     requires: Requirements = Requirements()
     start_timeout_s: Seconds = 30
     stop_timeout_s: Seconds = 30
-    watchdog_s: Seconds = 120  # A supervised process that is silent for this long is replaced.
+    watchdog_s: Seconds = 120  # A supervised process without a reply for this long is replaced.
     # Starts the successors that have the same launcher and environment together.
     launcher: tuple[str, ...] = ()
 

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from hitless.rpc.tasks import TaskSet
 
 MAX_PENDING_CONNECTIONS = 4096  # Further ones wait in the kernel's queue.
-# Limits the rate rather than the concurrency, which silent clients could exhaust.
+# Limits the rate rather than the concurrency, which unresponsive clients could exhaust.
 HANDSHAKES_PER_ITERATION = 2
 MAX_HANDSHAKE_COUNT = 2048  # Bounds memory and descriptors. A further one ends the oldest.
 _ACCEPT_RETRY_DELAY_S = 0.1

@@ -20,7 +20,7 @@ from hitless.server.store import JournalStore, Lease
 LEASE_S = 3.0
 _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
-_MIN_SILENCE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.
+_MIN_LEASE_AGE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.
 _MIN_GAIN_S = 0.5  # Closer to the expiry, a connection attempt could delay the takeover.
 _MAX_EPOCH_INCREMENT = 1 << 24
 _log = logging.getLogger(__name__)
@@ -95,7 +95,7 @@ class Candidate:
         min_age_s, max_age_s = now - self._changed_before, now - self._changed_after
         if (
             max_age_s >= LEASE_S
-            and _MIN_SILENCE_S <= min_age_s < LEASE_S - _MIN_GAIN_S
+            and _MIN_LEASE_AGE_S <= min_age_s < LEASE_S - _MIN_GAIN_S
             and await is_leader_port_closed(self._database)
         ):
             return 0

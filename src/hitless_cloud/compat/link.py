@@ -44,7 +44,7 @@ def _decode_reply(reply: bytes, reply_type: type[ReplyT]) -> ReplyT:
 
 
 class _RemoteRegistry:
-    """The registry behind one conductor at a time; a silent conductor is replaced."""
+    """The registry behind one conductor at a time; an unresponsive conductor is replaced."""
 
     def __init__(self, addresses: Mapping[str, str], context: ssl.SSLContext, member: str) -> None:
         self._addresses = list(addresses.items())
@@ -143,7 +143,7 @@ class ConductorLink(Member):
         self._codec = codec
         self._attempts: set[asyncio.Timeout] = set()
 
-    def get_silence_s(self) -> float:
+    def get_heartbeat_age_s(self) -> float:
         """Return the time since a conductor last answered a heartbeat."""
         return time.monotonic() - self._remote.answered_at
 

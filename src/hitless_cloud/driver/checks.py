@@ -11,7 +11,7 @@ import msgspec
 from hitless.database.client import Database
 from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
-from hitless_cloud.driver.ping import find_silent
+from hitless_cloud.driver.ping import find_unresponsive_addresses
 from hitless_cloud.driver.tracing import trace_pings
 from hitless_cloud.services.checks import ATTACHMENTS_QUERY, FLOWS_QUERY, GUESTS_QUERY, CheckReply
 from hitless_cloud.services.store import probes
@@ -20,7 +20,7 @@ SAMPLE_SIZE = 100  # Guests to probe for a node that runs none.
 PROBE_TIMEOUT_S = 1.0
 API_TIMEOUT_S = 5.0
 _BASELINE_TIMEOUT_S = 0.25
-# A silent guest must answer a whole round, so that retries do not hide partial loss.
+# An unresponsive guest must answer a whole round, so that retries do not hide partial loss.
 _CONFIRMATION_PROBE_COUNT = 10
 _CONFIRMATION_ROUND_COUNT = 3  # The last one is traced.
 _MAX_TRACE_ATTEMPTS = 2  # A node that is being restored loses its part of a trace.
@@ -59,9 +59,11 @@ class Checks:
             stopped = await probes.list_stopped_guests(self._database, node)
         else:
             guests, stopped = await probes.sample_guests(self._database, SAMPLE_SIZE), []
-        silent = await find_silent([guest.address for guest in guests], 1, _BASELINE_TIMEOUT_S)
-        silent = await find_silent(silent, 1, _BASELINE_TIMEOUT_S)
-        answering = [guest for guest in guests if guest.address not in silent]
+        unresponsive = await find_unresponsive_addresses(
+            [guest.address for guest in guests], 1, _BASELINE_TIMEOUT_S
+        )
+        unresponsive = await find_unresponsive_addresses(unresponsive, 1, _BASELINE_TIMEOUT_S)
+        answering = [guest for guest in guests if guest.address not in unresponsive]
         return msgspec.json.encode(answering + stopped)
 
     async def check_node(self, node: str, role: str, baseline: bytes) -> list[Blocker]:
@@ -115,13 +117,17 @@ class Checks:
         return [Blocker("step_failed", subject, f"check {name}: {item}") for item in problems[:5]]
 
     async def _probe_guests(self, node: str, guests: list[probes.ProbedGuest]) -> list[Blocker]:
-        # Most guests that are silent were deleted since the baseline, so ask early.
-        silent = await find_silent([guest.address for guest in guests], 1, PROBE_TIMEOUT_S / 20)
-        guests = await self._select_pingable(guests, silent)
+        # Most guests that are unresponsive were deleted since the baseline, so ask early.
+        unresponsive = await find_unresponsive_addresses(
+            [guest.address for guest in guests], 1, PROBE_TIMEOUT_S / 20
+        )
+        guests = await self._select_pingable(guests, unresponsive)
         for _ in range(_CONFIRMATION_ROUND_COUNT - 1):
             addresses = [guest.address for guest in guests]
-            silent = await find_silent(addresses, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S)
-            guests = await self._select_pingable(guests, silent)
+            unresponsive = await find_unresponsive_addresses(
+                addresses, _CONFIRMATION_PROBE_COUNT, PROBE_TIMEOUT_S
+            )
+            guests = await self._select_pingable(guests, unresponsive)
         for _ in range(_MAX_TRACE_ATTEMPTS):
             if not guests:
                 return []

@@ -18,7 +18,7 @@ def _build_request(body: bytes) -> bytes:
     return kind + compute_checksum(kind + body) + body
 
 
-async def find_silent(
+async def find_unresponsive_addresses(
     addresses: Collection[str], probe_count: int, timeout_s: float, identifier: bytes = bytes(2)
 ) -> set[str]:
     """Return the addresses that left any of `probe_count` probes unanswered after `timeout_s`.
@@ -50,7 +50,7 @@ async def find_silent(
         loop.add_reader(connection.fileno(), receive_replies)
         try:
             for index, (address, body) in enumerate(list(outstanding)):
-                with contextlib.suppress(OSError):  # An unroutable guest is a silent one.
+                with contextlib.suppress(OSError):  # An unroutable guest is an unresponsive one.
                     connection.sendto(_build_request(body), (address, 0))
                 if index % 32 == 31:
                     await asyncio.sleep(0)  # Reads replies before they overflow the socket.

@@ -9,7 +9,7 @@ import msgspec
 
 from hitless.database.client import Database
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
-from hitless_cloud.driver.ping import find_silent
+from hitless_cloud.driver.ping import find_unresponsive_addresses
 from hitless_cloud.services.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY, TraceReply
 from hitless_cloud.services.store.probes import ProbedGuest
 
@@ -40,7 +40,7 @@ async def trace_pings(
     started = await asyncio.gather(*(query_node(row[0], START_TRACE_QUERY) for row in rows))
     names = [row[0] for row, reply in zip(rows, started, strict=True) if reply is not None]
     addresses = [guest.address for guest in guests]
-    silent = await find_silent(addresses, probe_count, timeout_s, identifier)
+    unresponsive = await find_unresponsive_addresses(addresses, probe_count, timeout_s, identifier)
     replies = await asyncio.gather(*(query_node(name, FINISH_TRACE_QUERY) for name in names))
     dropped_sequences = {
         name: msgspec.msgpack.decode(reply, type=TraceReply).dropped_sequences
@@ -50,5 +50,5 @@ async def trace_pings(
     return {
         address: [name for name, sequences in dropped_sequences.items() if index in sequences]
         for index, address in enumerate(addresses)
-        if address in silent
+        if address in unresponsive
     }

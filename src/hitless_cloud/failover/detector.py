@@ -37,7 +37,7 @@ class Detector:
     def __init__(self, config: AgentConfig, disk: Disk) -> None:
         self._config = config
         self._disk = disk
-        self._silent_s = self._slow_s = self._stalled_s = self._own_commit_s = 0.0
+        self._unresponsive_s = self._slow_s = self._stalled_s = self._own_commit_s = 0.0
         self._replayed_lsn: int | None = None
         self._timeout_s = FAILURE_TIMEOUT_S
         self._slow_commit_s = SLOW_COMMIT_S
@@ -45,7 +45,7 @@ class Detector:
         self.is_caught_up = False  # Until then a commit may be waiting for this member.
 
     def describe_failure(self) -> str:
-        if self._silent_s > self._timeout_s:
+        if self._unresponsive_s > self._timeout_s:
             return f"no commit in {self._timeout_s:g} s"
         if self._slow_s > max(SLOW_PERIOD_S, self._timeout_s):
             return f"no commit faster than {self._slow_commit_s:g} s in {SLOW_PERIOD_S:g} s"
@@ -53,7 +53,7 @@ class Detector:
 
     def begin_epoch(self) -> None:
         """Relax the limit that ended the last one, in case every member is that slow."""
-        if self._silent_s > self._timeout_s:
+        if self._unresponsive_s > self._timeout_s:
             limit_s = _MAX_TIMEOUT_FACTOR * FAILURE_TIMEOUT_S
             self._timeout_s = min(self._timeout_s + FAILURE_TIMEOUT_S / 2, limit_s)
         elif self._slow_s > SLOW_PERIOD_S:
@@ -61,7 +61,7 @@ class Detector:
         self.reset()
 
     def reset(self) -> None:
-        self._silent_s = self._slow_s = 0.0
+        self._unresponsive_s = self._slow_s = 0.0
 
     def record_replay(self, lsn: int | None) -> None:
         """None starts the wait for progress again."""
@@ -81,9 +81,9 @@ class Detector:
                     await asyncio.to_thread(self._disk.exercise)
             elapsed_s = time.monotonic() - started_at
             self._own_commit_s = elapsed_s - _INTERVAL_S
-            self._silent_s += min(elapsed_s, _MAX_TICK_S)
+            self._unresponsive_s += min(elapsed_s, _MAX_TICK_S)
             self._slow_s += min(elapsed_s, _MAX_TICK_S)
-            if self.first_lsn and self._silent_s < FAILURE_TIMEOUT_S / 2:
+            if self.first_lsn and self._unresponsive_s < FAILURE_TIMEOUT_S / 2:
                 self._stalled_s += min(elapsed_s, _MAX_TICK_S)
 
     async def probe_primary(self, member: str, epoch: int) -> NoReturn:
@@ -122,7 +122,7 @@ class Detector:
         if lsn is None:
             return False
         self.first_lsn = self.first_lsn or lsn
-        self._silent_s = 0.0
+        self._unresponsive_s = 0.0
         duration_s = time.monotonic() - started_at
         if duration_s < max(self._slow_commit_s, _OWN_DISK_FACTOR * self._own_commit_s):
             self._slow_s = 0.0

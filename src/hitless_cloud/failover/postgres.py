@@ -246,7 +246,9 @@ class Postgres:
             raise
         except SQL_ERRORS as error:
             self._is_standby = False  # So that `freeze` restarts it.
-            raise OSError(str(error) or f"PostgreSQL is silent for {_QUERY_TIMEOUT_S} s") from error
+            raise OSError(
+                str(error) or f"PostgreSQL is unresponsive for {_QUERY_TIMEOUT_S} s"
+            ) from error
 
     async def _fetch_value(self, sql: str, *arguments: object) -> Any:
         rows = await self._fetch(sql, *arguments)

@@ -63,7 +63,7 @@ class _Unit:
     def handle_deadline(self) -> None:
         now = time.monotonic()
         if self.pid:
-            _write_log(f"{self.name} was silent for watchdog_s={self.watchdog_s}")
+            _write_log(f"{self.name} was unresponsive for watchdog_s={self.watchdog_s}")
             os.kill(self.pid, signal.SIGKILL)
             self.deadline = float("inf")
         elif os.path.exists(HOLD_FILE_PREFIX + self.name):

@@ -11,7 +11,7 @@ from hitless.protocol.bundle import load_bundle
 from hitless.server.client import ApiError
 from hitless_lab.clients import create_api_client, create_operator_client
 from hitless_lab.description import LabDescription, LabError, LabNode
-from hitless_lab.guests import find_silent_addresses
+from hitless_lab.guests import find_unresponsive_addresses
 from hitless_lab.launcher.bundles import get_bundle_path
 
 _POLL_INTERVAL_S = 0.2
@@ -84,11 +84,11 @@ async def wait_for_services(description: LabDescription, timeout_s: float) -> No
 
 
 async def wait_for_guests(description: LabDescription, timeout_s: float) -> None:
-    silent = {guest.floating_address for guest in description.guests}
+    unresponsive = {guest.floating_address for guest in description.guests}
 
     async def check_guests() -> str:
-        silent.intersection_update(await find_silent_addresses(silent))
-        return _format_subjects(silent, "guests do not answer")
+        unresponsive.intersection_update(await find_unresponsive_addresses(unresponsive))
+        return _format_subjects(unresponsive, "guests do not answer")
 
     await wait_until_resolved(check_guests, timeout_s)
 

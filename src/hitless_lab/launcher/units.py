@@ -9,7 +9,7 @@ HIGHEST_PRIORITY_NICE = -10
 _CONTROL_CPU_ROLES = ("control", "client", "network")
 _SERVICES_PER_HOST = 4
 _MIN_CONTROL_CPU_COUNT = 6
-_CROWDED_HOSTS_PER_CPU = 4
+_OVERSUBSCRIPTION_RATIO = 4
 
 
 class Unit(msgspec.Struct, frozen=True):
@@ -64,7 +64,7 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     control_count = len(cpus) // 4
     if role in _CONTROL_CPU_ROLES:
         return cpus[-control_count:]
-    if local_host_count >= _CROWDED_HOSTS_PER_CPU * len(cpus):
+    if local_host_count >= _OVERSUBSCRIPTION_RATIO * len(cpus):
         # A guest must not wait behind other hosts' forwarders. It still competes with the agents.
         if role in ("hypervisor", "probe"):
             return cpus[: -2 * control_count]

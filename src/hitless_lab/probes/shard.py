@@ -101,7 +101,7 @@ class ProbeShard:
         self._tasks.spawn(self._send_slow_pings(self._sessions[first_index:], phase_s))
 
     async def wait_until_connected(self, timeout_s: float) -> list[str]:
-        """Return the IDs of the guests that are still silent after `timeout_s`."""
+        """Return the IDs of the guests that are still unresponsive after `timeout_s`."""
         sessions = [session for session in self._sessions if not session.stopping]
         deadline = time.monotonic() + timeout_s
         for session in sessions:

@@ -65,15 +65,15 @@ class SimulatedNode:
 
     def update_members(self) -> list[Member]:
         """Let each reachable member acknowledge the cap, and return all members."""
-        silent = {name for name in self.components if not self.is_member_reachable(name)}
-        self.unacknowledged_components &= silent
+        unresponsive = {name for name in self.components if not self.is_member_reachable(name)}
+        self.unacknowledged_components &= unresponsive
         return [
             Member(
                 self.name,
                 name,
                 incarnation=f"{self.name}-{self.start_count}",
                 release=self.release,
-                reachable=name not in silent,
+                reachable=name not in unresponsive,
                 acknowledged=name not in self.unacknowledged_components,
             )
             for name in self.components

@@ -106,7 +106,7 @@ class SimulatedNodeApi:
         return await session.write(label, deliver, timings.NODE_CALL_S, NodeUnreachableError)
 
     async def _wait_for_connection(self, name: str) -> SimulatedNode:
-        """A silent node costs a timeout; one that is off refuses at once."""
+        """An unresponsive node costs a timeout; one that is off refuses at once."""
         node = self._session.world.nodes[name]
         for _ in range(int(timings.REPLY_TIMEOUT_S * 2)):
             if node.is_reachable or not node.is_powered:

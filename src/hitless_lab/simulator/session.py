@@ -54,7 +54,7 @@ class Session:
         request = asyncio.create_task(_deliver(apply_effect, latency_s / 2 + delay_s))
         request.set_name(label)
         self._requests.add(request)
-        request.add_done_callback(self._forget_request)
+        request.add_done_callback(self._remove_request)
         if delay_s:
             await self._expire_request(error_type(f"the request of {label} is delayed"))
         await asyncio.wait([request])
@@ -71,7 +71,7 @@ class Session:
     def _get_verdict(self, label: str, moment: str) -> Verdict:
         return self._intercept(self, label, moment) if self._intercept else "deliver"
 
-    def _forget_request(self, request: asyncio.Task[object]) -> None:
+    def _remove_request(self, request: asyncio.Task[object]) -> None:
         self._requests.discard(request)
         if not request.cancelled():
             request.exception()  # Nobody may be left to receive it.

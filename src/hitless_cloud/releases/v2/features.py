@@ -1,7 +1,7 @@
 """The API operations that release 2 adds."""
 
 from hitless.protocol.configuration import Strict
-from hitless_cloud.services.api.operation import Call, Gate, Operation
+from hitless_cloud.services.api.operation import ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Text
 from hitless_cloud.services.api.servers import LIVE_SERVERS, read_server_column, write_server_column
 
@@ -41,9 +41,9 @@ async def replace_description(call: Call) -> str:
 
 
 FEATURES = [
-    Operation("GET", "/v1/labels", summarize_labels, LabelSummary, gate=_SUMMARY_GATE),
-    Operation("GET", _PATH, get_description, Description, gate=_DESCRIPTION_GATE),
-    Operation(
+    ApiOperation("GET", "/v1/labels", summarize_labels, LabelSummary, gate=_SUMMARY_GATE),
+    ApiOperation("GET", _PATH, get_description, Description, gate=_DESCRIPTION_GATE),
+    ApiOperation(
         "PUT", _PATH, replace_description, Description, 200, Description, gate=_DESCRIPTION_GATE
     ),
 ]

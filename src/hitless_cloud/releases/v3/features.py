@@ -6,7 +6,7 @@ from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
 from hitless_cloud.releases.v2 import features as previous
-from hitless_cloud.services.api.operation import Call, Gate, Operation
+from hitless_cloud.services.api.operation import ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Text
 from hitless_cloud.services.api.servers import LIVE_SERVERS, read_server_column, write_server_column
 
@@ -47,7 +47,9 @@ async def replace_tags(call: Call) -> str:
 
 FEATURES = [
     *previous.FEATURES,
-    Operation("GET", "/v1/priorities", summarize_priorities, PrioritySummary, gate=_SUMMARY_GATE),
-    Operation("GET", _PATH, get_tags, Tags, gate=_TAGS_GATE),
-    Operation("PUT", _PATH, replace_tags, Tags, 200, Tags, gate=_TAGS_GATE),
+    ApiOperation(
+        "GET", "/v1/priorities", summarize_priorities, PrioritySummary, gate=_SUMMARY_GATE
+    ),
+    ApiOperation("GET", _PATH, get_tags, Tags, gate=_TAGS_GATE),
+    ApiOperation("PUT", _PATH, replace_tags, Tags, 200, Tags, gate=_TAGS_GATE),
 ]

@@ -6,7 +6,7 @@ import msgspec
 from hitless.protocol.configuration import Name
 from hitless_cloud.services.api.access import hash_token
 from hitless_cloud.services.api.draining import DrainMonitor
-from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import (
     GuestMobility,
     GuestPlacement,
@@ -71,7 +71,7 @@ async def list_guests(call: Call) -> str:
     return await call.read_page(f"{_GUESTS_SQL} AND id > $2 ORDER BY id LIMIT $3")
 
 
-def list_operations(drain: DrainMonitor) -> list[Operation]:
+def list_operations(drain: DrainMonitor) -> list[ApiOperation]:
     async def get_health(call: Call) -> str:
         """Check that a load balancer should send requests to this process."""
         if drain.is_draining:
@@ -79,9 +79,9 @@ def list_operations(drain: DrainMonitor) -> list[Operation]:
         return _HEALTHY
 
     return [
-        Operation("GET", "/health", get_health, Health, access="public"),
-        Operation("GET", "/health/database", get_database_health, Health, access="public"),
-        Operation(
+        ApiOperation("GET", "/health", get_health, Health, access="public"),
+        ApiOperation("GET", "/health/database", get_database_health, Health, access="public"),
+        ApiOperation(
             "PUT",
             "/admin/tenants/{id}",
             put_tenant,
@@ -91,7 +91,7 @@ def list_operations(drain: DrainMonitor) -> list[Operation]:
             id_type=Name,
             access="admin",
         ),
-        Operation(
+        ApiOperation(
             "GET",
             "/admin/guests",
             list_guests,
@@ -99,8 +99,8 @@ def list_operations(drain: DrainMonitor) -> list[Operation]:
             query_type=PageQuery,
             access="admin",
         ),
-        Operation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
-        Operation(
+        ApiOperation("GET", "/admin/guests/{id}", get_guest, GuestPlacement, access="admin"),
+        ApiOperation(
             "PATCH",
             "/admin/guests/{id}",
             update_guest,

@@ -22,7 +22,7 @@ from hitless_cloud.compat.membership import Membership, VersionState
 from hitless_cloud.services.api.access import AccessControl
 from hitless_cloud.services.api.draining import DrainMonitor
 from hitless_cloud.services.api.openapi import build_document
-from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, Call, Gate, Operation
+from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Error, ErrorDetail, IdempotencyKey
 
 MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the same limit.
@@ -66,7 +66,9 @@ async def _read_body(request: Request) -> bytes:
     return bytes(content)
 
 
-def _parse_write(operation: Operation, request: Request, content: bytes) -> tuple[Any, str, bytes]:
+def _parse_write(
+    operation: ApiOperation, request: Request, content: bytes
+) -> tuple[Any, str, bytes]:
     """Return the body, the idempotency key and the hash that identifies the request."""
     body = None
     if operation.body_type is not None:
@@ -86,7 +88,7 @@ def _parse_write(operation: Operation, request: Request, content: bytes) -> tupl
 class Application:
     def __init__(
         self,
-        operations: Sequence[Operation],
+        operations: Sequence[ApiOperation],
         database: Database,
         membership: Membership,
         admin_token: str,
@@ -97,7 +99,7 @@ class Application:
         self.access = AccessControl(database, admin_token)
         self._drain = drain
         self._refusal_log_limiter = RateLimiter(_LOGGED_REFUSALS_PER_S)
-        operations_by_path: dict[str, dict[str, Operation]] = collections.defaultdict(dict)
+        operations_by_path: dict[str, dict[str, ApiOperation]] = collections.defaultdict(dict)
         for operation in operations:
             operations_by_path[operation.path][operation.method] = operation
         document = Response(msgspec.json.encode(build_document(operations)), media_type=_JSON)
@@ -110,7 +112,7 @@ class Application:
             [*routes, Route("/openapi.json", document)], redirect_slashes=False, default=not_found
         )
 
-    async def answer_request(self, operation: Operation, request: Request) -> Response:
+    async def answer_request(self, operation: ApiOperation, request: Request) -> Response:
         if self._drain.request_count >= MAX_CONCURRENT_REQUESTS:
             message = f"{MAX_CONCURRENT_REQUESTS} requests are in progress"
             return _build_error_response("overloaded", message)
@@ -138,7 +140,7 @@ class Application:
             if operation.access != "public":
                 self._drain.last_request_time = time.monotonic()
 
-    async def _run_operation(self, operation: Operation, request: Request) -> str:
+    async def _run_operation(self, operation: ApiOperation, request: Request) -> str:
         tenant, is_admin = "", False
         if operation.access != "public":
             tenant, is_admin = await self._drain.retry_during_switchover(
@@ -176,7 +178,7 @@ class Application:
 class _Endpoint:
     """The operations of one path, as an ASGI application."""
 
-    def __init__(self, application: Application, operations: Mapping[str, Operation]) -> None:
+    def __init__(self, application: Application, operations: Mapping[str, ApiOperation]) -> None:
         self._application = application
         self._operations = operations
 

@@ -2,7 +2,7 @@
 
 import asyncpg
 
-from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Group, GroupCreation, Page, PageQuery
 
 _GROUP_JSON = render_json("id, name, scope")
@@ -37,8 +37,8 @@ async def delete_group(call: Call) -> str:
 
 
 OPERATIONS = [
-    Operation("POST", "/v1/groups", create_group, Group, 201, GroupCreation),
-    Operation("GET", "/v1/groups", list_groups, Page[Group], query_type=PageQuery),
-    Operation("GET", "/v1/groups/{id}", get_group, Group),
-    Operation("DELETE", "/v1/groups/{id}", delete_group, None, 204),
+    ApiOperation("POST", "/v1/groups", create_group, Group, 201, GroupCreation),
+    ApiOperation("GET", "/v1/groups", list_groups, Page[Group], query_type=PageQuery),
+    ApiOperation("GET", "/v1/groups/{id}", get_group, Group),
+    ApiOperation("DELETE", "/v1/groups/{id}", delete_group, None, 204),
 ]

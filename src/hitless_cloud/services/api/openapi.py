@@ -8,11 +8,11 @@ import msgspec
 
 from hitless.protocol.configuration import Name
 from hitless.protocol.openapi import Document, DocumentBuilder
-from hitless_cloud.services.api.operation import ERROR_STATUSES, Operation
+from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiOperation
 from hitless_cloud.services.api.resources import Error, IdempotencyKey
 
 
-def build_document(operations: Sequence[Operation]) -> Document:
+def build_document(operations: Sequence[ApiOperation]) -> Document:
     builder = DocumentBuilder()
     paths: dict[str, Document] = collections.defaultdict(dict)
     for operation in operations:
@@ -20,7 +20,7 @@ def build_document(operations: Sequence[Operation]) -> Document:
     return builder.finish("Tenant API", paths)
 
 
-def _describe_operation(builder: DocumentBuilder, operation: Operation) -> Document:
+def _describe_operation(builder: DocumentBuilder, operation: ApiOperation) -> Document:
     parameters = [
         ("query", field.name, field.type) for field in msgspec.structs.fields(operation.query_type)
     ]

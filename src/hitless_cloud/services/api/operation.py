@@ -151,7 +151,7 @@ class Gate:
 
 
 @dataclasses.dataclass(frozen=True)
-class Operation:
+class ApiOperation:
     method: str
     path: str  # Has at most one parameter, {id}.
     handler: Callable[[Call], Awaitable[str]]  # Its name and docstring go into OpenAPI.

@@ -12,8 +12,8 @@ from hitless.database.client import Database, add_barrier
 from hitless_cloud.services.api import resources
 from hitless_cloud.services.api.operation import (
     ApiError,
+    ApiOperation,
     Call,
-    Operation,
     render_json,
     render_write,
 )
@@ -124,21 +124,23 @@ class Servers:
         self._storage_addresses = storage_addresses
         self._created = asyncio.Event()
 
-    def list_operations(self) -> list[Operation]:
+    def list_operations(self) -> list[ApiOperation]:
         server, page = resources.Server, resources.Page[resources.Server]
         path, rule_set = "/v1/servers/{id}", resources.RuleSet
         return [
-            Operation("GET", path, self.get_server, server),
-            Operation("PATCH", path, self.update_server, server, 200, resources.ServerUpdate),
-            Operation("DELETE", path, delete_server, None, 204),
-            Operation(
+            ApiOperation("GET", path, self.get_server, server),
+            ApiOperation("PATCH", path, self.update_server, server, 200, resources.ServerUpdate),
+            ApiOperation("DELETE", path, delete_server, None, 204),
+            ApiOperation(
                 "GET", "/v1/servers", self.list_servers, page, query_type=resources.PageQuery
             ),
-            Operation(
+            ApiOperation(
                 "POST", "/v1/servers", self.create_server, server, 202, resources.ServerCreation
             ),
-            Operation("GET", f"{path}/rules", get_rules, rule_set),
-            Operation("PUT", f"{path}/rules", replace_rules, rule_set, 200, resources.RulesUpdate),
+            ApiOperation("GET", f"{path}/rules", get_rules, rule_set),
+            ApiOperation(
+                "PUT", f"{path}/rules", replace_rules, rule_set, 200, resources.RulesUpdate
+            ),
         ]
 
     async def warm_up(self, database: Database, cap: int) -> None:

@@ -12,7 +12,7 @@ from hitless.rpc.tls import create_https_context
 from hitless_cloud.services.api import administration, groups, volumes
 from hitless_cloud.services.api.application import Application
 from hitless_cloud.services.api.draining import DrainMonitor
-from hitless_cloud.services.api.operation import Operation
+from hitless_cloud.services.api.operation import ApiOperation
 from hitless_cloud.services.api.rows import RowFormat
 from hitless_cloud.services.api.servers import Servers
 from hitless_cloud.services.service import ControlBase, adopt_listener
@@ -23,7 +23,7 @@ class Api(ControlBase):
         self,
         context: ServiceContext,
         row_formats: Mapping[int, RowFormat],
-        features: Sequence[Operation],
+        features: Sequence[ApiOperation],
     ) -> None:
         super().__init__(context, max(row_formats))
         admin_token = read_secret(self.control.admin_token_file)

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Sequence
 
-from hitless_cloud.services.api.operation import ApiError, Call, Operation, render_json
+from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Page, PageQuery, Volume, VolumeCreation
 
 _VOLUME_JSON = render_json("id, name, size_gb, server_id")
@@ -16,7 +16,7 @@ _DELETE_SQL = """result AS (
     WHERE tenant = $1 AND id = $2 AND NOT deleted AND server_id IS NULL RETURNING '' AS body)"""
 
 
-def list_operations(storage_addresses: Sequence[str]) -> list[Operation]:
+def list_operations(storage_addresses: Sequence[str]) -> list[ApiOperation]:
     async def create_volume(call: Call) -> str:
         """Create a detached volume."""
         volume: VolumeCreation = call.body
@@ -24,10 +24,10 @@ def list_operations(storage_addresses: Sequence[str]) -> list[Operation]:
         return await call.write(_CREATE_SQL, volume.name, volume.size_gb, address)
 
     return [
-        Operation("POST", "/v1/volumes", create_volume, Volume, 201, VolumeCreation),
-        Operation("GET", "/v1/volumes", list_volumes, Page[Volume], query_type=PageQuery),
-        Operation("GET", "/v1/volumes/{id}", get_volume, Volume),
-        Operation("DELETE", "/v1/volumes/{id}", delete_volume, None, 204),
+        ApiOperation("POST", "/v1/volumes", create_volume, Volume, 201, VolumeCreation),
+        ApiOperation("GET", "/v1/volumes", list_volumes, Page[Volume], query_type=PageQuery),
+        ApiOperation("GET", "/v1/volumes/{id}", get_volume, Volume),
+        ApiOperation("DELETE", "/v1/volumes/{id}", delete_volume, None, 204),
     ]
 
 

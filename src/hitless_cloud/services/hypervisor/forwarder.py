@@ -96,7 +96,7 @@ class PacketForwarder:
         """After this call the thread uses neither `source` nor its destination."""
         if source in self._paths:
             with self.suspend():
-                self._forget_path(source)
+                self._unregister_path(source)
 
     def close(self) -> None:
         """End the thread, which must be stopped. It closes the epoll set."""
@@ -106,7 +106,7 @@ class PacketForwarder:
             os.eventfd_write(self._close_event, 1)
             self._changed.notify()
 
-    def _forget_path(self, source: int) -> None:
+    def _unregister_path(self, source: int) -> None:
         if source in self._paths:
             self._epoll.unregister(source)
             del self._paths[source]  # Last: without it, the event loop may close `source`.
@@ -143,7 +143,7 @@ class PacketForwarder:
                 except OSError as error:
                     state[0] &= WRITE_COUNT_MASK
                     if mask & select.EPOLLERR and error.errno == errno.EBADFD:
-                        self._forget_path(source)  # The interface of `source` was deleted.
+                        self._unregister_path(source)  # The interface of `source` was deleted.
                     _log.debug("no packet was forwarded from descriptor %d: %s", source, error)
             self._copying = False
         self._epoll.close()

@@ -74,7 +74,7 @@ class LocalRuntime:
             if self._table.guests.get(guest_id) is guest:
                 self._table.begin_destruction(guest)
         else:
-            self._migrations.forget(guest_id)
+            self._migrations.remove_absent_report(guest_id)
 
     def has_guest(self, guest_id: str) -> bool:
         return guest_id in self._table.guests

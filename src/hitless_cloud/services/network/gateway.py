@@ -262,7 +262,7 @@ class GatewayNetworkAgent(NetworkAgent):
             self.applied_revision,
             is_healthy=self._is_healthy() and not self.failure and not is_doubtful,
         )
-        if self.revision >= 0 and self.link.get_silence_s() > ISOLATION_TIMEOUT_S:
+        if self.revision >= 0 and self.link.get_heartbeat_age_s() > ISOLATION_TIMEOUT_S:
             self._add_unknown_guests(guest_lists)
         superseded = self._peers.is_superseded(self.applied_revision)
         if (superseded, link_problem) != (

@@ -10,7 +10,7 @@ _RUNNING_GUESTS_SQL = """
 SELECT id::text, host(floating_address), rules_revision FROM guests
 WHERE state = 'running' AND NOT deleted"""
 
-# A host whose compute agent is silent has not reported which of its guests have exited.
+# A host whose compute agent is unresponsive has not reported which of its guests have exited.
 _STOPPED_GUESTS_SQL = f"""
 SELECT id::text, host(floating_address), {STOPPED_REVISION} FROM guests
 WHERE host = $1 AND (state = 'exited' OR NOT EXISTS (

@@ -14,7 +14,7 @@ def build_confirmation_sql(revision_sql: str, exemption_sql: str = "false") -> s
     """Return the condition that no network node forwards with routes older than `revision_sql`.
 
     A node that has applied its drain forwards nothing, and applies the current routes before it
-    forwards again. Any other one, silent or not, may still use an old route.
+    forwards again. Any other one, unresponsive or not, may still use an old route.
     """
     return f"""NOT EXISTS (
         SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
@@ -22,8 +22,8 @@ def build_confirmation_sql(revision_sql: str, exemption_sql: str = "false") -> s
         AND NOT {exemption_sql})"""
 
 
-# A silent node that a started guest has waited for in vain lost its traffic then, if another node
-# has that guest's route. It gets none until it has caught up, so no further guest waits for it.
+# An unresponsive node for which a started guest's wait timed out has lost its traffic, if another
+# node has that guest's route. It gets none until it has caught up, so no other guest waits for it.
 _IS_WITHDRAWN_SQL = """(
     NOT EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
     AND EXISTS (

@@ -99,7 +99,7 @@ class Receiver:
             if guest_id is None and not task.cancelling()
         ]
         if len(handshakes) >= MAX_HANDSHAKE_COUNT:
-            handshakes[0].cancel()  # Refusing the newest would let silent clients exclude a source.
+            handshakes[0].cancel()  # Refusing the newest would let idle clients exclude a source.
         stream = Stream(connection, self._table.context.message_codec)
         task = asyncio.create_task(self._serve(stream))
         self._guest_ids[task] = None

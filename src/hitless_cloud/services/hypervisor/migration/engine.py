@@ -107,7 +107,7 @@ class MigrationEngine:
         guest.migration_state = b""
         self._update_listeners()
 
-    def forget(self, guest_id: str) -> None:
+    def remove_absent_report(self, guest_id: str) -> None:
         """Stop reporting a lost guest that its tenant has deleted."""
         if self._absent_reports.pop(guest_id, None) is not None:
             self._table.context.report_change()

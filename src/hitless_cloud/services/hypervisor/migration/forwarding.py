@@ -20,7 +20,7 @@ _MAX_RETRY_S = 0.1
 _log = logging.getLogger(__name__)
 
 
-class Forwarder:
+class MigrationRelay:
     """Packets stay in the backlog until accepted, so a reconnection can only duplicate them."""
 
     def __init__(self, link: Link, guest: Guest, record: Record) -> None:

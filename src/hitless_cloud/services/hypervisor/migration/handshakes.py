@@ -85,7 +85,7 @@ def _take_accept_queues(
             accepted, peer = listener.accept()
             with accepted:
                 local, connection = accepted.getsockname(), tcp_repair.read_connection(accepted)
-                tcp_repair.close_silently(accepted)
+                tcp_repair.close_without_reset(accepted)
             if connection.peer_ending != "reset":
                 replay = _build_replay(local, peer, connection, segment_size)
                 # The SYN must follow this socket's last received sequence number: that of its FIN.

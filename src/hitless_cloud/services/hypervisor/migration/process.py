@@ -64,12 +64,12 @@ class ProcessMethod:
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
-            while obstacle := await self._attempt_switch(
+            while retry_reason := await self._attempt_switch(
                 source, tracker, stream, precopy, max_ratio
             ):
-                _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, obstacle)
+                _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
                 if time.monotonic() > deadline:
-                    detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {obstacle}"
+                    detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {retry_reason}"
                     raise MigrationError("failed", detail)
                 await asyncio.sleep(_ATTEMPT_INTERVAL_S)
                 await precopy.converge(max_ratio)

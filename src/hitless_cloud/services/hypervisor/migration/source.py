@@ -7,7 +7,7 @@ import time
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.forwarding import Forwarder
+from hitless_cloud.services.hypervisor.migration.forwarding import MigrationRelay
 from hitless_cloud.services.hypervisor.migration.link import Link
 from hitless_cloud.services.hypervisor.migration.messages import (
     AbortReason,
@@ -33,7 +33,7 @@ class Source:
     ) -> None:
         self.guest = guest
         self.link = link
-        self.forwarder = Forwarder(link, guest, record)
+        self.forwarder = MigrationRelay(link, guest, record)
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
         self._table = table

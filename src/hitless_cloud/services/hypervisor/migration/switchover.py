@@ -59,14 +59,14 @@ class Switchover:
         # These handshakes began before the interceptor, so they may have negotiated timestamps.
         earlier = {item[:2] for item in handshakes.select_pending(entries)}
         while True:
-            obstacle = await self._find_obstacle(entries)
+            retry_reason = await self._find_retry_reason(entries)
             elapsed_s = time.monotonic() - start_time
-            if obstacle and elapsed_s > _SETTLE_TIMEOUT_S:
-                raise NotTransferableError(obstacle)
+            if retry_reason and elapsed_s > _SETTLE_TIMEOUT_S:
+                raise NotTransferableError(retry_reason)
             earlier &= {
                 item[:2] for item in handshakes.select_pending(entries) if not item.retry_count
             }
-            if not obstacle and (not earlier or elapsed_s > _HANDSHAKE_TIMEOUT_S):
+            if not retry_reason and (not earlier or elapsed_s > _HANDSHAKE_TIMEOUT_S):
                 self._queued_size = sum(entry.queued_size for entry in entries)
                 return elapsed_s > 2 * _SETTLE_INTERVAL_S
             await asyncio.sleep(_SETTLE_INTERVAL_S)
@@ -119,7 +119,7 @@ class Switchover:
     async def _list_connections(self) -> list[tcp_diag.TableEntry]:
         return await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
 
-    async def _find_obstacle(self, entries: list[tcp_diag.TableEntry]) -> str:
+    async def _find_retry_reason(self, entries: list[tcp_diag.TableEntry]) -> str:
         """Replace the orphans among `entries`, and describe what cannot move yet."""
         if remaining := await self._orphans.replace(entries):
             return f"a closed connection of port {remaining[0].local[1]} has unknown data in flight"
@@ -137,11 +137,11 @@ class Switchover:
         entries = await self._list_connections()
         try:
             async with asyncio.timeout(_ORPHAN_TIMEOUT_S):
-                obstacle = await self._find_obstacle(entries)
+                retry_reason = await self._find_retry_reason(entries)
         except TimeoutError:
-            obstacle = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
-        if obstacle:
-            raise NotTransferableError(obstacle)
+            retry_reason = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
+        if retry_reason:
+            raise NotTransferableError(retry_reason)
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
