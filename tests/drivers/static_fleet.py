@@ -1,4 +1,4 @@
-"""Real node agents on loopback, whose manifests' commands append to one file of events."""
+"""Real node agents on loopback, whose commands append to a file of events."""
 
 import contextlib
 import tempfile
@@ -12,6 +12,7 @@ from hitless.orchestrator.environment import NotFoundError
 from tests.node.conftest import NodeHarness
 
 NAMES = ("node-0", "node-1")
+REBOOT = {"nodes": ["*"]} | dict.fromkeys(("install", "reboot", "verify", "undo"), ("true",))
 
 
 class NodeRouter:
@@ -29,9 +30,14 @@ class StaticFleet:
 
     node = NAMES[0]
 
-    def __init__(self, directory, database_config):
+    def __init__(self, directory, database_config, first_manifest_keys):
         self.directory = directory
         self.inventory_path = directory / "inventory.toml"
+        self.driver_table = {
+            "kind": "static",
+            "inventory": str(self.inventory_path),
+            "initial_release": "1",
+        }
         self.agents = {}
         self.bundles = {}
         self._database_config = database_config
@@ -39,22 +45,19 @@ class StaticFleet:
         keys = create_release_keys()
         for name in NAMES:
             (directory / name).mkdir()
+            (directory / name / "events").touch()
             self.agents[name] = NodeHarness(directory / name, name, keys)
-        (directory / "events").touch()
         self.write_inventory(NAMES)
-        self.add_bundle("1")
+        self.add_bundle("1", **first_manifest_keys)
         self.bundle = self.add_bundle("2", upgrades_from=["1"])
 
     def add_bundle(self, release, scripts=(), **manifest_keys):
-        """Each command logs its name, and then runs its entry in `scripts`."""
+        """A command logs its name, and runs its entry in `scripts` or fails on `failing-NAME`."""
 
         def build_command(name):
-            script = dict(scripts).get(name, "true")
-            return [
-                "sh",
-                "-c",
-                f"echo {{node}} {release} {name} >>{self.directory}/events; {script}",
-            ]
+            script = dict(scripts).get(name, f"[ ! -e failing-{name} ]")
+            log = f"echo {release} {name} >>{{node}}/events"
+            return ["sh", "-c", f"cd {self.directory}; {log}; {script}"]
 
         names = ["host.cordon", "host.drain", "host.uncordon", "host.check", "expand.undo"]
         component = {"command": ["sleep", "600"], "readiness_command": ["true"]}
@@ -76,8 +79,12 @@ class StaticFleet:
         ]
         self.inventory_path.write_bytes(msgspec.toml.encode({"nodes": nodes}))
 
-    def list_events(self):
-        return (self.directory / "events").read_text().splitlines()
+    def list_events(self, name):
+        return (self.directory / name / "events").read_text().splitlines()
+
+    async def list_releases(self):
+        statuses = [await agent.client.get_status(name) for name, agent in self.agents.items()]
+        return [status.selected["service"] for status in statuses]
 
     def get_bundle(self, release):
         if release not in self.bundles:
@@ -85,10 +92,9 @@ class StaticFleet:
         return self.bundles[release]
 
     async def create_driver(self, epoch):
-        table = {"kind": "static", "inventory": str(self.inventory_path), "initial_release": "1"}
         nodes, tls = NodeRouter(self.agents, epoch), self.agents[self.node].config.tls
         context = DriverContext(nodes, self.get_bundle, self._database_config, tls)
-        return load_driver_factory(table)(context)
+        return load_driver_factory(self.driver_table)(context)
 
     async def switch_node(self, name, release):
         agent = self.agents[name]
@@ -104,19 +110,19 @@ class StaticFleet:
         self._stopped_names.add(self.node)
 
     async def count_expansions(self):
-        names = [event.split()[-1] for event in self.list_events()]
+        names = [event.split()[-1] for name in NAMES for event in self.list_events(name)]
         return names.count("expand") - names.count("expand.undo")
 
     async def is_cordoned(self):
-        events = [e for e in self.list_events() if e.startswith(self.node) and e.endswith("cordon")]
+        events = [event for event in self.list_events(self.node) if event.endswith("cordon")]
         return bool(events) and events[-1].endswith("host.cordon")
 
 
 @contextlib.asynccontextmanager
-async def run_static_fleet(database_config):
+async def run_static_fleet(database_config, first_manifest_keys):
     # Not tmp_path, whose length can exceed the limit of a Unix socket's path.
     with tempfile.TemporaryDirectory(prefix="hitless-static-") as directory:
-        fleet = StaticFleet(Path(directory), database_config)
+        fleet = StaticFleet(Path(directory), database_config, first_manifest_keys)
         try:
             for agent in fleet.agents.values():
                 await agent.start(fleet.bundles["1"])

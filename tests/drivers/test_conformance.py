@@ -12,7 +12,6 @@ from hitless_lab.simulator.loop import run_virtual
 from hitless_openstack import driver as openstack
 from tests.drivers.harnesses import HOSTS, BuiltinHarness, OpenStackHarness, SimulatorHarness
 from tests.drivers.nova_mock import NovaMock
-from tests.drivers.static_fleet import run_static_fleet
 from tests.support.control_plane import ControlPlane
 
 pytestmark = [pytest.mark.timeout(120), pytest.mark.filterwarnings("ignore:::openstack.*")]
@@ -43,9 +42,8 @@ async def test_openstack_driver(name, database_config, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("name", conformance.list_checks(StaticDriver))
-async def test_static_driver(name, database_config):
-    async with run_static_fleet(database_config) as fleet:
-        await conformance.run_check(name, fleet)
+async def test_static_driver(name, fleet):
+    await conformance.run_check(name, fleet)
 
 
 def run_simulated_check(name):

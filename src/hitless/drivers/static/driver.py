@@ -13,7 +13,7 @@ from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
-from hitless.drivers.static.health import HealthProbe
+from hitless.drivers.static.health import HealthProbe, create_health_context
 from hitless.drivers.static.schema import SchemaRunner
 from hitless.drivers.static.state import NodeRecord, State, StateStore
 from hitless.orchestrator.driver import (
@@ -35,7 +35,9 @@ from hitless.protocol.manifest import SchemaStep
 def create_factory(table: DriverTable) -> DriverFactory:
     """The entry point of `kind = "static"`."""
     config = convert_driver_config(table, StaticConfig)
-    load_toml(config.inventory, Inventory)  # A server does not start with an unusable file.
+    # A server does not start with an unusable file.
+    load_toml(config.inventory, Inventory)
+    create_health_context(config)
     return lambda context: StaticDriver(config, context)
 
 

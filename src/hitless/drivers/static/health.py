@@ -8,6 +8,7 @@ import httpx
 
 from hitless.drivers.static.config import StaticConfig
 from hitless.orchestrator.driver import Blocker
+from hitless.protocol.configuration import ConfigurationError
 from hitless.rpc.tls import create_anonymous_context
 
 _REQUEST_TIMEOUT_S = 3.0
@@ -15,10 +16,18 @@ _ATTEMPT_COUNT = 3  # One failed request is no evidence of an outage.
 _RETRY_INTERVAL_S = 0.1
 
 
+def create_health_context(config: StaticConfig) -> ssl.SSLContext:
+    if not config.health_authority:
+        return ssl.create_default_context()
+    try:
+        return create_anonymous_context(config.health_authority)
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"server.driver.health_authority: {error}") from None
+
+
 class HealthProbe:
     def __init__(self, config: StaticConfig) -> None:
-        authority = config.health_authority
-        context = create_anonymous_context(authority) if authority else ssl.create_default_context()
+        context = create_health_context(config)
         self._http = httpx.AsyncClient(verify=context, timeout=_REQUEST_TIMEOUT_S, trust_env=False)
         self._url = config.health_url
 
