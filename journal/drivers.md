@@ -24,6 +24,11 @@ replans after a refusal. A delay after a takeover without fenced effects has no 
 made an upgrade safer. What is required of every driver, that a deposed leader changes neither the version nor
 a cordon, is in the conformance suite.
 
+`only_first_roles_write_rows` is new. The planner assumed that hosts write no rows, and ran the backfill beside
+them. In a static fleet they are the writers, so the backfill would have started before any of them was switched,
+and the contract would have dropped what the old services wrote after it. The Datasette example, which only reads,
+did not show this; reading the planner did. The default is the safe order.
+
 ## Static driver
 
 - **Nodes are hosts without guests**, and `runs_guests = true` selects cordons, waves and soaks. A new manifest

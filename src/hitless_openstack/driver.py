@@ -49,7 +49,7 @@ _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
 
 
 class OpenStackDriver:
-    guarantees = Guarantees(rollback_after_activation=False)
+    guarantees = Guarantees(rollback_after_activation=False, only_first_roles_write_rows=True)
 
     def __init__(self, config: OpenStackConfig, nodes: NodeApi, database: DatabaseConfig) -> None:
         self._config = config

@@ -7,12 +7,14 @@ from hitless.cli.plan_view import format_plan
 from hitless.drivers import conformance
 from hitless.drivers.adapter import DriverAdapter
 from hitless.drivers.capabilities import find_capability_problems
+from hitless.drivers.discovery import load_driver_factory
 from hitless.orchestrator.driver import CloudVersion, Guarantees, Node
 from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.planner import build_upgrade_steps
 from hitless.orchestrator.policy import Policy
 from hitless.placement.model import Guest, Host
 from hitless.protocol.configuration import ConfigurationError
-from hitless.protocol.manifest import Manifest, Reboot
+from hitless.protocol.manifest import Manifest, Reboot, Role, SchemaStep
 from tests.drivers.static_fleet import NAMES, REBOOT
 from tests.support.waiting import wait_until
 
@@ -84,6 +86,14 @@ async def test_guarantee_moves_the_end_of_rollback_in_the_plan(fleet, start_orch
     assert lines[index + 1].split()[1] == "activate"
 
 
+@pytest.mark.parametrize(("only_first_roles", "last_role"), [(True, "api"), (False, "host")])
+def test_guarantee_moves_the_backfill_in_the_plan(only_first_roles, last_role):
+    roles = (Role("api"), Role("host", runs_guests=True, after=("api",)))
+    manifest = Manifest(1, "2", roles, (), schema_steps=(SchemaStep("fill", "migrate", "file"),))
+    steps = build_upgrade_steps(manifest, Guarantees(True, only_first_roles))
+    assert [step.after[-1] for step in steps if step.kind == "migrate"] == [f"role:{last_role}"]
+
+
 @pytest.mark.parametrize(
     ("guests", "reboot_nodes", "needs_migration"),
     [
@@ -115,3 +125,14 @@ def test_part_of_a_capability_is_an_error(methods, expected_message):
 
 def test_core_only_driver_gets_only_the_core_checks():
     assert {name.partition(".")[0] for name in conformance.list_checks(CoreOnlyDriver)} == {"core"}
+
+
+def test_driver_of_another_distribution_is_found(tmp_path, monkeypatch):
+    with pytest.raises(ConfigurationError, match=r"kind='acme' is not one of .*'static'"):
+        load_driver_factory({"kind": "acme"})
+    (metadata := tmp_path / "acme-1.dist-info").mkdir()
+    (metadata / "METADATA").write_text("Name: acme\nVersion: 1\n")
+    (metadata / "entry_points.txt").write_text("[hitless.drivers]\nacme = acme:create_factory\n")
+    (tmp_path / "acme.py").write_text("def create_factory(table): return table['value']")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert load_driver_factory({"kind": "acme", "value": print}) is print

@@ -1,6 +1,7 @@
 """The static driver with real node agents. test_static_guide.py runs it on real software."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -44,6 +45,26 @@ async def test_node_is_switched_and_checked_out_of_service(fleet, orchestrator):
     await wait_for_state(orchestrator, "ready_to_finalize")
     expected = ["1 host.cordon", "1 host.drain", "2 host.check", "2 host.uncordon"]
     assert fleet.list_events("node-1") == expected
+
+
+async def test_backfill_follows_the_last_node(fleet, orchestrator):
+    steps = [TRUE | {"name": "fill", "phase": "migrate", "role": "host"}]
+    fleet.add_bundle("2", upgrades_from=["1"], commands=[], schema_steps=steps)
+    plan = await orchestrator.create_plan("2", POLICY)
+    assert [step.after for step in plan.steps if step.kind == "migrate"] == [("role:host",)]
+
+
+async def test_node_that_lost_its_disk_returns_to_the_finalized_release(fleet, orchestrator):
+    await orchestrator.apply("2", Policy(soak_s=0, finalize=True), actor="test")
+    await wait_for_state(orchestrator, "finalized")
+    event_count = len(fleet.list_events("node-0"))
+    (agent := fleet.agents["node-0"]).power_off()
+    shutil.rmtree(agent.config.state_directory)
+    await agent.start()
+
+    expected = ["1 host.cordon", "1 host.drain", "2 host.check", "2 host.uncordon"]
+    await wait_until(lambda: fleet.list_events("node-0")[event_count:] == expected)
+    assert await fleet.list_releases() == ["2", "2"]
 
 
 async def test_reboot_needs_no_migration(fleet, orchestrator):

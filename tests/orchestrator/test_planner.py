@@ -35,9 +35,9 @@ def compute_ancestors(steps):
 
 
 @seeded
-@hypothesis.given(generate_manifest(), st.booleans())
-def test_upgrade_steps_follow_the_manifest(manifest, rollback_after_activation):
-    steps = build_upgrade_steps(manifest, Guarantees(rollback_after_activation))
+@hypothesis.given(generate_manifest(), st.booleans(), st.booleans())
+def test_upgrade_steps_follow_the_manifest(manifest, rollback_after_activation, only_first_roles):
+    steps = build_upgrade_steps(manifest, Guarantees(rollback_after_activation, only_first_roles))
     ancestors = compute_ancestors(steps)
     by_phase = {
         phase: {f"{phase}:{item.name}" for item in manifest.schema_steps if item.phase == phase}
@@ -47,6 +47,8 @@ def test_upgrade_steps_follow_the_manifest(manifest, rollback_after_activation):
         required = {"stage", *by_phase["expand"], *(f"role:{name}" for name in role.after)}
         assert required <= ancestors[f"role:{role.name}"]
         assert f"role:{role.name}" in ancestors["activate"]
+        if not (only_first_roles and (role.after or role.runs_guests)):
+            assert all(f"role:{role.name}" in ancestors[name] for name in by_phase["migrate"])
     assert by_phase["migrate"] <= ancestors["activate"]
     assert all("commit_contract" in ancestors[name] for name in by_phase["contract"])
     [boundary] = [step for step in steps if step.ends_rollback]

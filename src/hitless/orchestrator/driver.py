@@ -45,6 +45,9 @@ class BlockedError(Exception):
 
 class Guarantees(msgspec.Struct, frozen=True):
     rollback_after_activation: bool  # Without it, the plan holds before `activate`.
+    # Only roles with neither `after` nor `runs_guests` write rows. Without it, the `migrate` steps
+    # wait for every role, since an old service could write an old row behind the backfill.
+    only_first_roles_write_rows: bool = False
 
 
 class Node(msgspec.Struct, frozen=True):

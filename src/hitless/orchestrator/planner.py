@@ -62,9 +62,11 @@ def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[Pla
     for role in manifest.roles:
         after = tuple(f"role:{name}" for name in role.after)
         _append_chain(steps, "role", role.list_parts(), after or expanded)
-    # The backfill runs beside the hosts, once the nodes that write rows have been switched.
+    # The backfill starts once the nodes that write rows have been switched.
     writers = tuple(
-        f"role:{role.name}" for role in manifest.roles if not (role.after or role.runs_guests)
+        f"role:{role.name}"
+        for role in manifest.roles
+        if not (guarantees.only_first_roles_write_rows and (role.after or role.runs_guests))
     )
     _append_chain(steps, "migrate", _list_schema_steps(manifest, "migrate"), writers or expanded)
     steps.append(PlanStep("activate", after=_find_leaves(steps)))

@@ -61,7 +61,7 @@ AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
 
 
 class BuiltinDriver:
-    guarantees = Guarantees(rollback_after_activation=True)
+    guarantees = Guarantees(rollback_after_activation=True, only_first_roles_write_rows=True)
 
     def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
         context = create_anonymous_context(tls.authority)

@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 
 class SimulatedDriver:
-    guarantees = Guarantees(rollback_after_activation=True)
+    guarantees = Guarantees(rollback_after_activation=True, only_first_roles_write_rows=True)
 
     def __init__(self, session: Session) -> None:
         self._session = session

@@ -37,7 +37,7 @@ def find_command_problems(manifest: Manifest) -> Iterator[str]:
     known_names = {f"{role.name}.{action}" for role in manifest.roles for action in actions}
     known_names |= {get_undo_name(s.name) for s in manifest.schema_steps if s.phase != "contract"}
     for command in manifest.commands:
-        if command.name not in known_names | {"rejoin"}:
+        if command.name not in known_names:
             yield (
                 f"its command {command.name} would never run: expected ROLE.ACTION with an action"
                 f" in {list(actions)}, or STEP.undo for an expand or migrate step"

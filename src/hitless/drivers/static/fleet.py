@@ -7,7 +7,7 @@ outdated file cannot overlook a node that still runs the old release.
 import os
 
 from hitless.drivers.static.config import Inventory, InventoryNode
-from hitless.drivers.static.state import StateStore
+from hitless.drivers.static.state import State, StateStore
 from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.protocol.configuration import ConfigurationError, load_toml
@@ -24,7 +24,7 @@ class Fleet:
         self._inventory = Inventory(())
         self._file_identity: tuple[int, ...] = ()
         self._inventory_error = ""
-        self._agent_roles: dict[str, str] = {}
+        self._latest_statuses: dict[str, NodeStatus] = {}
 
     async def list_nodes(self) -> list[InventoryNode]:
         """Register the inventory's new and changed nodes, and return all registered ones."""
@@ -37,21 +37,20 @@ class Fleet:
         return [record.node for _, record in sorted(self._store.state.nodes.items())]
 
     async def get_status(self, node: str) -> NodeStatus:
-        status = await self._nodes.get_status(node)
-        await self._record_statuses({node: status})
+        status = await self._request_status(node)
+        await self._save_releases()
         return status
 
     async def list_members(self) -> list[Member]:
         async def get_status(node: str) -> NodeStatus | None:
             try:
-                return await self._nodes.get_status(node)
+                return await self._request_status(node)
             except (NodeUnreachableError, NodeRefusedError):
                 return None
 
         names = [node.name for node in await self.list_nodes()]
-        replies, _ = await map_concurrently(get_status, names)
-        statuses = {name: status for name, status in replies.items() if status}
-        await self._record_statuses(statuses)
+        statuses, _ = await map_concurrently(get_status, names)
+        await self._save_releases()
         state, members = self._store.state, []
         for name in filter(state.nodes.__contains__, names):
             if status := statuses.get(name):
@@ -77,10 +76,10 @@ class Fleet:
             Blocker(
                 "precondition_failed",
                 node.name,
-                f"has role={node.role!r} in the inventory, and {role!r} in its node agent",
+                f"has role={node.role!r} in the inventory, and {status.role!r} in its node agent",
             )
             for node in await self.list_nodes()
-            if (role := self._agent_roles.get(node.name, node.role)) != node.role
+            if (status := self._latest_statuses.get(node.name)) and status.role != node.role
         ]
         if self._inventory_error:
             blockers.append(Blocker("precondition_failed", "inventory", self._inventory_error))
@@ -97,18 +96,23 @@ class Fleet:
         except (OSError, ConfigurationError) as error:
             self._inventory_error = str(error)
 
-    async def _record_statuses(self, statuses: dict[str, NodeStatus]) -> None:
+    async def _request_status(self, node: str) -> NodeStatus:
+        status = self._latest_statuses[node] = await self._nodes.get_status(node)
+        return status
+
+    async def _save_releases(self) -> None:
         """A rollback has to know what a node ran before it became unreachable."""
-        self._agent_roles |= {name: status.role for name, status in statuses.items()}
-        records = self._store.state.nodes
-        if changed := {
-            name: status.selected
-            for name, status in statuses.items()
-            if name in records and records[name].releases != status.selected
-        }:
+        if self._find_changed_releases(self._store.state):
             async with self._store.edit() as state:
-                for name in changed.keys() & state.nodes.keys():
-                    state.nodes[name].releases = changed[name]
+                for name, releases in self._find_changed_releases(state).items():
+                    state.nodes[name].releases = releases
+
+    def _find_changed_releases(self, state: State) -> dict[str, dict[str, str]]:
+        return {
+            name: status.selected
+            for name, status in self._latest_statuses.items()
+            if name in state.nodes and state.nodes[name].releases != status.selected
+        }
 
 
 def describe_members(status: NodeStatus) -> list[Member]:
