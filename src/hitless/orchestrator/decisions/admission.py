@@ -9,25 +9,20 @@ from hitless.orchestrator.decisions.actions import DRAIN_SCOPES, Baseline, Drain
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import Occupancy, find_window_blocker, get_occupancy
 from hitless.orchestrator.decisions.observations import Backlog
-from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S, get_health
+from hitless.orchestrator.decisions.pauses import (
+    CHECK_INTERVAL_S,
+    get_health,
+    is_restoring_dependencies,
+)
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import NodePlan
-from hitless.orchestrator.state import Operation
 
 _EARLY_BASELINE_COUNT = 3
 _MAX_BASELINE_AGE_S = 5.0
 _RESELECT_INTERVAL_S = 1.0
 _FOLLOW_MIGRATIONS = actions.FollowMigrations("drain planner")
-
-
-def is_restoring_dependencies(operation: Operation) -> bool:
-    """Whether a reordered rollback has yet to restore the roles that the others depend on."""
-    return operation.is_reordered and any(
-        step.after == ("deactivate",) and step.name not in operation.finished_steps
-        for step in operation.plan.steps
-    )
 
 
 def adopt_maintenances(draft: Draft) -> None:

@@ -8,9 +8,9 @@ from hitless.orchestrator.decisions.actions import CheckHealth, Health
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import has_active_job
 from hitless.orchestrator.decisions.observations import Failure, JobObservations, PassObservations
-from hitless.orchestrator.driver import Blocker, PauseReason
+from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.planner import build_rollback_steps
-from hitless.orchestrator.state import Operation
+from hitless.orchestrator.state import JournalState, Operation
 
 CHECK_INTERVAL_S = 1.0
 MAX_BLOCKER_COUNT = 200  # In one pause.
@@ -48,6 +48,32 @@ def list_findings(observed: PassObservations) -> tuple[Blocker, ...]:
     if health is None or (health.kind == "outage" and not _is_confirmed(observed)):
         return ()
     return health.blockers
+
+
+def is_restoring_dependencies(operation: Operation) -> bool:
+    """Whether a reordered rollback has yet to restore the roles that the others depend on."""
+    return operation.is_reordered and any(
+        step.after == ("deactivate",) and step.name not in operation.finished_steps
+        for step in operation.plan.steps
+    )
+
+
+def is_exempt(
+    state: JournalState, operation: Operation, member: Member, changing_nodes: set[str]
+) -> bool:
+    """Whether the unreachable `member` is no reason to pause."""
+    plan, pause = operation.plan, operation.pause
+    if member.node in state.deferred_hosts or is_restoring_dependencies(operation):
+        return True
+    subject = f"{member.node}/{member.component}"
+    if pause and any(blocker.subject == subject for blocker in pause.blockers):
+        return False  # A step needs it, so the pause lasts until it is back.
+    if member.node in changing_nodes:
+        return True
+    return operation.rules.tolerates_source_failures and (
+        member.release == plan.source_release
+        or any(get_subject_node(blocker) == member.node for blocker in plan.blockers)
+    )
 
 
 def get_pause_to_check(operation: Operation, unix_s: float) -> records.Paused | None:

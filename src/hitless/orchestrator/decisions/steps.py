@@ -7,13 +7,13 @@ from hitless.orchestrator.decisions import actions
 from hitless.orchestrator.decisions.admission import admit_next_node
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import find_window_blocker
-from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S, get_health
+from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import PlanStep, StepKind
 
 # None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
-StepResult = tuple[Blocker, ...] | None
+_Progress = tuple[Blocker, ...] | None
 # Every pass repeats these steps: they compare the fleet with the target, and change what differs.
 _CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
 _KINDS_THAT_NEED_CONVERGENCE = ("activate", "commit_contract", "verify")
@@ -52,7 +52,7 @@ def _may_follow(
     return not blockers
 
 
-def _advance_step(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_step(draft: Draft, step: PlanStep) -> _Progress:
     finished_steps, name = draft.operation.finished_steps, step.name
     is_recorded = name in finished_steps
     if is_recorded and (step.kind not in _CONVERGING_KINDS or "commit_contract" in finished_steps):
@@ -106,19 +106,16 @@ def _require_convergence(draft: Draft, step: PlanStep) -> bool:
 
 def _has_reverted_node(draft: Draft) -> bool:
     """Whether a node runs the source release again, and no step of this pass will switch it."""
-    preflight, health = draft.get_outcome(_PREFLIGHT), get_health(draft.observed)
-    if not (health and health.reverted_nodes and preflight and preflight.value):
+    preflight, check = draft.get_outcome(_PREFLIGHT), draft.observed.health
+    if not (check and check.value and check.value.reverted_nodes and preflight and preflight.value):
         return False
     hold = draft.get_outcome(_HOLD) if draft.operation.is_holding else None
-    assert draft.observed.health is not None
-    if draft.observed.health.started.monotonic_s < (hold or preflight).finished_s:
-        return False
-    return hold is not None or any(
-        n not in preflight.value.remaining for n in health.reverted_nodes
-    )
+    if check.started.monotonic_s < (hold or preflight).finished_s:
+        return False  # The node may have been switched since.
+    return hold is not None or not check.value.reverted_nodes <= preflight.value.remaining.keys()
 
 
-def _advance_preflight(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_preflight(draft: Draft, step: PlanStep) -> _Progress:
     operation = draft.operation
     if (inventory := draft.require(_PREFLIGHT)) is None:
         return None
@@ -132,7 +129,7 @@ def _advance_preflight(draft: Draft, step: PlanStep) -> StepResult:
     return blockers
 
 
-def _advance_stage(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_stage(draft: Draft, step: PlanStep) -> _Progress:
     """One role at a time, so that the first roles' successors start while the others are staged."""
     inventory = draft.require(_PREFLIGHT)
     assert inventory is not None
@@ -150,7 +147,7 @@ def _keeps_last_node(draft: Draft, part: str) -> bool:
     )
 
 
-def _advance_role(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_role(draft: Draft, step: PlanStep) -> _Progress:
     """The step ends when a survey finds nothing to do, since nodes can be added or reverted."""
     state, backlog = draft.state, draft.observed.backlogs[step.subject]
     survey = actions.SurveyPart(step.name, step.subject, _keeps_last_node(draft, step.subject))
@@ -166,7 +163,7 @@ def _advance_role(draft: Draft, step: PlanStep) -> StepResult:
     return None
 
 
-def _advance_hold(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_hold(draft: Draft, step: PlanStep) -> _Progress:
     if draft.operation.may_finalize:
         return ()
     if not draft.operation.is_ready:
@@ -174,7 +171,7 @@ def _advance_hold(draft: Draft, step: PlanStep) -> StepResult:
     return None
 
 
-def _advance_cloud(draft: Draft, step: PlanStep) -> StepResult:
+def _advance_cloud(draft: Draft, step: PlanStep) -> _Progress:
     """Repeat the step's action until the driver reports that it is done."""
     action = actions.AdvanceStep(step.name, step)
     if (result := draft.require(action)) is None:
@@ -192,7 +189,7 @@ def _advance_cloud(draft: Draft, step: PlanStep) -> StepResult:
     return None
 
 
-_STEP_FUNCTIONS: dict[StepKind, Callable[[Draft, PlanStep], StepResult]] = {
+_STEP_FUNCTIONS: dict[StepKind, Callable[[Draft, PlanStep], _Progress]] = {
     "preflight": _advance_preflight,
     "stage": _advance_stage,
     "role": _advance_role,

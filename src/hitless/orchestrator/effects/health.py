@@ -6,9 +6,8 @@ from collections.abc import Iterable
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.causes import add_causes
 from hitless.orchestrator.decisions.actions import Health
-from hitless.orchestrator.decisions.admission import is_restoring_dependencies
 from hitless.orchestrator.decisions.observations import JobObservations
-from hitless.orchestrator.decisions.pauses import get_pause_to_check, get_subject_node
+from hitless.orchestrator.decisions.pauses import get_pause_to_check, get_subject_node, is_exempt
 from hitless.orchestrator.driver import BlockedError, Blocker, Member, Node
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.gates import describe_unreachable
@@ -44,7 +43,7 @@ async def _check_health(
         manifest = environment.get_transition(operation.plan).new.manifest
         if _has_failed_dependency(manifest, await driver.list_nodes(), members):
             return Health(tuple(describe_unreachable(members)), has_failed_dependency=True)
-    members = [item for item in members if not _is_exempt(state, operation, item, changing_nodes)]
+    members = [item for item in members if not is_exempt(state, operation, item, changing_nodes)]
     reverted_nodes: frozenset[str] = frozenset()
     if members and operation.is_activated:
         reverted_nodes = await _find_reverted_nodes(environment, operation, members)
@@ -71,23 +70,6 @@ def _has_failed_dependency(
 def _list_changing_nodes(state: JournalState) -> set[str]:
     """Their members restart on purpose, and their gates check them."""
     return {node for node, item in state.maintenances.items() if item.has_actions}
-
-
-def _is_exempt(
-    state: JournalState, operation: Operation, member: Member, changing_nodes: set[str]
-) -> bool:
-    plan, pause = operation.plan, operation.pause
-    if member.node in state.deferred_hosts or is_restoring_dependencies(operation):
-        return True
-    subject = f"{member.node}/{member.component}"
-    if pause and any(blocker.subject == subject for blocker in pause.blockers):
-        return False  # A step needs it, so the pause lasts until it is back.
-    if member.node in changing_nodes:
-        return True
-    return operation.rules.tolerates_source_failures and (
-        member.release == plan.source_release
-        or any(get_subject_node(blocker) == member.node for blocker in plan.blockers)
-    )
 
 
 async def _find_reverted_nodes(

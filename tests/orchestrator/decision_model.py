@@ -1,0 +1,261 @@
+"""Drives `decide` without an event loop: actions end in a random order, with random outcomes."""
+
+import random
+
+from hitless.orchestrator import records
+from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.decisions.decide import decide
+from hitless.orchestrator.decisions.observations import (
+    Failure,
+    Instant,
+    JobObservations,
+    Observations,
+    Outcome,
+    PassObservations,
+)
+from hitless.orchestrator.decisions.pauses import get_pause_to_check, merge_failures
+from hitless.orchestrator.driver import Blocker, Guarantees
+from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.plan import NodePlan
+from hitless.orchestrator.planner import build_plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.state import JournalState, apply_entry
+from tests.orchestrator.harness import ACTOR, create_world
+
+BUNDLES = create_world().bundles
+MANIFEST = BUNDLES["2"].manifest
+WINDOW_END = 4e9
+UNREACHABLE = Blocker("member_unreachable", "host-0/hypervisor", "sends no heartbeat")
+NO_CAPACITY = Blocker("insufficient_capacity", "general", "needs one more host")
+LOCKED = Blocker("schema_lock_timeout", "servers", "is locked")
+UNMET = Blocker("precondition_failed", "host-0", "has no disk space")
+
+
+def create_nodes(host_count, strategies, generator):
+    return [
+        *(NodePlan(f"control-{index}", "control", "switch", False) for index in range(3)),
+        *(NodePlan(f"network-{index}", "network", "switch", False) for index in range(2)),
+        *(
+            NodePlan(f"host-{i}", "host", generator.choice(strategies), True, f"rack-{i % 3}", 1)
+            for i in range(host_count)
+        ),
+    ]
+
+
+def draw_policy(generator):
+    return Policy(
+        max_hosts_in_maintenance=generator.choice((1, 2, 5)),
+        max_hosts_in_maintenance_per_rack=generator.choice((None, 1, 2)),
+        soak_s=generator.choice((0, 4)),
+        prepare_ahead_count=generator.choice((1, 48)),
+        prepare_concurrency=generator.choice((1, 24)),
+        finalize=True,
+    )
+
+
+class Model:
+    """`check_decision(model, decision)` sees each decision before it is applied."""
+
+    def __init__(self, nodes, seed, check_decision):
+        self.generator = random.Random(seed)
+        self.nodes = {node.name: node for node in nodes}
+        self.releases = dict.fromkeys(self.nodes, "1")
+        self.state = JournalState()
+        self.observed = Observations(JobObservations())
+        self.now = Instant(0, 2e9)
+        self.fault_ratio = 0
+        self.is_unreachable = False
+        self._check_decision = check_decision
+        self._start_times = {}  # By running action, in the order of their starts.
+
+    def submit(self, record, actor=""):
+        entry = records.Entry(self.state.sequence + 1, self.now.unix_s, 1, record, actor)
+        self.apply_entry(entry)
+
+    def apply_entry(self, entry):
+        record = entry.record
+        if isinstance(record, records.MaintenanceEnded) and record.result == "completed":
+            maintenance = self.state.maintenances[record.node]
+            if not maintenance.job:
+                self.releases[record.node] = self.state.operation.plan.target_release
+        apply_entry(self.state, entry)
+
+    def start_operation(self, direction, policy):
+        transition = Transition(direction, BUNDLES["1"], BUNDLES["2"])
+        nodes = self._list_remaining(transition.target.manifest.release)
+        plan = build_plan(transition, nodes, policy, Guarantees(rollback_after_activation=True))
+        self.submit(records.OperationStarted(plan, WINDOW_END), ACTOR)
+
+    def run_round(self):
+        """Decide until nothing changes. Then one action ends, and time passes."""
+        for _ in range(100):
+            decision = decide(self.state, self.observed, self.now)
+            self._check_decision(self, decision)
+            self._apply_decision(decision)
+            if not (decision.record or decision.pass_change or decision.refusal):
+                break
+        else:
+            raise AssertionError(f"the decisions do not settle: {decision}")
+        elapsed_s = self.generator.choice((0.001, 0.01, 0.1))
+        self.now = Instant(self.now.monotonic_s + elapsed_s, self.now.unix_s + elapsed_s)
+        if running := [a for a in self._start_times if not isinstance(a, actions.FollowMigrations)]:
+            self._finish_action(self.generator.choice(running))
+
+    def run_random_command(self):
+        operation, generator = self.state.get_unfinished_operation(), self.generator
+        host = generator.choice([name for name, node in self.nodes.items() if node.runs_guests])
+        match generator.choice(("pause", "resume", "resume", "defer", "job", "job", "other")):
+            case "pause":
+                failure = Failure((Blocker("operator_hold", ACTOR, ""),))
+                if pause := merge_failures(operation, [failure]):
+                    self.submit(pause, ACTOR)
+            case "resume" if operation.pause:
+                self.submit(records.Resumed(WINDOW_END), ACTOR)
+            case "defer":
+                self.submit(records.HostDeferred(host, host not in self.state.deferred_hosts))
+            case "job":
+                kind = generator.choice(("update", "switch", "reboot", "drain"))
+                node = host if kind == "drain" else generator.choice(list(self.nodes))
+                request = actions.JobRequest(kind, node, "", ACTOR, generator.randrange(1, 2**60))
+                self.observed.jobs.add_manual_request(request)
+            case "other":
+                self._run_rare_command(operation)
+
+    def remove_faults(self):
+        self.fault_ratio, self.is_unreachable = 0, False
+        for host in sorted(self.state.deferred_hosts):
+            self.submit(records.HostDeferred(host, False))
+
+    def run_until_finished(self, max_round_count=20_000):
+        """The operator resumes every pause that needs it."""
+        for _ in range(max_round_count):
+            if (operation := self.state.get_unfinished_operation()) is None:
+                return
+            if operation.pause and operation.pause.needs_resume:
+                self.submit(records.Resumed(WINDOW_END), ACTOR)
+            if operation.is_holding:
+                self.submit(records.FinalizeRequested(WINDOW_END), ACTOR)
+            self.run_round()
+        raise AssertionError(f"the operation does not finish: {operation.pause}")
+
+    def _run_rare_command(self, operation):
+        match self.generator.choice(("crash", "policy", "health", "rollback")):
+            case "crash":
+                self.observed = Observations(JobObservations(self.now.monotonic_s))
+                self._start_times.clear()
+            case "policy":
+                self.submit(records.PolicyChanged(draw_policy(self.generator), WINDOW_END))
+            case "health":
+                self.is_unreachable = not self.is_unreachable
+            case "rollback" if not (operation.is_rollback or "hold" in operation.started_steps):
+                self.start_operation("rollback", draw_policy(self.generator))
+
+    def _apply_decision(self, decision):
+        observed = self.observed
+        if decision.record:
+            self.submit(decision.record, decision.actor)
+        if observed.current_pass:
+            observed.current_pass.failures.clear()
+            for action in decision.discarded:
+                observed.current_pass.outcomes.pop(action, None)
+        if decision.pass_change == "start":
+            observed.current_pass = PassObservations(
+                self.state.operation, self.state.replan_sequence, self.now.monotonic_s, MANIFEST
+            )
+        elif decision.pass_change == "end":
+            for action in observed.current_pass.running:
+                del self._start_times[action]
+            observed.current_pass = None
+        for action in decision.started:
+            assert action not in self._start_times
+            self._start_times[action] = self.now
+            if isinstance(action, actions.JobAction):
+                observed.jobs.running.add(action)
+            else:
+                observed.current_pass.record_start(action)
+        if decision.refusal:
+            observed.jobs.remove_request(decision.refusal[0])
+
+    def _finish_action(self, action):
+        started = self._start_times.pop(action)
+        if isinstance(action, actions.JobAction):
+            self._finish_job_action(action)
+            return
+        current, value = self.observed.current_pass, None
+        if isinstance(action, actions.CheckHealth) or not self._draw_fault():
+            value = self._perform(action)
+        elif not action.is_speculative:
+            reason = self.generator.choice(("member_unreachable", "step_failed"))
+            current.failures.append(Failure((Blocker(reason, action.subject, "has failed"),)))
+        current.record_outcome(action, Outcome(started, self.now.monotonic_s, value))
+
+    def _draw_fault(self, weight=1):
+        return self.generator.random() < weight * self.fault_ratio
+
+    def _list_remaining(self, release):
+        return [node for name, node in self.nodes.items() if self.releases[name] != release]
+
+    def _survey_role(self, role):
+        state = self.state
+        nodes = self._list_remaining(state.operation.plan.target_release)
+        names = [node.name for node in nodes if node.role == role]
+        skipped = state.deferred_hosts | state.maintenances.keys()
+        deferred = [name for name in names if name in state.deferred_hosts]
+        return actions.PartSurvey(
+            tuple(self.nodes[name] for name in names if name not in skipped),
+            tuple(Blocker("member_version_mismatch", name, "is deferred") for name in deferred),
+        )
+
+    def _perform(self, action):
+        operation = self.state.operation
+        match action:
+            case actions.CheckHealth():
+                pause = get_pause_to_check(operation, self.now.unix_s)
+                return actions.Health((UNREACHABLE,) * self.is_unreachable, checked_pause=pause)
+            case actions.RunPreflight():
+                return actions.Inventory(MANIFEST.roles, None, {})
+            case actions.CheckPreconditions():
+                return (UNMET,) * self._draw_fault()
+            case actions.StageRole(role=role):
+                return self._survey_role(role.name)
+            case actions.SurveyPart(part=part):
+                return self._survey_role(part)
+            case actions.CountRemainingNodes():
+                return len(self._list_remaining(operation.plan.target_release))
+            case actions.AdvanceStep() if self._draw_fault(weight=10):
+                return actions.StepResult(False, (LOCKED,))
+            case actions.AdvanceStep():
+                return actions.StepResult(self.generator.random() < 0.5)
+            case actions.RecordBaseline():
+                return actions.Baseline(b"")
+            case actions.WaitForGuest():
+                return self.generator.random() < 0.5
+            case actions.SelectDrain() if self._draw_fault(weight=10):
+                return actions.DrainChoice(blockers=(NO_CAPACITY,))
+            case actions.SelectDrain(candidates=candidates, full_racks=full_racks):
+                hosts = [name for name in candidates if self.nodes[name].rack not in full_racks]
+                return actions.DrainChoice(self.generator.choice([*hosts, *hosts, None]))
+            case actions.MaintainNode(node) | actions.AdoptMaintenance(node):
+                is_superseded = self.state.maintenances[node].operation_id != operation.operation_id
+                result = "abandoned" if is_superseded or self._draw_fault() else "completed"
+                self.submit(records.MaintenanceEnded(node, result))
+                return result
+        return True
+
+    def _finish_job_action(self, action):
+        jobs, node = self.observed.jobs, self.nodes.get(action.subject)
+        jobs.running.remove(action)
+        match action:
+            case actions.ScanNodes():
+                jobs.last_scan_s = self.now.monotonic_s
+            case actions.PlanJob(request=request) if request.kind == "drain":
+                jobs.proposal = actions.DrainTarget(node.role, node.rack)
+            case actions.PlanJob(request=request):
+                fields = (node.name, node.role, "switch", b"", node.runs_guests, node.rack)
+                jobs.proposal = records.JobStarted(*fields, kind=request.kind, release="1")
+            case actions.RunJob(name, request, completes_request):
+                self.submit(records.MaintenanceEnded(name, "completed"))
+                if completes_request:
+                    jobs.remove_request(request)
+            case actions.DrainHost(request=request):
+                jobs.remove_request(request)
