@@ -64,6 +64,7 @@ class Model:
         self.observed = Observations(JobObservations())
         self.now = Instant(0, 2e9)
         self.fault_ratio = 0
+        self.maintenance_delay_ratio = 0  # Longer maintenances overlap with more commands.
         self.is_unreachable = False
         self._check_decision = check_decision
         self._start_times = {}  # By running action, in the order of their starts.
@@ -87,7 +88,7 @@ class Model:
         self.submit(records.OperationStarted(plan, WINDOW_END), ACTOR)
 
     def run_round(self):
-        """Decide until nothing changes. Then one action ends, and time passes."""
+        """Decide until nothing changes. Then time passes, and one action may end."""
         for _ in range(100):
             decision = decide(self.state, self.observed, self.now)
             self._check_decision(self, decision)
@@ -98,13 +99,18 @@ class Model:
             raise AssertionError(f"the decisions do not settle: {decision}")
         elapsed_s = self.generator.choice((0.001, 0.01, 0.1))
         self.now = Instant(self.now.monotonic_s + elapsed_s, self.now.unix_s + elapsed_s)
-        if running := [a for a in self._start_times if not isinstance(a, actions.FollowMigrations)]:
-            self._finish_action(self.generator.choice(running))
+        running = [a for a in self._start_times if not isinstance(a, actions.FollowMigrations)]
+        action = self.generator.choice(running or [None])
+        is_slow = isinstance(action, actions.MaintainNode | actions.AdoptMaintenance)
+        if action and not (is_slow and self.generator.random() < self.maintenance_delay_ratio):
+            self._finish_action(action)
 
     def run_random_command(self):
         operation, generator = self.state.get_unfinished_operation(), self.generator
         host = generator.choice([name for name, node in self.nodes.items() if node.runs_guests])
-        match generator.choice(("pause", "resume", "resume", "defer", "job", "job", "other")):
+        match generator.choice(
+            ("pause", "resume", "resume", "defer", "job", "job", "set", "other")
+        ):
             case "pause":
                 failure = Failure((Blocker("operator_hold", ACTOR, ""),))
                 if pause := merge_failures(operation, [failure]):
@@ -118,6 +124,9 @@ class Model:
                 node = host if kind == "drain" else generator.choice(list(self.nodes))
                 request = actions.JobRequest(kind, node, "", ACTOR, generator.randrange(1, 2**60))
                 self.observed.jobs.add_manual_request(request)
+            case "set":  # Ends the window, or extends one that has ended.
+                window_end = WINDOW_END if operation.window_end < WINDOW_END else self.now.unix_s
+                self.submit(records.PolicyChanged(draw_policy(generator), window_end), ACTOR)
             case "other":
                 self._run_rare_command(operation)
 
@@ -139,12 +148,10 @@ class Model:
         raise AssertionError(f"the operation does not finish: {operation.pause}")
 
     def _run_rare_command(self, operation):
-        match self.generator.choice(("crash", "policy", "health", "rollback")):
+        match self.generator.choice(("crash", "health", "rollback")):
             case "crash":
                 self.observed = Observations(JobObservations(self.now.monotonic_s))
                 self._start_times.clear()
-            case "policy":
-                self.submit(records.PolicyChanged(draw_policy(self.generator), WINDOW_END))
             case "health":
                 self.is_unreachable = not self.is_unreachable
             case "rollback" if not (operation.is_rollback or "hold" in operation.started_steps):

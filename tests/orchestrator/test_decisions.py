@@ -15,7 +15,7 @@ from hitless.orchestrator.decisions.decide import decide
 from hitless.orchestrator.policy import Policy
 from tests.orchestrator.decision_model import Model, create_nodes, draw_policy
 
-SEEDS = range(40)
+SEEDS = range(60)
 # What may start while the operation is blocked: observations, and work that has begun already.
 ALLOWED_WHILE_BLOCKED = (
     actions.AdoptMaintenance,
@@ -36,9 +36,13 @@ def run_model(seed, check_decision):
     """Disturb an upgrade, and require that it ends once the faults do."""
     generator = random.Random(seed)
     strategies = generator.choice((["switch"], ["reboot"], ["switch", "partial_drain", "reboot"]))
-    model = Model(create_nodes(12, strategies, generator), seed, check_decision)
+    model = Model(create_nodes(18, strategies, generator), seed, check_decision)
     model.start_operation("upgrade", draw_policy(generator))
+    changed_count = generator.randrange(20)  # Otherwise few disturbances would reach the hosts.
+    while list(model.releases.values()).count("2") < changed_count:
+        model.run_round()
     model.fault_ratio = generator.choice((0, 0.01, 0.05))
+    model.maintenance_delay_ratio = generator.choice((0, 0.9, 0.98))
     command_ratio = generator.choice((0.005, 0.02, 0.1))
     for _ in range(generator.choice((100, 400, 1500))):
         if model.state.get_unfinished_operation() and generator.random() < command_ratio:
@@ -93,6 +97,8 @@ def check_blocked(model, decision):
     if decision.blockers:
         assert pause or isinstance(decision.record, records.Paused)
         assert not isinstance(decision.record, records.Resumed)
+    if type(decision.record) is records.MaintenanceStarted:
+        assert model.now.unix_s <= state.operation.window_end
     if pause and pause.needs_resume:
         assert not isinstance(decision.record, records.Resumed)
     is_healthy = current and current.health and not current.health.value.blockers
@@ -158,7 +164,7 @@ def test_the_seeds_reach_every_action_and_refusal():
         c.__base__.__name__ for c in classes
     }
     expected |= {"Resumed", "JobStarted", "limit refusal"}
-    expected |= {"insufficient_capacity", "schema_lock_timeout", "precondition_failed"}
+    expected |= {"insufficient_capacity", "schema_lock_timeout", "window_closing"}
     assert expected - (+names).keys() == set()
 
 
