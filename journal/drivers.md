@@ -49,7 +49,8 @@ did not show this; reading the planner did. The default is the safe order.
 
 Datasette 0.64.8 and 0.65.1 behind HAProxy with `retries 0`; four clients, one connection for each request.
 The guide's five operations (a defective release, its rollback, an upgrade with a killed leader, a rollback,
-an upgrade with finalize) took 46 s with installation: 3,700 requests, none failed.
+an upgrade with finalize) took 46 s with installation: 3,700 requests, none failed. Pinned to two cores: 52 s,
+4,100 requests, none failed. As a control, with `cordon` and `drain` doing nothing, one upgrade failed 78 of 900 requests.
 
 The conformance suite found two deviations, both in the simulator's driver: it committed a contract before
 activation, and did not report a removed host. The other three drivers passed unchanged.
