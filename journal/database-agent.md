@@ -59,3 +59,6 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
   It also found that an agent killed during its promotion lost its vote, and that asyncpg's `InternalClientError`, after a
   FATAL message on an idle connection, crashed the agent. Keeping the vote by boot ID alone, so that it would survive the
   end of both processes, was rejected: a disk can be replaced without a reboot.
+  A greater `max_connections` on one member stopped both standbys once it led, and no server would start after the key
+  was reverted; servers now start with at least their control file's limits. A member with another cluster's data blocked
+  the two healthy voters' election.

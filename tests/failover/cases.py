@@ -8,11 +8,13 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from hitless.database.client import BARRIER_CALL
+from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import NoPrimaryError
 from hitless_lab.description import LabError
-from hitless_lab.launcher.commands import run_program
+from hitless_lab.launcher.commands import open_descriptor, run_program
+from hitless_lab.launcher.database import POSTGRES_BIN_DIRECTORY
 from tests.failover.cluster import POSTGRES_PORT, Cluster
 from tests.failover.load import Load
 from tests.support.waiting import wait_until
@@ -203,6 +205,69 @@ async def agent_that_is_killed_in_its_promotion_stays_a_voter(cluster, load):
 
 
 @register_case
+async def only_a_lasting_stop_replaces_the_primary(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    epoch = await get_epoch(cluster, primary)
+    for _ in range(3):
+        primary.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(1)
+        primary.send_signal(signal.SIGCONT)
+        await wait_for_commit(load)
+    assert await get_epoch(cluster, primary) == epoch
+    primary.send_signal(signal.SIGSTOP, b"postgres")
+    await wait_for_commit(load)
+    assert await get_epoch(cluster, standbys[0]) > epoch
+
+
+@register_case
+async def deposed_primary_that_still_runs_confirms_nothing(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    primary.send_signal(signal.SIGSTOP, b"python")
+    addresses = ", ".join(node.address for node in standbys)
+    async with primary.drop_packets("input", f"ip saddr {{ {addresses} }}"):
+        await wait_for_commit(load)
+    await asyncio.sleep(2)  # The standbys reach it again.
+    only_deposed = replace(
+        cluster.database_config, addresses=(f"{primary.address}:{POSTGRES_PORT}",)
+    )
+    with pytest.raises(NoPrimaryError):
+        await Database(only_deposed).fetch_value("SELECT 1")
+    primary.send_signal(signal.SIGCONT, b"python")
+
+
+@register_case
+async def one_member_raises_max_connections(cluster, load):
+    _, raised, _ = await cluster.wait_until_healthy()
+    clone_counts = [node.read_log().count("role=cloning") for node in cluster.nodes]
+    path = raised.directory / "config/database.toml"
+    path.write_text(path.read_text().replace("[parameters]", "[parameters]\nmax_connections = 500"))
+    raised.send_signal(signal.SIGTERM, b"python")
+    await wait_until(lambda: "the agent exited" in raised.read_log())
+    while (primary := (await cluster.wait_until_healthy())[0]) is not raised:
+        await cluster.agents.release_member(primary.name)
+    await wait_until(lambda: "replay is paused" in cluster.nodes[2].read_log())
+    await cluster.wait_until_healthy()
+    assert [node.read_log().count("role=cloning") for node in cluster.nodes] == clone_counts
+
+
+@register_case
+async def member_of_another_cluster_is_left_out_and_keeps_its_data(cluster, load):
+    primary, _, foreign = await cluster.wait_until_healthy()
+    await foreign.cut_power("empty")
+    initdb = f"{POSTGRES_BIN_DIRECTORY}/initdb"
+    with open_descriptor(foreign.disk) as disk:  # postgres cannot traverse its parents.
+        path = f"/proc/self/fd/{disk}/data"
+        await run_program(initdb, "-N", path, user="postgres", cwd="/", pass_fds=[disk])
+    await foreign.boot()
+    await wait_until(lambda: "belongs to another cluster" in foreign.read_log())
+    primary.send_signal(signal.SIGKILL, b"postgres")
+    await wait_for_commit(load)
+    assert not (foreign.disk / "data.previous").exists()
+    await foreign.cut_power("empty")
+    await foreign.boot()
+
+
+@register_case
 async def standby_is_cloned_once_its_wal_is_removed(cluster, load):
     primary, standby, _ = await cluster.wait_until_healthy()
     clone_count = standby.read_log().count("role=cloning")
@@ -234,6 +299,7 @@ async def record_that_ends_in_a_missing_segment_needs_no_clone(cluster, load):
     for node in cluster.nodes:
         await node.cut_power()
     for node in cluster.nodes:
+        (node.disk / "data/postmaster.pid").write_text("")  # As after a power loss in its creation.
         segments = sorted((node.disk / "data/pg_wal").glob("0" * 7 + "?" * 17))
         [_, last] = [path for path in segments if b"#" * 999 in path.read_bytes()]
         last.unlink()

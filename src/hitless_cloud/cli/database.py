@@ -97,6 +97,10 @@ def force_election(names: tuple[str, ...], yes: bool) -> None:
         raise click.ClickException(f"{min(missing)} is unreachable; start it, or add --without")
     if not all(status.wait_reason for status in answered.values()):
         raise click.ClickException("the database can commit, so nothing needs to be given up")
+    if running := [name for name in names if name in answered and answered[name].system_id]:
+        raise click.ClickException(
+            f"{running[0]} answers and has data; repair it or stop its agent"
+        )
     remaining_names = answered.keys() - set(names)
     if not remaining_names:
         raise click.ClickException("no member would remain")

@@ -67,7 +67,7 @@ class Agent:
             self._wakeup.clear()
             try:
                 await self._decide()
-                reason = rules.describe_wait(self.status, self._peers.reachable.values())
+                reason = rules.describe_wait(self.status, self._list_peers())
                 self._update(wait_reason=reason)
                 self._postgres.publish_wait_reason(reason)
             except OSError as error:
@@ -107,7 +107,7 @@ class Agent:
             write_file(self._voter_path, postmaster.identity.encode(), sync=False)
 
     async def _decide(self) -> None:
-        peers = list(self._peers.reachable.values())
+        peers = self._list_peers()
         self._end_exclusions(peers)
         own, excluded = self.status, self.excluded_names
         if self._activity is None or self._activity.done():
@@ -121,10 +121,8 @@ class Agent:
         )
         if (own := self.status).role == "primary":
             return self._detector.reset()
-        if foreign := [peer.name for peer in peers if _is_foreign(own, peer)]:
-            if own.role == "standby":
-                return None
-            raise OSError(f"its data directory is of another cluster than that of {foreign[0]}")
+        if not peers and len(self._peers.reachable) > 1:
+            raise OSError("its data directory belongs to another cluster than its peers' do")
         if rules.has_won(own, peers, excluded):
             return await self._begin(self._promote(), role="primary", is_voter=True)
         self._update(
@@ -140,6 +138,12 @@ class Agent:
         if primary := rules.find_primary(own, peers):
             await self._join(primary)
         return None
+
+    def _list_peers(self) -> list[Status]:
+        """A member with another cluster's data counts as unreachable."""
+        own_id = self.status.system_id
+        peers = self._peers.reachable.values()
+        return [peer for peer in peers if not own_id or peer.system_id in (0, own_id)]
 
     def _end_exclusions(self, peers: list[Status]) -> None:
         """An operator's consent covers one outage, and no member that returns with data."""
@@ -303,7 +307,3 @@ class Agent:
             self._update(log=await self._postgres.describe_log(self.status.epoch), problem="")
             await wait_for_event(self.step_down_request, 2 * _INTERVAL_S)
         await self._postgres.stop(is_clean=True)
-
-
-def _is_foreign(own: Status, peer: Status) -> bool:
-    return 0 != own.system_id != peer.system_id != 0

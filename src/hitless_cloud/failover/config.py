@@ -18,6 +18,14 @@ FIXED_PARAMETERS = {
     "recovery_target_timeline": "latest",
     "recovery_min_apply_delay": "0",
 }
+# A standby cannot replay with less than its primary had. The values are pg_controldata's labels.
+REPLAY_LIMITS = {
+    "max_connections": "max_connections setting",
+    "max_worker_processes": "max_worker_processes setting",
+    "max_wal_senders": "max_wal_senders setting",
+    "max_prepared_transactions": "max_prepared_xacts setting",
+    "max_locks_per_transaction": "max_locks_per_xact setting",
+}
 _MANAGED_PARAMETERS = ("synchronous_standby_names", "primary_conninfo", "primary_slot_name")
 
 
@@ -41,10 +49,12 @@ class AgentConfig(Strict, frozen=True):
             ipaddress.ip_address(address)
         for network in self.client_networks:
             ipaddress.ip_network(network)
-        for name in self.parameters:
-            if not re.fullmatch(r"[A-Za-z_][A-Za-z0-9_.]*", name):
-                raise ValueError(f"parameters: {name!r} is not the name of a setting")
-            if name.lower() in (*FIXED_PARAMETERS, *_MANAGED_PARAMETERS):
+        for name, value in self.parameters.items():
+            if not re.fullmatch(r"[a-z_][a-z0-9_.]*", name):
+                raise ValueError(f"parameters: {name!r} is not a setting's name in lower case")
+            if name in REPLAY_LIMITS and not isinstance(value, int):
+                raise ValueError(f"parameters.{name}={value!r} is not an integer")
+            if name in (*FIXED_PARAMETERS, *_MANAGED_PARAMETERS):
                 raise ValueError(f"parameters.{name} is set by the database agent; remove it")
 
     def get_agent_addresses(self) -> dict[str, str]:

@@ -113,8 +113,12 @@ class Postgres:
         return PrimaryLog(self.wal.read_ancestors(epoch), self.wal.get_oldest_lsn())
 
     async def get_replayed_lsn(self) -> int:
-        lsn: int = await self._fetch_value("SELECT pg_last_wal_replay_lsn()")
-        return lsn
+        sql = "SELECT pg_last_wal_replay_lsn(), pg_is_wal_replay_paused()"
+        [(lsn, is_paused)] = await self._fetch(sql)
+        if is_paused:
+            self._is_standby = False
+            raise OSError("replay is paused, as it is when the primary has a greater limit")
+        return int(lsn)
 
     async def get_replicated_lsn(self) -> int:
         """Of a primary. Unlike its own flush position, this is the end of a complete record."""
@@ -175,7 +179,9 @@ class Postgres:
         (directory / "standby.signal").touch()
         self._settings.write()
         program = str(self._bin_directory / "postgres")
-        self.postmaster = Postmaster.start([program, *self._settings.list_arguments()], directory)
+        self.postmaster = Postmaster.start(
+            [program, *self._settings.list_arguments(self.wal.control.replay_limits)], directory
+        )
         self._is_standby = True
 
     async def _stop_receiver(self) -> None:

@@ -32,8 +32,10 @@ class Postmaster:
     @classmethod
     def start(cls, command: list[str], data_directory: Path) -> "Postmaster":
         """Call while none runs. PostgreSQL still refuses to start beside a previous backend."""
+        if not (stale_pid := _read_pid(data_directory)):  # A power loss can leave the file empty.
+            (data_directory / "postmaster.pid").unlink(missing_ok=True)
         # After a boot, the PID in the lock file can be that of one of this agent's threads.
-        environment = os.environ | {"PG_GRANDPARENT_PID": str(_read_pid(data_directory))}
+        environment = os.environ | {"PG_GRANDPARENT_PID": str(stale_pid)}
         child = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, cwd="/", env=environment, start_new_session=True
         )

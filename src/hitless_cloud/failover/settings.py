@@ -107,20 +107,28 @@ class Settings:
         self._content = content
         return True
 
-    def list_arguments(self) -> list[str]:
+    def list_arguments(self, replay_limits: Mapping[str, int]) -> list[str]:
         config = self._config
+        configured = _DEFAULT_PARAMETERS | config.parameters
+        limits = {
+            name: max(int(configured.get(name, 0)), least) for name, least in replay_limits.items()
+        }
         others = ", ".join(f'"{name}"' for name in sorted(config.members.keys() - {config.name}))
         quorum = others and f"ANY {get_majority(config.members) - 1} ({others})"
-        values = FIXED_PARAMETERS | {
-            "synchronous_standby_names": quorum,
-            "config_file": self._directory / "postgresql.conf",
-            "hba_file": self._directory / "pg_hba.conf",
-            "ident_file": os.devnull,
-            "unix_socket_directories": self._directory,
-            "listen_addresses": config.members[config.name],
-            "port": config.postgres_port,
-            "ssl": "on",
-            "ssl_cert_file": config.tls.certificate,
-            "ssl_key_file": config.tls.key,
-        }
+        values = (
+            FIXED_PARAMETERS
+            | limits
+            | {
+                "synchronous_standby_names": quorum,
+                "config_file": self._directory / "postgresql.conf",
+                "hba_file": self._directory / "pg_hba.conf",
+                "ident_file": os.devnull,
+                "unix_socket_directories": self._directory,
+                "listen_addresses": config.members[config.name],
+                "port": config.postgres_port,
+                "ssl": "on",
+                "ssl_cert_file": config.tls.certificate,
+                "ssl_key_file": config.tls.key,
+            }
+        )
         return ["-D", config.data_directory, *(f"--{key}={value}" for key, value in values.items())]

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hitless.linux.files import sync_directory, write_file
+from hitless_cloud.failover.config import REPLAY_LIMITS
 from hitless_cloud.failover.programs import ProgramError, run_program
 from hitless_cloud.failover.status import Position, format_lsn
 
@@ -23,6 +24,7 @@ class ControlData(NamedTuple):
     timeline: int  # Recovery has reached this one at least.
     segment_bytes: int
     page_bytes: int
+    replay_limits: dict[str, int]
 
 
 def parse_lsn(text: str) -> int:
@@ -43,7 +45,7 @@ class WalDirectory:
         self._data_directory = data_directory
         self._bin_directory = bin_directory
         self._path = data_directory / "pg_wal"
-        self.control = ControlData(0, 0, 0, 0)
+        self.control = ControlData(0, 0, 0, 0, {})
 
     async def read_control_data(self) -> None:
         output = await run_program(self._bin_directory / "pg_controldata", self._data_directory)
@@ -54,6 +56,7 @@ class WalDirectory:
             max(int(fields[name]) for name in timelines),
             int(fields["Bytes per WAL segment"]),
             int(fields["WAL block size"]),
+            {name: int(fields[label]) for name, label in REPLAY_LIMITS.items()},
         )
 
     def get_newest_timeline(self) -> int:

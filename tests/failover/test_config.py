@@ -1,0 +1,35 @@
+from pathlib import Path
+
+import pytest
+
+from hitless.protocol.configuration import ConfigurationError, decode_toml
+from hitless_cloud.failover.config import AgentConfig
+from hitless_cloud.failover.disk import Disk
+
+EXAMPLE = (Path(__file__).parents[2] / "deploy/examples/database.toml").read_text()
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ('name = "control-0"', 'name = "control-9"', "not among members"),
+        ('"10.1.0.11"', '"control-1.example"', "control-1.example"),
+        ("shared_buffers", "synchronous_standby_names", "set by the database agent"),
+        ("shared_buffers", "fsync", "set by the database agent"),
+        ("shared_buffers", "FSYNC", "lower case"),
+        ("shared_buffers", "max_connections", "not an integer"),
+    ],
+)
+def test_unsafe_or_wrong_key_is_refused(old, new, message):
+    with pytest.raises(ConfigurationError, match=message):
+        decode_toml(EXAMPLE.replace(old, new).encode(), AgentConfig, "database.toml")
+
+
+def test_damaged_promise_is_not_taken_for_none(tmp_path):
+    disk = Disk(tmp_path / "data")
+    for epoch in (12, 3):
+        disk.write_epoch(epoch)
+        assert disk.read_epoch() == epoch
+    (tmp_path / "data.epoch").write_text("")
+    with pytest.raises(ValueError, match="not an epoch"):
+        disk.read_epoch()
