@@ -181,6 +181,23 @@ async def test_rollback_ends_at_the_last_node_of_a_component():
             await leader.roll_back(POLICY, actor=ACTOR)
 
 
+def is_rollback_suggested(leader):
+    blockers = leader.get_status().blockers
+    assert blockers
+    return any("hitless rollback" in item.remedy for item in blockers)
+
+
+@pytest.mark.parametrize(("component", "can_roll_back"), [("handed", True), ("passed", False)])
+async def test_remedies_suggest_rollback_only_while_it_is_possible(component, can_roll_back):
+    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+        cloud.driver.broken = component
+        async with cloud.run_leader() as leader:
+            await leader.apply("2", Policy(soak_s=0, finalize=True), actor=ACTOR)
+            await wait_for_state(leader, "paused")
+            assert leader.get_status().can_roll_back == can_roll_back
+            assert is_rollback_suggested(leader) == can_roll_back
+
+
 async def test_new_leader_adopts_the_switch_of_one_component():
     async with start_cloud() as cloud:
         async with cloud.run_leader() as leader:
