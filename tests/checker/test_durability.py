@@ -52,6 +52,8 @@ RESTART_AND_LOSS = [lose_power(FIRST, 95, 96), lose_power(PRIMARY, 100, 140)]
 # The faults, what PostgreSQL reported, and how long the outage that starts at 100 s may last.
 OUTAGES = {
     "primary": ([lose_power(PRIMARY, 100, 140)], [], 10),
+    "killed PostgreSQL": ([Fault("kill", "sigkill", [PRIMARY], "database", 100, 108)], [], 5),
+    "killed agent": ([Fault("kill", "sigkill", [PRIMARY], "database_agent", 100, 100)], [], 5),
     "standby": ([lose_power(FIRST, 100, 140)], [], 5),
     "full standby": ([Fault("full", "fill_disk", [FIRST], "", 100, 140)], [], 5),
     "slow primary": ([Fault("slow", "slow_disk", [PRIMARY], "", 99, 140)], [], 10),
@@ -166,6 +168,16 @@ def test_refusal_needs_no_name_if_every_api_process_is_hit(component, reported):
 @pytest.mark.parametrize(("started", "reported"), [(101, False), (60, True)])
 def test_only_a_service_that_starts_without_a_quorum_may_restart(started, reported):
     history = create_faulty_history(*LOST_MAJORITY)
+    history.processes.append(Process(SECOND, "api", 1, started, 2, exited=131))
+    history.processes.append(Process(SECOND, "api", 2, 132, 2))
+
+    assert has_violation(history, "restarted without a fault") == reported
+
+
+@pytest.mark.parametrize(("started", "reported"), [(99, False), (60, True)])
+def test_earlier_kill_excuses_only_a_start_that_times_out_without_a_quorum(started, reported):
+    kill = Fault("kill", "sigkill", [SECOND], "api", started - 1, started - 1)
+    history = create_faulty_history(*LOST_MAJORITY, kill)
     history.processes.append(Process(SECOND, "api", 1, started, 2, exited=131))
     history.processes.append(Process(SECOND, "api", 2, 132, 2))
 

@@ -209,4 +209,11 @@ def test_records_that_could_not_be_read_are_missing_evidence_and_no_violation():
     report = build_report(history)
 
     assert (report.result, report.violations) == ("invalid", [])
-    assert "could not be listed" in report.invalid_reasons[0]
+    assert "could not be listed" in str(report.invalid_reasons)
+
+
+def test_run_without_a_final_database_sample_is_invalid():
+    history = create_history()
+    history.schema_samples[-1].last_seen = 41
+
+    assert "after the load stopped" in str(build_report(history).invalid_reasons)

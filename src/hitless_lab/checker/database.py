@@ -63,6 +63,17 @@ class DatabaseModel:
         self.primary_losses: list[Interval] = []
         for node in self.nodes:
             self._add_primary_losses(node)
+        # A loss that only killed processes explain needs no timeout to be detected.
+        other_faults = [
+            get_fault_window(fault, 0)
+            for fault in timeline.history.faults
+            if set(fault.nodes).intersection(self.nodes)
+            and fault.component in DATABASE_COMPONENTS
+            and not (fault.action == "sigkill" and fault.component)
+        ]
+        self._failovers = [
+            loss for loss in self.primary_losses if overlaps_any(other_faults, *loss)
+        ]
         # From a restart, or from its loss as the primary, until the node has caught up.
         self._stale = {
             node: [Interval(start, self._find_catch_up(node, end)) for start, end in restarts]
@@ -94,7 +105,7 @@ class DatabaseModel:
     def get_outage_deadline(self, start: float) -> float:
         """Return when a write had to succeed again, after one failed at `start`."""
         deadline = start + MAX_WRITE_OUTAGE_S
-        if overlaps_any(self.primary_losses, start, deadline):
+        if overlaps_any(self._failovers, start, deadline):
             deadline = start + MAX_FAILOVER_OUTAGE_S
         for item in self.suspensions:
             if item.overlaps(start, deadline):

@@ -21,6 +21,8 @@ from hitless_lab.checker.timeline import (
 )
 
 _REPORT_DELAY_S = 2.0  # From a check that fails until its pause is journaled.
+# The manifests' start_timeout_s, and the time until the node agent has replaced the process.
+_MAX_START_DURATION_S = 30 + RESTART_TIMEOUT_S
 _COMPONENTS = {
     "control": ("api", "scheduler", "conductor"),
     "network": ("network_agent",),
@@ -60,8 +62,9 @@ def _is_start_without_database(timeline: Timeline, faults: FaultModel, process: 
     """Whether `process` could not register for lack of a quorum, so that its start timed out."""
     lifetime = get_lifetime(process)
     follows_fault = timeline.find_process_fault(process.node, process.component, lifetime.start)
+    is_starting = follows_fault and lifetime.end - lifetime.start <= _MAX_START_DURATION_S
     return any(
-        item.contains(lifetime.end) and (item.contains(lifetime.start) or follows_fault)
+        item.contains(lifetime.end) and (item.contains(lifetime.start) or is_starting)
         for item in faults.database.suspensions
     )
 

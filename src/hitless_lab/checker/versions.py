@@ -87,6 +87,8 @@ def check_rows(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     if not history.schema_samples:
         yield Finding(MISSING_EVIDENCE, end, "the database was not observed")
         return
+    if not timeline.get_final_schema_sample():
+        yield Finding(MISSING_EVIDENCE, end, "the database was not observed after the load stopped")
     for release, columns in COLUMNS.items():
         readers = ServingIndex(timeline, range(release, release + 1), "control")
         for sample in history.schema_samples:
