@@ -198,6 +198,20 @@ async def test_remedies_suggest_rollback_only_while_it_is_possible(component, ca
             assert is_rollback_suggested(leader) == can_roll_back
 
 
+@pytest.mark.parametrize("can_roll_back", [True, False])
+async def test_remedy_for_a_lost_journal_suggests_rollback_only_while_it_is_possible(can_roll_back):
+    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+        cloud.driver.broken = "passed"
+        async with cloud.run_leader() as leader:
+            await leader.apply("2", Policy(soak_s=0, finalize=not can_roll_back), actor=ACTOR)
+            await wait_for_state(leader, "ready_to_finalize" if can_roll_back else "paused")
+        cloud.journal.entries.clear()
+        async with cloud.run_leader() as leader:
+            await wait_until(lambda: leader.state.operation and leader.get_status().blockers)
+            assert leader.get_status().can_roll_back == can_roll_back
+            assert is_rollback_suggested(leader) == can_roll_back
+
+
 async def test_new_leader_adopts_the_switch_of_one_component():
     async with start_cloud() as cloud:
         async with cloud.run_leader() as leader:

@@ -35,11 +35,13 @@ REMEDIES: dict[PauseReason, str] = {
     "window_closing": "Run `hitless resume --window DURATION` in the next window.",
     "operator_hold": "Run `hitless resume`.",
     "precondition_failed": "Correct what the detail names. A renewed certificate needs no restart.",
-    "journal_restored": "Run `hitless resume` to finish the upgrade, or `hitless rollback` to undo"
-    " it. Both need the bundles of both releases.",
+    "journal_restored": "Run `hitless resume` to finish the upgrade. It needs the bundles of both"
+    " releases.",
 }
-_REASONS_FOR_ROLLBACK = ("step_failed", "api_unhealthy", "guest_probe_failed")
-_ROLLBACK_REMEDY = " If the release is at fault, run `hitless rollback`."
+_ROLLBACK_REMEDIES = dict.fromkeys(
+    ("step_failed", "api_unhealthy", "guest_probe_failed"),
+    " If the release is at fault, run `hitless rollback`.",
+) | {"journal_restored": " To undo the upgrade, run `hitless rollback`."}
 
 
 class BlockerStatus(msgspec.Struct, frozen=True):
@@ -53,8 +55,7 @@ def describe_blockers(
     blockers: Iterable[Blocker], *, can_roll_back: bool = False
 ) -> tuple[BlockerStatus, ...]:
     def get_remedy(reason: PauseReason) -> str:
-        suggests_rollback = can_roll_back and reason in _REASONS_FOR_ROLLBACK
-        return REMEDIES[reason] + (_ROLLBACK_REMEDY if suggests_rollback else "")
+        return REMEDIES[reason] + (_ROLLBACK_REMEDIES.get(reason, "") if can_roll_back else "")
 
     return tuple(
         BlockerStatus(item.reason, item.subject, item.detail, get_remedy(item.reason))
