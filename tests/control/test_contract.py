@@ -71,6 +71,42 @@ async def test_view_on_a_dropped_column_stops_the_commit(cloud, driver, session)
     await assert_rollback_works(cloud, driver)
 
 
+async def create_trigger(session, table, expression):
+    await session.execute(
+        f"""CREATE FUNCTION log_label() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN RAISE LOG '%', {expression}; RETURN NEW; END$$;
+            CREATE TRIGGER audit AFTER UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION log_label()
+        """
+    )
+
+
+@pytest.mark.parametrize(
+    ("table", "expression"),
+    [("servers", "NEW.LABEL"), ("guests", "(SELECT max(label) FROM servers)")],
+)
+async def test_trigger_that_reads_a_dropped_column_stops_the_commit(
+    cloud, driver, session, table, expression
+):
+    await activate_release(cloud, driver)
+    await create_trigger(session, table, expression)
+
+    with pytest.raises(BlockedError, match=f"trigger audit on {table} names column label of"):
+        await driver.commit_contract(BUNDLE)
+
+    await assert_rollback_works(cloud, driver)
+
+
+async def test_trigger_that_reads_a_new_column_stops_only_the_undo(cloud, driver, session):
+    await driver.advance_schema_step(BUNDLE, EXPAND)
+    await create_trigger(session, "servers", "NEW.label_key")
+
+    with pytest.raises(BlockedError, match="names column label_key"):
+        await driver.undo_schema_step(BUNDLE, EXPAND)
+
+    await activate_release(cloud, driver)
+    await driver.commit_contract(BUNDLE)
+
+
 async def test_commit_drops_the_column_and_the_step_validates_the_constraint(
     cloud, driver, session
 ):

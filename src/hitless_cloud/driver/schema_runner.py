@@ -16,6 +16,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless_cloud.compat import release_names, schema, table_locks
 from hitless_cloud.driver.interface import USE_TABLES_SQL, verify_interface
+from hitless_cloud.driver.trigger_references import verify_triggers
 from hitless_cloud.releases.build import format_verification
 
 LOCK_RETRY_DURATION_S = 10.0
@@ -53,7 +54,7 @@ class SchemaRunner:
             )
 
         async def apply_step() -> None:
-            async with self._transaction() as connection:
+            async with self._transaction() as connection, verify_triggers(connection):
                 await schema.apply_step(connection, bundle, step)
                 await verify_interface(connection)
             # Not fenced: it changes no data, and a new leader must not wait for its scan.
@@ -65,7 +66,7 @@ class SchemaRunner:
 
     async def undo(self, bundle: Bundle, step: SchemaStep) -> None:
         async def undo_step() -> None:
-            async with self._transaction() as connection:
+            async with self._transaction() as connection, verify_triggers(connection):
                 await schema.undo_step(connection, bundle, step)
                 await verify_interface(connection)
 
@@ -81,7 +82,7 @@ class SchemaRunner:
         sql = _read_files(bundle, *(step.file for step in steps))
 
         async def commit_steps() -> None:
-            async with self._transaction() as connection:
+            async with self._transaction() as connection, verify_triggers(connection):
                 await table_locks.stop_vacuums(connection, sql)  # Before registrations are locked.
                 await release_names.commit_contract(connection, manifest.release)
                 for step in steps:
