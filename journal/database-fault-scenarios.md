@@ -38,7 +38,7 @@ about 200 s. The checker of these runs could understate an outage ([checker-limi
 |---|---|---|
 | `gap-and-old-primary` | Lost writes, 26.9 s; lost writes, 27.1 s | Silent cut: pass; pass, 6.1 s |
 | `old-standby-and-lost-primary` | Lost writes, 18.0 s | Later loss: no lost write, 15.1 s, refusals name no node |
-| `old-standby-and-stopped-primary` | Not run | Later stop: lost writes, 28.5 s |
+| `old-standby-and-stopped-primary` | Lost writes, 34.2 s | Later stop: lost writes, 28.5 s |
 | `old-primary-and-lost-standby` | Never; never. The old primary promoted itself, so no loss could be read | |
 | `gap-and-empty-primary` | Never | Silent cut: pass, 6.0 s |
 | `gap-and-lost-primary` | 81.8 s | Silent cut: 10.7 s |
@@ -49,7 +49,8 @@ about 200 s. The checker of these runs could understate an outage ([checker-limi
 | `full-primary-disk` | 19.7 s, timeouts | Without refilling: pass |
 | `slow-primary-link` | 18.6 s | |
 | `lost-clone-source` | 54.4 s, which the promise permits. It fails because the refusals name no node | |
-| `chaos-1008`, `chaos-1023` | Pass, 6.3 s; pass, 8.8 s. A seed fixes the faults, and not their timing | |
+| `chaos-1023` | Pass, 8.8 s | |
+| `chaos-1008` | Pass, 6.3 s; pass, 8.9 s. A seed fixes the faults, and not their timing | |
 
 ## Runs on the database agent
 
