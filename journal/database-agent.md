@@ -62,3 +62,6 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
   A greater `max_connections` on one member stopped both standbys once it led, and no server would start after the key
   was reverted; servers now start with at least their control file's limits. A member with another cluster's data blocked
   the two healthy voters' election.
+  With every node restarted no API process can start, so the 503 named no node, and the checker excused that. Letting an
+  unregistered API listen was rejected, since HAProxy would send it traffic that others could serve. The agent now
+  answers for HAProxy while no API is up.

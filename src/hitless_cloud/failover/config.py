@@ -6,6 +6,7 @@ import re
 from hitless.protocol.configuration import Name, Strict
 from hitless.rpc.tls import TlsConfig
 
+REFUSAL_PORT = 8009  # On loopback, for HAProxy.
 REPLICATION_USER = "replicator"
 # On the command line, which neither `parameters` nor ALTER SYSTEM overrides.
 FIXED_PARAMETERS = {
@@ -39,6 +40,7 @@ class AgentConfig(Strict, frozen=True):
     runtime_directory: str = "/run/postgresql"
     bin_directory: str = "/usr/lib/postgresql/15/bin"
     port: int = 8008
+    refusal_port: int = REFUSAL_PORT
     postgres_port: int = 5432
     parameters: dict[str, str | int | float] = {}  # Further PostgreSQL settings.
 

@@ -17,6 +17,7 @@ from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
 from hitless_cloud.failover.agent import Agent
 from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_LOG_END, GET_STATUS, STEP_DOWN
 from hitless_cloud.failover.config import AgentConfig
+from hitless_cloud.failover.refusals import refuse_request
 
 _TRUSTED_ROLES = ("control", ORCHESTRATOR_ROLE)  # Hosts have certificates of the same authority.
 _LONG_POLL_S = 0.25
@@ -53,6 +54,12 @@ async def _serve_until_signal(config: AgentConfig) -> None:
     tasks = asyncio.TaskGroup()
     agent = Agent(config, tasks)
     await serve(listening_socket, lambda *call: _answer_request(agent, *call), context)
+    await asyncio.start_server(
+        lambda *streams: refuse_request(agent.status.wait_reason, *streams),
+        "127.0.0.1",
+        config.refusal_port,
+        backlog=socket.SOMAXCONN,
+    )
     try:
         async with tasks:
             await agent.run()

@@ -113,9 +113,15 @@ def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             ):
                 continue
             missing_nodes = database.list_missing_nodes(sent)
-            earlier = (f for f in control_faults if f.started < sent and not f.component)
-            if missing_nodes == database.nodes == sorted({n for f in earlier for n in f.nodes}):
-                continue  # No API process may be left.
+            starting_nodes = {
+                node
+                for f in control_faults
+                if not f.component
+                and overlaps_any([get_fault_window(f, MAX_FAILOVER_OUTAGE_S)], sent, finished)
+                for node in f.nodes
+            }
+            if missing_nodes == database.nodes == sorted(starting_nodes):
+                continue  # No node may be able to answer.
             names = database.nodes if overlaps_any(cuts, sent, finished) else missing_nodes
             if not attempt.refused:
                 problem = f"ended with {attempt.status or 'no response'} {attempt.code}"

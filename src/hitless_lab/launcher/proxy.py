@@ -7,6 +7,7 @@ from pathlib import Path
 from hitless.control_node import MONOTONIC_TIME_SOURCE
 from hitless.linux.files import write_file
 from hitless.rpc.tls import TlsConfig
+from hitless_cloud.failover.config import REFUSAL_PORT
 from hitless_cloud.services.api.application import MAX_BODY_BYTES
 from hitless_lab.description import API_PORT, PROXY_PORT, LabDescription, LabNode
 from hitless_lab.launcher.commands import install_library
@@ -78,14 +79,16 @@ def configure_api_proxy(
         "timeout http-request 10s",
         "timeout http-keep-alive 110s",
         "timeout server 4s",
+        "use_backend refusals if { nbsrv(api) eq 0 }",
     ]
+    error_files = []
     for status, (code, message) in _ERRORS.items():
         body = _format_error(code, message)
         (node.config_directory / f"{status}.http").write_bytes(
             "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"
             f"Retry-After: 1\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
         )
-        lines.append(f"errorfile {status} {_CONFIG_DIRECTORY}/{status}.http")
+        error_files.append(f"errorfile {status} {_CONFIG_DIRECTORY}/{status}.http")
     lines += [
         f"server {peer.name} {peer.addresses['management']}:{API_PORT} ssl verify required "
         f"verifyhost {peer.name} ca-file {_CONFIG_DIRECTORY}/authority.crt "
@@ -93,6 +96,9 @@ def configure_api_proxy(
         f"minconn {min(_MIN_API_CONNECTIONS, 2 * count_cpus())}"
         for peer in description.get_nodes("control")
     ]
+    lines += [*error_files, "backend refusals", "mode http", "retries 0", "timeout server 2s"]
+    lines.append(f"server database_agent 127.0.0.1:{REFUSAL_PORT} no-check")
+    lines += [f"errorfile {status} {_CONFIG_DIRECTORY}/503.http" for status in _ERRORS]
     # Without TLS, the balancer's check costs almost nothing.
     lines += ["frontend health", "mode http", "timeout client 5s", "timeout http-request 5s"]
     lines.append(f"http-request return status 404 if {is_drained}")
