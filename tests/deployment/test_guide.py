@@ -11,6 +11,7 @@ import pytest
 
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.support.waiting import block_until
+from tests.support.wheels import build_wheel
 
 pytestmark = pytest.mark.lab
 NETWORK_NUMBERS = {"management": 1, "tenant": 2, "migration": 3, "storage": 4, "public": 5}
@@ -139,7 +140,7 @@ def disturb_daemons(machines):
     list_services = "pgrep -f 'hitless_cloud[.]releases|^/usr/local/bin/hitless-guest'"
     service_pids = host.run_script(list_services)
     for machine in machines.values():
-        machine.install_hitless("0.2.0")
+        machine.install_hitless("0.2.0", is_current=machine is host)
     for script in (
         "systemctl kill --kill-whom=main --signal=KILL hitless-node",
         "systemctl stop hitless-node; sleep 1; systemctl start hitless-node",
@@ -153,11 +154,50 @@ def disturb_daemons(machines):
     assert "0.2.0" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
     for name, machine in machines.items():
         if name.startswith(ROLES_BY_HEADING["every node"]):
-            machine.run_script("systemctl restart hitless-node")
+            machine.run_script("/opt/hitless/0.2.0/bin/hitless self replace")
         if name.startswith("control"):
             machine.run_script("systemctl restart hitless-server")
+    assert list_daemon_versions(machines) == {"0.2.0"}
     wait_for_members(machines["operator"])
+    upgrade_hitless(machines)
     assert host.run_script(list_services) == service_pids
+
+
+def list_daemon_versions(machines):
+    versions = set()
+    for name, machine in machines.items():
+        units = ["node"] if name.startswith(ROLES_BY_HEADING["every node"]) else []
+        for unit in units + ["server", "database"] * name.startswith("control"):
+            command = machine.run_script(f"ps -o args= {machine.get_main_pid(f'hitless-{unit}')}")
+            versions.add(command.split("/")[3])
+    return versions
+
+
+def upgrade_hitless(machines):
+    """To a version whose server does not start, and then to its corrected bundle."""
+    operator, primary = machines["operator"], find_primary(machines)
+    postmaster_pid = primary.run_script("pgrep -ox postgres")
+
+    def apply_release(appended_sources):
+        wheel = build_wheel(operator.root / "root", "0.3.0", appended_sources).name
+        options = "--upgrades-from 0.2.0 --key ~/.hitless/authority/release.key"
+        bundle = operator.run_script(f"cd; hitless self pack {wheel} {options}")
+        for index in range(3):
+            directory = machines[f"control-{index}"].root / "etc/hitless/server/bundles"
+            shutil.copy(operator.root / "root" / bundle, directory)
+        options = "--soak 0s --yes --wait-on-pause"
+        return operator.try_script(f"{CLIENT} apply --to hitless-0.3.0 {options}")
+
+    result = apply_release({"hitless/server/app.py": "raise SystemExit('defective')\n"})
+    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.2.0"}), result
+    assert "`hitless server` of version 0.3.0 exited" in operator.run_script(
+        f"{CLIENT} status --json"
+    )
+    operator.run_script(f"{CLIENT} rollback --yes")
+    result = apply_release({})
+    assert (result.returncode, list_daemon_versions(machines)) == (0, {"0.3.0"}), result
+    operator.run_script(f"{CLIENT} finalize --yes")
+    assert primary.run_script("pgrep -ox postgres") == postmaster_pid
 
 
 def kill_node_agent_and_hypervisor(machines, address):

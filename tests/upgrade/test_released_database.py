@@ -4,9 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-import re
 import shutil
-import subprocess
 import time
 
 import pytest
@@ -16,29 +14,21 @@ from hitless.drivers.discovery import load_driver_factory
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
-from hitless_lab.scenario import load_scenario
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
 from tests.failover.load import Load
-from tests.support.lab import SCENARIO_DIRECTORY
+from tests.upgrade.released_lab import extract_released_commit, list_blocks
 
 pytestmark = pytest.mark.lab
-COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit
 NAMES = ("control-0", "control-1", "control-2")
 PSQL = "cd /; runuser -u postgres -- psql -XAt"
 QUORUM_SQL = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
 MAX_OUTAGE_S = 10
 
 
-def list_blocks(path):
-    return re.findall(r"```sh\n# On .*?\.\n(.*?)```", path.read_text(), re.S)
-
-
 @pytest.fixture
 def machines(tmp_path):
-    (released := tmp_path / "released").mkdir()
-    archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", COMMIT])
-    subprocess.run(["tar", "-x", "-C", released], input=archive, check=True)
+    released = extract_released_commit(tmp_path / "released")
     options = {"source": "/opt/released", "mounts": [(released, "/opt/released")]}
     with contextlib.ExitStack() as stack:
         machines = {

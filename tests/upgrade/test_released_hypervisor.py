@@ -19,7 +19,7 @@ from tests.migration.test_connections import (
     start_guest,
     wait_for_state,
 )
-from tests.upgrade.test_released_cloud import COMMIT
+from tests.upgrade.released_lab import COMMIT
 
 
 @pytest.fixture

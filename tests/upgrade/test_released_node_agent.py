@@ -1,24 +1,17 @@
 """This checkout's server and the released node agent, as while agents are being replaced."""
 
-import subprocess
-
 import pytest
 
+from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
-from hitless_lab.scenario import load_scenario
 from tests.node.conftest import stopped_node  # noqa: F401
-from tests.support.lab import SCENARIO_DIRECTORY
-
-COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit
+from tests.upgrade.released_lab import extract_released_commit
 
 
 @pytest.fixture
 async def node(stopped_node, tmp_path, monkeypatch):  # noqa: F811
-    command = ["git", "-C", SCENARIO_DIRECTORY.parent, "archive", COMMIT, "src"]
-    subprocess.run(
-        ["tar", "-x", "-C", tmp_path], input=subprocess.check_output(command), check=True
-    )
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "src"))
+    released = extract_released_commit(tmp_path / "released")
+    monkeypatch.setenv("PYTHONPATH", str(released / "src"))
     await stopped_node.start(stopped_node.build_bundle("1"))
     return stopped_node
 
@@ -33,3 +26,7 @@ async def test_readiness_of_a_released_agent_depends_on_the_manifest_version(
     assert ["upgrade hitless on this node" in item for item in report.problems] == [
         True
     ] * problem_count
+
+
+async def test_released_agent_is_reported_with_its_version(node):
+    assert await node.client.get_installation(node.name) == InstallationStatus("0.1.0")

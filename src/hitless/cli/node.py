@@ -41,7 +41,7 @@ def run_node_agent() -> None:
 @json_option
 @config_option
 def show_node(name: str, as_json: bool) -> None:
-    """Show what a node has staged and runs."""
+    """Show a node agent's version, and what the node has staged and runs."""
     _print_node_status(lambda client: client.get_node_status(name), as_json)
 
 
@@ -92,16 +92,23 @@ def check_node(name: str) -> None:
 def _print_node_status(
     request: "Callable[[OperatorClient], Awaitable[NodeStatus]]", as_json: bool
 ) -> None:
+    import msgspec
+
     from hitless.cli.formatting import format_table
     from hitless.cli.session import print_json, print_lines, run_with_client
+    from hitless.server.client import ApiError
 
     async def run(client: "OperatorClient") -> None:
         status = await request(client)
+        try:
+            version = (await client.get_installation(status.name)).agent_version
+        except ApiError:  # A server of 0.1.0 lacks the route.
+            version = "unknown"
         if as_json:
-            print_json(status)
+            print_json(msgspec.structs.asdict(status) | {"agent_version": version})
             return
         staged = ", ".join(sorted(status.staged))
-        print_lines([f"{status.name} ({status.role}); staged releases: {staged}"])
+        print_lines([f"{status.name} ({status.role}); agent {version}; staged releases: {staged}"])
         rows = [(item.component, item.release, item.phase, item.pid) for item in status.processes]
         print_lines(format_table(("COMPONENT", "RELEASE", "PHASE", "PID"), rows))
 

@@ -18,6 +18,8 @@ import msgspec
 
 from hitless.linux.notify import notify_ready
 from hitless.node.commands import run_command, run_exclusive_command
+from hitless.node.installation_steps import InstallationSteps
+from hitless.node.installations import InstallationError
 from hitless.node.process import ServiceError
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
@@ -72,6 +74,7 @@ class NodeAgent:
         self._releases = ReleaseStore(config)
         self._services = Services(config, self._releases)
         self._steps = Steps(self._state, self._services.get_selection)
+        self._installation = InstallationSteps(config.release_key)
         self._tasks = TaskSet()
 
     async def run(self) -> None:
@@ -137,7 +140,13 @@ class NodeAgent:
             if frame.method == "query":
                 return await self._query(request)
             return msgspec.msgpack.encode(await self._dispatch(frame.method, request))
-        except (NodeRefusedError, ServiceError, BundleError, msgspec.DecodeError) as error:
+        except (
+            NodeRefusedError,
+            ServiceError,
+            BundleError,
+            InstallationError,
+            msgspec.DecodeError,
+        ) as error:
             raise RemoteError(node_messages.REFUSED, str(error)) from None
 
     async def _dispatch(self, method: str, request: NodeRequest) -> object:
@@ -147,13 +156,24 @@ class NodeAgent:
             return await self._get_status()
         if method == "check_readiness":
             return await self._check_readiness(request.content)
+        if method == "get_installation":
+            return self._installation.get_status()
         self._check_authority(request)
         intent = StepRecord(request.step_id, RUNNING)
         match method:
             case "observe":
-                return self._steps.observe(request.step_id)
+                return self._observe_step(request.step_id)
             case "cancel":
-                return await self._steps.cancel(request.step_id)
+                await self._steps.cancel(request.step_id)
+                return self._observe_step(request.step_id)
+            case "stage_installation":
+                await self._installation.stage_bundle(request.content)
+                return None
+            case "switch_installation":
+                version = self._installation.get_staged_version(request.release)
+                start = self._installation.start_replacement
+                await self._steps.run(intent, lambda: start(request.step_id, version))
+                return None
             case "stage" | "prepare" | "discard_successors":
                 async with self._steps.lock:
                     await self._prepare_ahead(method, request)
@@ -172,6 +192,9 @@ class NodeAgent:
             case "reboot":
                 return await self._reboot(request)
         raise NodeRefusedError(f"unknown method {method!r}")
+
+    def _observe_step(self, step_id: str) -> StepOutcome:
+        return self._installation.observe_step(step_id) or self._steps.observe(step_id)
 
     def _check_authority(self, request: NodeRequest) -> None:
         if request.session != self._session:

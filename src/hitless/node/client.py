@@ -11,6 +11,7 @@ import msgspec
 
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import (
     NodeRefusedError,
     NodeStatus,
@@ -72,6 +73,19 @@ class NodeClient:
     async def stage(self, node: str, bundle: Bundle) -> None:
         if (await self.get_status(node)).staged.get(bundle.manifest.release) != bundle.digest:
             await self._call_with_epoch(node, "stage", content=bundle.content)
+
+    async def get_installation(self, node: str) -> InstallationStatus:
+        try:
+            reply = await self._call(node, "get_installation", NodeRequest())
+        except _StaleSessionError:  # Only the first version lacks this method.
+            return InstallationStatus("0.1.0")
+        return msgspec.msgpack.decode(reply, type=InstallationStatus)
+
+    async def stage_installation(self, node: str, bundle: Bundle) -> None:
+        await self._call_with_epoch(node, "stage_installation", content=bundle.content)
+
+    async def switch_installation(self, node: str, step_id: str, release: str) -> None:
+        await self._call_with_epoch(node, "switch_installation", step_id=step_id, release=release)
 
     async def prepare(self, node: str, release: str) -> None:
         await self._call_with_epoch(node, "prepare", release=release)

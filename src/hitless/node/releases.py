@@ -17,6 +17,7 @@ from hitless.linux.files import add_path_to_errors, write_file
 from hitless.node.requirements import find_unmet_requirements
 from hitless.protocol.bundle import Bundle, BundleError, load_bundle, open_bundle
 from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Component, Manifest
 from hitless.protocol.node_api import NodeRefusedError
 
@@ -117,6 +118,8 @@ class ReleaseStore:
 
     def check_manifest(self, manifest: Manifest) -> None:
         """Raises BundleError if the release cannot run on this node."""
+        if is_hitless_release(manifest.release):
+            raise BundleError(f"{manifest.release} is a release of hitless, not of the cloud")
         if self._config.role not in (roles := [role.name for role in manifest.roles]):
             raise BundleError(
                 f"role={self._config.role!r} is not among the roles {roles} of {manifest.release}"

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from hitless.database.client import Database
 from hitless.protocol.bundle import Bundle, open_bundle
+from hitless.protocol.installation import RELEASE_PREFIX
 from hitless.protocol.node_api import StaleEpochError
 
 RETAINED_BUNDLE_COUNT = 6  # A returning node may need the reboot commands of an earlier release.
@@ -16,7 +17,10 @@ ON CONFLICT (release) DO UPDATE SET digest = $2, content = $3, save_order = DEFA
 """
 _PRUNE_SQL = """
 DELETE FROM bundles
-WHERE release IN (SELECT release FROM bundles ORDER BY save_order DESC OFFSET $1)
+WHERE release IN (
+    SELECT release FROM bundles WHERE starts_with(release, $2) = starts_with($3, $2)
+    ORDER BY save_order DESC OFFSET $1
+)
 """
 _log = logging.getLogger(__name__)
 
@@ -53,5 +57,6 @@ class PostgresBundleStore:
                 raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
             rows = [(bundle.manifest.release, bundle.digest, bundle.content) for bundle in bundles]
             await connection.executemany(_SAVE_SQL, rows)
-            await connection.execute(_PRUNE_SQL, RETAINED_BUNDLE_COUNT)
+            # The cloud's releases and those of hitless are counted separately.
+            await connection.execute(_PRUNE_SQL, RETAINED_BUNDLE_COUNT, RELEASE_PREFIX, rows[0][0])
         self.bundles |= {bundle.manifest.release: bundle for bundle in bundles}

@@ -18,6 +18,7 @@ from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.records import Entry, Event, Heartbeat
 from hitless.orchestrator.status import HostStatus, ReleaseStatus, Status
 from hitless.placement.model import Host
+from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import NodeStatus
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import name_files_in_errors
@@ -168,6 +169,10 @@ class OperatorClient:
 
     async def get_node_status(self, node: str) -> NodeStatus:
         return await self.request("GET", _format_path("nodes", node), NodeStatus)
+
+    async def get_installation(self, node: str) -> InstallationStatus:
+        path = _format_path("nodes", node, "installation")
+        return await self.request("GET", path, InstallationStatus)
 
     async def stage_node(self, node: str, release: str) -> NodeStatus:
         path = _format_path("nodes", node, "stage")

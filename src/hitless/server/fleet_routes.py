@@ -4,6 +4,7 @@ from hitless.orchestrator.driver import Member
 from hitless.orchestrator.status import HostStatus
 from hitless.orchestrator.survey import list_hosts as list_inventory
 from hitless.placement.model import Host
+from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import NodeStatus
 from hitless.server.messages import CheckReply, ReleaseRequest, RemoveHostReply, RemoveHostRequest
 from hitless.server.routing import Call, Endpoint
@@ -80,6 +81,12 @@ async def get_node_status(call: Call) -> NodeStatus:
     return await call.term.manual.get_node_status(call.get_path_parameter("node"))
 
 
+async def get_installation(call: Call) -> InstallationStatus:
+    """The versions of hitless that the node has and runs."""
+    await call.term.manual.get_node_status(node := call.get_path_parameter("node"))
+    return await call.term.nodes.get_installation(node)
+
+
 async def stage_node(call: Call) -> NodeStatus:
     """Copy a bundle to the node."""
     node = call.get_path_parameter("node")
@@ -123,6 +130,9 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/members", "viewer", list_members, list[Member]),
     Endpoint("DELETE", "/v1/members/{node}/{component}", "operator", remove_member),
     Endpoint("GET", "/v1/nodes/{node}", "viewer", get_node_status, NodeStatus),
+    Endpoint(
+        "GET", "/v1/nodes/{node}/installation", "viewer", get_installation, InstallationStatus
+    ),
     Endpoint("POST", "/v1/nodes/{node}/stage", "operator", stage_node, NodeStatus, ReleaseRequest),
     Endpoint(
         "POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest

@@ -27,6 +27,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import create_context
+from hitless.server import self_upgrade
 from hitless.server.bundle_store import PostgresBundleStore
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import ServerConfig
@@ -57,19 +58,20 @@ class Term:
         self._is_elected = asyncio.Event()
         journal = self._journal = PostgresJournal(leadership.store)
         tls_context = create_context(config.tls, server_side=False)
-        self._nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
-        context = DriverContext(self._nodes, self._get_bundle, config.journal, config.tls)
+        self.nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
+        context = DriverContext(self.nodes, self._get_bundle, config.journal, config.tls)
         self.driver: ClosableDriver = DriverAdapter(leadership.create_driver(context))
         self.orchestrator = Orchestrator(
             clock=SystemClock(),
             journal=journal,
             driver=self.driver,
-            nodes=self._nodes,
+            nodes=self.nodes,
             bundles=leadership.bundles,
             create_drain_planner=create_planner,
             hooks=CommandHooks(config.hooks) if config.hooks else None,
             bundle_store=leadership.bundle_store,
             check_servers=functools.partial(check_servers, config, leadership.database),
+            create_self_environment=functools.partial(self_upgrade.create_environment, self.nodes),
         )
         self.manual = ManualOperations(self.orchestrator)
         self.forecaster = Forecaster(self.orchestrator)
@@ -98,7 +100,7 @@ class Term:
                 task.cancel()
             await asyncio.gather(*self._commands, return_exceptions=True)
             await self.forecaster.close()
-            self._nodes.close()
+            self.nodes.close()
             await self.driver.close()
 
     async def run_command(self, command: Coroutine[Any, Any, T]) -> T:
@@ -162,7 +164,7 @@ class Term:
 
         async def connect_node(node: Node) -> None:
             with contextlib.suppress(OSError):
-                await self._nodes.connect(node.name)
+                await self.nodes.connect(node.name)
 
         await self.orchestrator.wait_until_ready()
         while True:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hitless.orchestrator import records
 from hitless.orchestrator.plan import Direction
+from hitless.protocol.installation import is_hitless_release
 from hitless_lab.checker.history import Fault, History, Process, Run, SchemaSample, StatusSample
 from hitless_lab.checker.limits import MAX_HANDOFF_PAUSE_S, PROCESS_TIME_TOLERANCE_S
 
@@ -319,7 +320,7 @@ def _correct_clock_skew(history: History) -> Iterator[records.Entry]:
         for f in history.faults
         if f.action == "skew_clock"
     ]
-    for entry in history.journal:
+    for entry in _exclude_self_upgrades(history.journal):
         received = receipts.get(entry.sequence, entry.time)
         shift_s = round(entry.time - received)
         if shift_s > 0 or any(item.contains(received) for item in skews):
@@ -334,3 +335,15 @@ def _chain_guest(processes: list[Process]) -> list[Process]:
     ):
         chain.append(successor)
     return chain
+
+
+def _exclude_self_upgrades(entries: list[records.Entry]) -> Iterator[records.Entry]:
+    """An upgrade of hitless itself changes no service, so it excuses nothing in the cloud."""
+    is_excluded = False
+    for entry in entries:
+        if isinstance(entry.record, records.OperationStarted):
+            is_excluded = is_hitless_release(entry.record.plan.target_release)
+        if not is_excluded:
+            yield entry
+        if isinstance(entry.record, records.OperationFinished):
+            is_excluded = False

@@ -1,0 +1,41 @@
+# hitless upgrades itself
+
+**Problem.** Servers, node agents and database agents were replaced by hand, with no gate, no record
+and no way back. A node agent that fails to start is also the only way to reach its node.
+
+## Orchestration
+
+| Option | Outcome |
+|---|---|
+| New step kinds and records | Rejected on paper. A second path through waves, pauses and rollback, and a new journal format in the one operation that two versions must both read. |
+| A second orchestrator with its own journal table | Rejected on paper. The event feed, webhooks, history and the exclusion of cloud upgrades would each need a second version. |
+| The same executor, with a driver and a node API that present the daemons as one component | Chosen. The executor changed in one line, and the operation needs no new record type. |
+
+The previous version needs no bundle, because pip installed the first one. A node may return to an
+unsigned directory only if it has run it.
+
+The journal's format limit is itself journaled, by the leader that starts the operation: only the
+previous version knows what it can read. The node state has one format, so no code limits it yet.
+
+## The node
+
+- **Who restores.** A detached process of the previous version. `exec` in the node agent, or a check in the
+  new agent, would need the new code to work.
+- **What counts as working.** A TLS handshake proves an event loop, and no more: an agent whose
+  `get_status` raises passes it. So the leader must also reach the new agent, as in a router's confirmed commit.
+- **Power loss in the trial.** Moving `current` first would leave a node with an agent that never
+  starts, and nothing to move it back. During the trial `current` names a script that runs the new
+  version only while the replacing process holds a lock.
+- **No systemctl.** The daemons are found in the process table and killed; their service manager
+  restarts them. The lab's init and systemd thus run the same code.
+- **No pip on the node.** The new environment is a hard-linked clone of the running one, with the
+  bundle's packages replaced. Nodes need no package index, and everything new is signed.
+
+## The test from the released commit
+
+The released lab code writes the nodes' files, and this checkout's supervisor and checker run them.
+`deploy/leave-patroni.sh` and the blocks of its guide run unchanged, with a small `systemctl` for the
+lab's init. The test with real systemd stays, since only it covers the unit files.
+
+Wrong guess: starting that lab at release 2 to save time. The released lab seeds rows that only the
+upgrade from release 1 converts, so its backfill failed. The test starts at release 1.
