@@ -204,6 +204,13 @@ async def test_autovacuum_yields_to_a_step_without_stalling_writes(
         assert (await step).done
 
 
+async def test_autovacuum_yields_to_the_commit(cloud, driver, session, postgres_server):
+    await activate_release(cloud, driver)
+    async with run_slow_autovacuum(postgres_server, session):
+        await driver.commit_contract(BUNDLE)
+    assert (await driver.get_version()).contracted == "2"
+
+
 @pytest.mark.parametrize(
     "sql",
     [
