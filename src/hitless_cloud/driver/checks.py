@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import httpx
 import msgspec
@@ -80,7 +80,7 @@ class Checks:
 
     async def check_api(self) -> list[Blocker]:
         deadline = time.monotonic() + API_TIMEOUT_S
-        while failure := await self._request_health():
+        while failure := await self._request_health(self._api_health_url):
             if time.monotonic() > deadline:
                 url = self._api_health_url
                 detail = f"{url} did not succeed within {API_TIMEOUT_S:g} s: {failure}"
@@ -88,14 +88,27 @@ class Checks:
             await asyncio.sleep(0.1)
         return []
 
+    async def check_peers(self, node: str, urls: Mapping[str, Collection[str]]) -> list[Blocker]:
+        """If `node` is in `urls`, the other nodes' daemons must be able to replace its own."""
+        if node not in urls:
+            return []
+        targets = [(name, url) for name in sorted(urls.keys() - {node}) for url in urls[name]]
+        failures = await asyncio.gather(*(self._request_health(url) for _, url in targets))
+        return [
+            Blocker("member_unreachable", name, f"{url} must answer before {node} reboots: {cause}")
+            for (name, url), cause in zip(targets, failures, strict=True)
+            if cause
+        ]
+
     async def measure_api_latency(self) -> float | None:
         started_at = time.monotonic()
-        return None if await self._request_health() else time.monotonic() - started_at
+        failure = await self._request_health(self._api_health_url)
+        return None if failure else time.monotonic() - started_at
 
-    async def _request_health(self) -> str:
+    async def _request_health(self, url: str) -> str:
         """Return the cause of a failure, or "" after a success."""
         try:
-            response = await self._http.get(self._api_health_url)
+            response = await self._http.get(url)
         except (httpx.HTTPError, ssl.SSLError) as error:
             return repr(error)
         return "" if response.is_success else f"HTTP {response.status_code}"
