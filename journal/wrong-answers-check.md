@@ -61,7 +61,7 @@ The other edits rename, move or tighten. The tests of Patroni's fence and failur
 
 - **"Cannot find device" in `test_released_hypervisor.py`.** It passed 6 of 6. For 14 minutes of the history all test
   hosts had one name, by which a test finds and kills its guests. With one name it failed 9 of 9, in three
-  overlapping series, and the message appeared.
+  overlapping series, each time with that message.
 - **Probe gaps and an S1 finding after reverting a host and adding an old one in the hold.** Six runs of five orders
   passed, among them a rollback and a host that is added at the commit. The lab had not probed reverted hosts,
   which was fixed earlier. The S1 finding was not reproduced, so its cause is not known.
