@@ -1,4 +1,7 @@
-"""The priority of the processes that take part in a switch."""
+"""The priority of the processes that take part in a switch.
+
+It shortens a host's maintenance by about 6 of 44 ms (journal/scheduler-tuning.md).
+"""
 
 import asyncio
 

@@ -179,7 +179,8 @@ class Term:
         async with self._listing_lock:
             is_known = node in self._known_nodes
             if not is_known or loop.time() - self._nodes_listed_at > _ADDRESS_CACHE_S:
-                with contextlib.suppress(*[ConnectionError] * is_known):
+                ignored_errors = (ConnectionError,) if is_known else ()
+                with contextlib.suppress(*ignored_errors):
                     # In this order, so that a node which registers meanwhile is listed.
                     nodes = [
                         *await self.driver.list_removed_nodes(),

@@ -15,7 +15,7 @@ import time
 from typing import Any
 
 from hitless.linux import libc
-from hitless.linux.scheduling import shorten_time_slice
+from hitless_lab.time_slice import shorten_time_slice
 
 NODE_MOUNT = "/run/node"  # The node's directory, for programs that cannot traverse its parents.
 VENV_MOUNT = "/run/venv"  # sys.prefix, likewise.

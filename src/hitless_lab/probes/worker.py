@@ -17,10 +17,11 @@ from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import uvloop
 
-from hitless.linux.scheduling import set_autogroup_nice, shorten_time_slice
+from hitless.linux.scheduling import set_autogroup_nice
 from hitless.rpc.peer import Frame, Peer, RemoteError
 from hitless.rpc.tasks import TaskSet, log_failure, wait_for_exit
 from hitless_lab.checker.history import History
+from hitless_lab.time_slice import shorten_time_slice
 
 P = ParamSpec("P")
 T = TypeVar("T")

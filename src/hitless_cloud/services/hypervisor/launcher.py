@@ -23,7 +23,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from hitless.linux import fuse, libc, tun
-from hitless.linux.scheduling import set_session_nice, shorten_time_slice
+from hitless.linux.scheduling import set_session_nice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
 
 READY = b"ready"
@@ -119,8 +119,6 @@ def _run_child(channel: socket.socket, device_directory: int, *, is_qemu: bool) 
         _create_devices(channel, device_directory, sandbox)
         if is_qemu:
             _prepare_for_qemu()
-        else:  # A guest that wakes up must not queue behind a burst of the host's services.
-            shorten_time_slice()
         _execute_guest(channel, sandbox)
     except Exception as error:
         channel.send(f"{type(error).__name__}: {error}".encode())
