@@ -70,7 +70,7 @@ class OpenStackDriver:
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
 
     async def warm_up(self) -> None:
-        await self._database.keep_warm()
+        await self._database.refresh_connections()
 
     async def close(self) -> None:
         await self._database.close()

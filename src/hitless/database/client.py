@@ -173,7 +173,7 @@ class Database:
             if failure := max(await asyncio.gather(*attempts)):
                 raise DatabaseUnavailableError(failure)
 
-    async def keep_warm(self) -> None:
+    async def refresh_connections(self) -> None:
         """Like `warm_up`, for periodic calls: its query replaces connections to a lost primary."""
         await self.warm_up()
         await self.fetch_value("SELECT 1")

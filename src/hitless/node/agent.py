@@ -23,9 +23,9 @@ from hitless.node.installations import InstallationError
 from hitless.node.process import ServiceError
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
-from hitless.node.services import Services
+from hitless.node.services import ComponentManager
 from hitless.node.state import NodeState, Selection, StepRecord
-from hitless.node.steps import RUNNING, Steps
+from hitless.node.steps import RUNNING, StepRunner
 from hitless.node.supervisor import ProcessSupervisor
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
@@ -72,8 +72,8 @@ class NodeAgent:
         self._epoch = 0
         self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
         self._releases = ReleaseStore(config)
-        self._services = Services(config, self._releases)
-        self._steps = Steps(self._state, self._services.get_selection)
+        self._services = ComponentManager(config, self._releases)
+        self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
         self._tasks = TaskSet()
 
@@ -176,7 +176,7 @@ class NodeAgent:
                 return None
             case "stage" | "prepare" | "discard_successors":
                 async with self._steps.lock:
-                    await self._prepare_ahead(method, request)
+                    await self._run_preparation(method, request)
                 return None
             case "switch" | "switch_except":
                 boost_for_switch()
@@ -233,7 +233,7 @@ class NodeAgent:
             raise NodeRefusedError(f"this node has no component {request.component!r}")
         return await supervisor.query(request.name, request.content)
 
-    async def _prepare_ahead(self, method: str, request: NodeRequest) -> None:
+    async def _run_preparation(self, method: str, request: NodeRequest) -> None:
         if method == "prepare":
             await self._services.prepare(self._releases.get_release(request.release))
             return

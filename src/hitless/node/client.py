@@ -161,14 +161,14 @@ class NodeClient:
             raise NodeUnreachableError(f"the node agent of {node}: {error}") from None
 
     async def _call_while_alive(self, peer: Peer, method: str, request: NodeRequest) -> bytes:
-        watcher = asyncio.create_task(self._close_when_silent(peer))
+        watcher = asyncio.create_task(self._close_on_ping_timeout(peer))
         try:
             body = msgspec.msgpack.encode(request)
             return await peer.call(method, body, version=NODE_API_VERSION, timeout_s=_MAX_CALL_S)
         finally:
             watcher.cancel()
 
-    async def _close_when_silent(self, peer: Peer) -> None:
+    async def _close_on_ping_timeout(self, peer: Peer) -> None:
         body = msgspec.msgpack.encode(NodeRequest())
         try:
             while True:

@@ -32,7 +32,7 @@ _decoder = msgspec.msgpack.Decoder(supervision.ServiceMessage)
 _log = logging.getLogger(__name__)
 
 
-class Services:
+class ComponentManager:
     def __init__(self, config: NodeConfig, releases: ReleaseStore) -> None:
         self.supervisors: dict[str, Supervisor] = {}
         self._config = config

@@ -14,7 +14,7 @@ RUNNING = StepOutcome("running")
 _log = logging.getLogger(__name__)
 
 
-class Steps:
+class StepRunner:
     def __init__(self, state: NodeState, get_selection: Callable[[], dict[str, str]]) -> None:
         self.lock = asyncio.Lock()  # One change to the node's services at a time.
         self._state = state

@@ -280,7 +280,7 @@ class OperatorClient:
             sending.cancel()
 
     async def _find_leader(self) -> str:
-        """A silent server does not delay the result: the others are asked again meanwhile."""
+        """An unresponsive server does not delay the result: the others are queried meanwhile."""
         failures: dict[str, str] = {}
 
         async def query_server(url: str) -> str:

@@ -92,7 +92,7 @@ class Term:
                 self._run_orchestrator(),
                 self._keep_warm(),
                 self._mark_ready(),
-                self._connect_ahead(),
+                self._preconnect_nodes(),
             )
         finally:
             self.has_ended = True
@@ -159,7 +159,7 @@ class Term:
         await self.orchestrator.wait_until_ready()
         self.is_ready = True
 
-    async def _connect_ahead(self) -> NoReturn:
+    async def _preconnect_nodes(self) -> NoReturn:
         """Keeps the handshakes with a whole fleet out of the first `plan` or `apply`."""
 
         async def connect_node(node: Node) -> None:

@@ -44,7 +44,7 @@ def _describe_loss(node: str, guest: probes.ProbedGuest, dropping_nodes: list[st
     return Blocker("guest_probe_failed", f"{node}/{guest.guest_id}", detail)
 
 
-class Checks:
+class GateChecks:
     def __init__(
         self, database: Database, nodes: NodeApi, http: httpx.AsyncClient, api_health_url: str
     ) -> None:

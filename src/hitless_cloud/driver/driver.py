@@ -33,7 +33,7 @@ from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 from hitless_cloud.compat import cap, release_names
 from hitless_cloud.driver.acknowledgements import wait_for_acknowledgements
 from hitless_cloud.driver.bundle_checks import find_bundle_problems
-from hitless_cloud.driver.checks import Checks
+from hitless_cloud.driver.checks import GateChecks
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL
 from hitless_cloud.driver.schema_runner import SchemaRunner
@@ -68,7 +68,7 @@ class BuiltinDriver:
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
         self._database = Database(config.database, session_sql=USE_INTERFACE_SQL)
         self._nodes = nodes
-        self._checks = Checks(self._database, nodes, self._http, config.api_health_url)
+        self._checks = GateChecks(self._database, nodes, self._http, config.api_health_url)
         self._schema = SchemaRunner(
             self._database, self._change_tables, self._checks.measure_api_latency
         )
@@ -82,7 +82,7 @@ class BuiltinDriver:
         self._database.listen(operations.CHANGE_CHANNEL, lambda _: self._changed.set())
 
     async def warm_up(self) -> None:
-        await self._database.keep_warm()
+        await self._database.refresh_connections()
 
     async def close(self) -> None:
         await self._http.aclose()

@@ -81,8 +81,8 @@ class SimulatedDriver:
                 world.change_cap(replace(world.version, cap=release, floor=floor))
 
         def lower_floor() -> None:
-            if silent := world.list_unacknowledged_members():
-                subject = f"{silent[0].node}/{silent[0].component}"
+            if unresponsive := world.list_unacknowledged_members():
+                subject = f"{unresponsive[0].node}/{unresponsive[0].component}"
                 raise BlockedError(Blocker("member_unreachable", subject, "no acknowledgement"))
             world.version = replace(world.version, floor=world.version.cap)
 

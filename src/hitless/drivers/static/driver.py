@@ -59,7 +59,7 @@ class StaticDriver:
             self.measure_api_latency = self._probe.measure_latency
 
     async def warm_up(self) -> None:
-        await self._database.keep_warm()
+        await self._database.refresh_connections()
 
     async def close(self) -> None:
         if self._probe:
