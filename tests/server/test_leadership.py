@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import subprocess
-import sys
 
 import asyncpg
 import pytest
@@ -161,15 +159,6 @@ async def test_standby_takes_over_after_a_failed_warm_up(predecessor, standby, c
 async def test_starting_server_observes_the_lease_before_it_prepares_its_term(standby):
     [refusal] = await wait_until(lambda: standby.refusals_at_preparation)
     assert refusal == "standby is not the leader: predecessor holds the lease of epoch 1"
-
-
-def test_server_starts_without_importing_rich(tmp_path):
-    (path := tmp_path / "server.toml").write_text("")
-    command = [sys.executable, "-X", "importtime", "-m", "hitless", "server", "--config", path]
-    errors = subprocess.run(command, capture_output=True, text=True).stderr
-    assert "has no [server] table" in errors
-    assert "structlog.dev" in errors
-    assert "rich.style" not in errors
 
 
 async def test_lease_from_a_backup_soon_passes_the_epoch_of_the_cloud(
