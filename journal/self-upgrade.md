@@ -23,6 +23,8 @@ previous version knows what it can read. The node state has one format, so no co
   new agent, would need the new code to work.
 - **What counts as working.** A TLS handshake proves an event loop, and no more: an agent whose
   `get_status` raises passes it. So the leader must also reach the new agent, as in a router's confirmed commit.
+- **Wrong guess: one port for each daemon.** The database agent also has one without TLS. The first probe gave up at
+  a failed handshake, so it passed or failed with the order of `/proc/net/tcp`, which differs between namespaces.
 - **Power loss in the trial.** Moving `current` first would leave a node with an agent that never
   starts, and nothing to move it back. During the trial `current` names a script that runs the new
   version only while the replacing process holds a lock.
@@ -39,3 +41,17 @@ lab's init. The test with real systemd stays, since only it covers the unit file
 
 Wrong guess: starting that lab at release 2 to save time. The released lab seeds rows that only the
 upgrade from release 1 converts, so its backfill failed. The test starts at release 1.
+
+The checker took an operation on hitless for one on the cloud, and expected handoffs and new service
+versions. It now skips such an operation's entries, so the cloud must behave as it does at rest.
+
+## Figures
+
+On 32 cores that other labs shared, with 50 API requests a second:
+
+| Case | Result |
+|---|---|
+| Upgrade of hitless on 7 nodes, with a soak of 1 s | 9.5 and 9.7 s; 12.8 and 12.9 s with a killed leader. No ping lost and no request refused |
+| A node agent that exits at its start | Paused and restored 9 to 12 s after `apply` |
+| A node agent that answers only handshakes | Paused and restored after 66 s |
+| From Patroni to the database agents | Writes stopped for 4.0 and 4.1 s |

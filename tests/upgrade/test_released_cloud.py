@@ -45,12 +45,12 @@ def test_missing_commit_is_named():
 
 
 @contextlib.asynccontextmanager
-async def observe_released_lab(directory, releases):
+async def observe_released_lab(directory, releases, **expected):
     probes = {"fast_interval_ms": 10 if count_cpus() >= 4 else 20}
     tables = {"probes": probes, "upgrade": {"releases": releases}, "faults": []}
     tables["guests"] = {"sizes": [{"memory_mib": 4, "count": 24}]}  # More than two hosts hold.
-    # As in scenarios/database. Outside the six database outages, the checker requires 99%.
-    tables["expected"] = {"min_first_attempt_success_ratio": 0.5}
+    # As in scenarios/database. Outside the database outages, the checker requires 99%.
+    tables["expected"] = {"min_first_attempt_success_ratio": 0.5, **expected}
     path = write_scenario(directory, "released-upgrade", **tables)
     async with open_released_lab(path, directory) as description, observe_lab(description) as lab:
         assert set(list_daemon_versions(description).values()) == {"0.1.0"}
@@ -149,7 +149,8 @@ async def test_released_cloud_moves_to_this_checkout_and_to_release_4(tmp_path):
 
 @pytest.mark.lab
 async def test_operation_that_the_released_commit_paused_is_taken_over(tmp_path):
-    async with observe_released_lab(tmp_path, [1, 2]) as lab:
+    pauses = [{"reason": "operator_hold"}]
+    async with observe_released_lab(tmp_path, [1, 2], required_pauses=pauses) as lab:
         lab.observation.record_operation("upgrade", 2)
         await lab.run_command("apply", "--to=2", "--soak=1h", "--yes", "--detach")
 

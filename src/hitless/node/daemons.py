@@ -29,15 +29,22 @@ def kill_daemon(root: Path, daemon: Daemon) -> None:
 
 
 def is_answering(daemon: Daemon) -> bool:
-    """Whether it completes a TLS handshake on its own port, which takes a running event loop."""
+    """Whether one of its ports completes a TLS handshake, which takes a running event loop."""
+    try:
+        return any(map(_completes_handshake, _list_own_listeners(daemon.pid)))
+    except OSError:  # It has exited.
+        return False
+
+
+def _completes_handshake(address: tuple[str, int]) -> bool:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # Nothing is sent.
-    with contextlib.suppress(OSError):
-        for address in _list_own_listeners(daemon.pid):
-            connection = socket.create_connection(address, _PROBE_TIMEOUT_S)
-            with connection, context.wrap_socket(connection):
-                return True
-    return False
+    try:
+        with socket.create_connection(address, _PROBE_TIMEOUT_S) as connection:
+            context.wrap_socket(connection).close()
+    except OSError:
+        return False
+    return True
 
 
 def _list_pids() -> list[int]:
