@@ -65,3 +65,18 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
   With every node restarted no API process can start, so the 503 named no node, and the checker excused that. Letting an
   unregistered API listen was rejected, since HAProxy would send it traffic that others could serve. The agent now
   answers for HAProxy while no API is up.
+
+## Runs of the seeded fault test
+
+| Seeds | Source | Result |
+|---|---|---|
+| 1 to 3 | First version | Seed 2 stuck (`pg_waldump`) |
+| 2 to 25 | With that fix | 24 pass |
+| 1000 to 1199 | The same | 199 pass; seed 1013 (full disk) |
+| 2000 to 2199 | With the informed rule and the full-disk status | 200 pass; longest outage 8.3 s |
+| 3000 to 3209 | With the split record and the check's first five findings | 210 pass; 6.2 s |
+| 4000 to 4209 | With all of its findings | 210 pass; 5.3 s |
+
+Of fourteen faults, the fault test found two, the model one, the lab's scenarios two more, and the independent check nine.
+Without the API, the primary's power loss stopped writes for 2.1 to 2.5 s in 20 failovers at 500 and 2,000 requests/s, of
+which 2 s are the timeout. A shorter one was not tried: clients give a commit 2 s too.
