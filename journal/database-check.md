@@ -31,9 +31,10 @@ partitions, pauses, kills, full disks, clock steps, a disk at 20 IOPS, and a lin
 |---|---|---|---|---|
 | Before any fix | 7 | 194,289 | 0 | 8.5 s |
 | With fixes 1 to 5 | 4 | 111,470 | 0 | 4.7 s |
+| With all nine fixes | 4 | 113,119 | 0 | 6.9 s |
 | Control with `fsync=off` | 1 | 4,344 | No final read | Failed: it did not recover |
 
-The fixes for 6 to 9 were not run on separate machines, and the lab cases for 1 to 5 were not repeated after them.
+The last four runs used a new seed. No agent exited in them unless it was killed, and the slowest refusal took 4.6 s.
 
 ## The whole lab
 
@@ -49,7 +50,7 @@ The load was 100 tenant API requests/s, on three servers' records and on new gro
 | 6 | A greater `max_connections` on one member stopped both standbys, and reverting it stopped all three | No write for 50 s | 1.1 s |
 | 7 | A member with another cluster's data blocked elections | No write for 24 s | No gap over 1 s |
 | 8 | An empty `postmaster.pid` prevented every start | No write for 25 s | 3.1 s |
-| 9 | After a reboot of all nodes, the API's refusals named no node | Its output | Not repeated |
+| 9 | After a reboot of all nodes, the API's refusals named no node | Its output | Names it, from 3.3 s after the boot |
 
 The outages of 5 to 8 ended only when the check removed their cause.
 
@@ -62,8 +63,47 @@ Other runs:
 - Three were invalid through errors in the check: one signal reached no process, one run deleted its own keys, and the
   next had none. Three more did not start for lack of a library.
 
+## The lab cases after all nine fixes
+
+Each case ran once, in one lab, with the checker unchanged. No run was invalid. The random faults were not repeated in the lab.
+
+| Case | Result | Longest gap with a quorum |
+|---|---|---|
+| Data directory emptied, and replaced by an older copy (1) | Both pass, and wait for the lost primary | None over 1 s |
+| An outage after a forced election (2) | Passes | 2.2 s |
+| Agent killed during its promotion (5) | Passes | 3.8 s |
+| Greater `max_connections` (6) | Passes | 1.1 s |
+| Another cluster's data (7) | Passes | None over 1 s |
+| Empty `postmaster.pid` (8) | Passes | 2.2 s |
+| All nodes lose power, one returns intact, one empty, and the primary late (9) | Passes. 2,249 refusals named the primary; 63, all in the first 3.3 s, named no node | 3.5 s |
+| `force-election --without` a reachable member that has data | All six commands were refused: four with a primary, two without. Nothing was lost | 1.2 s |
+| The awaited node's return, both lossless forced elections, `release` | All four pass | 1.6 s |
+| Control: a forced election with an old disk | Fails as expected, with 210 observations of lost versions | None over 1 s |
+
+## The added tests
+
+Each mutation was applied to a copy of the source, and the tests meant for it were run.
+
+| Mutation | Tests |
+|---|---|
+| No continuity check; no comparison of the log's end | Each fails its case |
+| Exclusions never end; a foreign member counts; limits are not raised; an empty lock file stays | Each fails its case |
+| Fix 5 reverted | Fails, in both runs |
+| `fetch_value` commits no barrier (two variants) | The deposed primary's case passes, because its new client is refused at discovery |
+| The same, and discovery commits none | That case fails, before its last assertion |
+| `_promote` does not record the voter | Passes: the case's winner is a voter already |
+| `force-election` accepts a reachable member that has data | All three cases with that command pass |
+| The lab checker's earlier condition in place of `starting_nodes` | All 274 checker tests pass |
+| None, for three of the cases | Pass |
+
+`starting_nodes` excuses less than the condition that it replaced. In synthetic histories where all three nodes had
+restarted, the checker reported a refusal without a name, a slow one and a missing response. It accepted two wrong ones:
+
+- A refusal that names only a running node, since every restarted node counts as missing.
+- A refusal without a name during `skew_clock` on the running nodes, since any fault of a whole node counts as a start.
+
 ## The deleted tests
 
 The real standby in `tests/database/test_client.py` weakens no assertion. With the tests of Patroni's fence and detector
 gone, nothing tested that a briefly stopped or starved primary is kept, or that an invalid configuration is refused. A
-hung postmaster and a deposed primary that still runs had no directed case. The tests added since were not reviewed here.
+hung postmaster and a deposed primary that still runs had no directed case.
