@@ -156,6 +156,16 @@ def test_refusal_without_a_quorum_is_prompt_and_names_a_missing_node(attempt, te
     assert has_violation(history, text or "without a quorum") == (text is not None)
 
 
+@pytest.mark.parametrize("name", [PRIMARY, SECOND, "nobody"])
+def test_refusal_after_three_restarts_names_the_node_that_is_still_off(name):
+    restarts = [lose_power(node, 100, 101) for node in (FIRST, SECOND)]
+    clock_step = Fault("clock", "skew_clock", [FIRST, SECOND], "", 102, 140)
+    history = create_faulty_history(lose_power(PRIMARY, 100, 140), *restarts, clock_step)
+    add_attempts(history, create_refusal(120, message=f"waiting for {name}"), kind="get")
+
+    assert has_violation(history, "names none") == (name != PRIMARY)
+
+
 @pytest.mark.parametrize(("component", "reported"), [("", False), ("database_agent", True)])
 def test_refusal_needs_no_name_if_every_api_process_is_hit(component, reported):
     stop = Fault("stop", "sigstop", [SECOND], component, 100, 140)

@@ -77,6 +77,10 @@ async def forced_election_loses_the_commits_that_it_names(cluster, load):
     await wait_for_reason(load, primary.name)
     with pytest.raises(LabError, match=f"{primary.name} is unreachable"):
         await old.run_command("force-election", "--without", lagging.name, "--yes")
+    with pytest.raises(LabError, match=f"{lagging.name} answers and has data"):
+        await old.run_command(
+            "force-election", *(f"--without={n.name}" for n in (primary, lagging)), "--yes"
+        )
     output = await old.run_command("force-election", "--without", primary.name, "--yes")
     assert f"commits that only {primary.name} still held, after" in output
     await wait_for_commit(load)

@@ -16,8 +16,10 @@ from hitless_lab.checker.limits import (
     MIN_SUCCESS_RATIO,
 )
 from hitless_lab.checker.timeline import (
+    STOPPING_ACTIONS,
     Interval,
     Timeline,
+    get_fault_end,
     get_fault_window,
     merge_intervals,
     overlaps_any,
@@ -117,12 +119,20 @@ def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 node
                 for f in control_faults
                 if not f.component
+                and (f.action in (*STOPPING_ACTIONS, "reboot") or is_isolating(f))
                 and overlaps_any([get_fault_window(f, MAX_FAILOVER_OUTAGE_S)], sent, finished)
                 for node in f.nodes
             }
             if missing_nodes == database.nodes == sorted(starting_nodes):
                 continue  # No node may be able to answer.
-            names = database.nodes if overlaps_any(cuts, sent, finished) else missing_nodes
+            off_nodes = [
+                node
+                for f in control_faults
+                if f.action == "power_loss" and f.started < sent and finished < get_fault_end(f)
+                for node in f.nodes
+            ]
+            is_cut = overlaps_any(cuts, sent, finished)
+            names = database.nodes if is_cut else off_nodes or missing_nodes
             if not attempt.refused:
                 problem = f"ended with {attempt.status or 'no response'} {attempt.code}"
             elif finished - sent > MAX_REFUSAL_DURATION_S:
