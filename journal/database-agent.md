@@ -3,7 +3,7 @@
 ## The problem
 
 With Patroni in quorum mode, one control node with an old disk lost acknowledged writes in most runs, and a replication
-gap of 0.35 s could empty the standby list for good (`database-faults.md` has the reproductions). Three programs each
+gap of 0.35 s could empty the standby list for good (`database-fault-scenarios.md` has the reproductions). Three programs each
 decided a part, and `failover.md` records how each earlier hole was patched separately.
 
 ## Options

@@ -107,3 +107,6 @@ restarted, the checker reported a refusal without a name, a slow one and a missi
 The real standby in `tests/database/test_client.py` weakens no assertion. With the tests of Patroni's fence and detector
 gone, nothing tested that a briefly stopped or starved primary is kept, or that an invalid configuration is refused. A
 hung postmaster and a deposed primary that still runs had no directed case.
+
+Afterwards `force-election`'s guard got a test, and the lab's checker was made to require the name of a node that is off, with
+a test. `_promote`'s record of a new voter still has no case of its own.
