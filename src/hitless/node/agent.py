@@ -21,6 +21,7 @@ from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.installation_steps import InstallationSteps
 from hitless.node.installations import InstallationError
 from hitless.node.process import ServiceError
+from hitless.node.queries import NodeQueries
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.services import ComponentManager
@@ -36,6 +37,7 @@ from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction
 from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.protocol.supervised import configure_process
+from hitless.protocol.usage import NODE_AGENT
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
@@ -75,6 +77,7 @@ class NodeAgent:
         self._services = ComponentManager(config, self._releases)
         self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
+        self._queries = NodeQueries(config.hardware_class or None, self._boot_id, self._services)
         self._tasks = TaskSet()
 
     async def run(self) -> None:
@@ -229,6 +232,9 @@ class NodeAgent:
         )
 
     async def _query(self, request: NodeRequest) -> bytes:
+        if request.component == NODE_AGENT:
+            reply = await self._queries.answer_query(request.name, request.content)
+            return msgspec.msgpack.encode(reply)
         if (supervisor := self._services.supervisors.get(request.component)) is None:
             raise NodeRefusedError(f"this node has no component {request.component!r}")
         return await supervisor.query(request.name, request.content)

@@ -52,3 +52,5 @@ class NodeConfig(Strict, frozen=True):
     runtime_directory: str = "/run/hitless"  # Emptied by a reboot.
     boot_id_file: str = "/proc/sys/kernel/random/boot_id"
     variables: dict[str, str] = {}  # Further {placeholders} for the manifest's commands.
+    # Each class gets a canary. By default it is derived from the hardware.
+    hardware_class: Name | msgspec.UnsetType = msgspec.UNSET

@@ -1,0 +1,48 @@
+"""Answers the queries of `hitless.protocol.usage`."""
+
+import asyncio
+
+from hitless.linux.probe_capture import ProbeCapture
+from hitless.node.services import ComponentManager
+from hitless.node.usage import UsageMeter, derive_hardware_class, measure_load
+from hitless.protocol.node_api import NodeRefusedError
+from hitless.protocol.usage import TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
+
+_CAPTURE_IDLE_TIMEOUT_S = 5.0  # The filter runs for every packet that the node forwards.
+_MAX_CAPTURE_COUNT = 8
+
+
+class NodeQueries:
+    def __init__(self, hardware_class: str | None, boot_id: str, services: ComponentManager):
+        self._hardware_class = hardware_class
+        self._boot_id = boot_id
+        self._services = services
+        self._meter = UsageMeter()
+        self._captures: dict[str, tuple[ProbeCapture, asyncio.TimerHandle]] = {}
+
+    async def answer_query(self, name: str, argument: bytes) -> NodeUsage | ProbeTrace:
+        if name == TRACE_QUERY:
+            return self._take_trace(argument.decode(errors="replace"))
+        if name != USAGE_QUERY:
+            raise NodeRefusedError(f"the node agent has no query {name!r}")
+        self._hardware_class = self._hardware_class or derive_hardware_class()
+        services = self._meter.measure_services(await self._services.get_statuses())
+        return NodeUsage(self._hardware_class, self._boot_id, services, measure_load())
+
+    def _take_trace(self, address: str) -> ProbeTrace:
+        if was_capturing := address in self._captures:
+            capture, timer = self._captures[address]
+            timer.cancel()
+        elif len(self._captures) >= _MAX_CAPTURE_COUNT:
+            raise NodeRefusedError(f"{_MAX_CAPTURE_COUNT} captures are in progress")
+        else:
+            try:
+                capture = ProbeCapture(address, is_prober=False)
+            except (OSError, ValueError) as error:
+                raise NodeRefusedError(f"cannot capture address={address!r}: {error}") from None
+        timer = asyncio.get_running_loop().call_later(
+            _CAPTURE_IDLE_TIMEOUT_S, lambda: self._captures.pop(address)[0].close()
+        )
+        self._captures[address] = capture, timer
+        packets = [packet[:4] for packet in capture.receive_packets()]
+        return ProbeTrace(was_capturing and not capture.take_drop_count(), packets)

@@ -1,0 +1,57 @@
+"""The queries that a node agent answers itself, whatever release its services run."""
+
+import msgspec
+
+from hitless.protocol.node_api import NodeApi, NodeRefusedError
+
+NODE_AGENT = ""  # The `component` of these queries.
+USAGE_QUERY = "usage"
+# The argument is a prober's IPv4 address. The first query starts a capture of its probes, and each
+# later one returns the ProbeTrace since the previous one.
+TRACE_QUERY = "trace"
+
+
+class ServiceUsage(msgspec.Struct, frozen=True):
+    """A serving process and its descendants. Guests are in other PID namespaces, and excluded."""
+
+    release: str
+    incarnation: str
+    memory_bytes: int = 0  # Anonymous and swapped. A guest's mapped RAM is neither.
+    descriptor_count: int = 0
+    cpu_s: float = 0
+
+
+class NodeLoad(msgspec.Struct, frozen=True):
+    """What tenants make a node do: their work arrives as packets, and a guest has an interface."""
+
+    monotonic_s: float
+    packet_counts: dict[str, int]  # Received and sent, by interface.
+    byte_count: int
+
+
+class NodeUsage(msgspec.Struct, frozen=True):
+    hardware_class: str
+    boot_id: str
+    services: dict[str, ServiceUsage]  # By component.
+    load: NodeLoad | None = None  # None from a node agent that measures no resources.
+
+
+class ProbeTrace(msgspec.Struct, frozen=True):
+    is_complete: bool  # The capture has missed no packet since the previous query.
+    # The prober's port, is_reply, is_outgoing and the node's real time in nanoseconds.
+    packets: list[tuple[int, bool, bool, int]]
+
+
+async def fetch_usage(nodes: NodeApi, node: str) -> NodeUsage:
+    """Raises NodeUnreachableError. An older node agent reports only incarnations."""
+    try:
+        reply = await nodes.query(node, NODE_AGENT, USAGE_QUERY)
+    except NodeRefusedError:
+        status = await nodes.get_status(node)
+        services = {
+            process.component: ServiceUsage(process.release, process.incarnation)
+            for process in status.processes
+            if process.phase == "serving"
+        }
+        return NodeUsage("", status.boot_id, services)
+    return msgspec.msgpack.decode(reply, type=NodeUsage)
