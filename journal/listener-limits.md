@@ -18,6 +18,10 @@ which buffers headers without a bound, has no timeout for a request that is arri
 - **At a limit, the oldest waiting client goes.** This holds for HTTP connections, TLS handshakes
   and the migration listener, which had refused the newest of 33 connections. A limit for each
   source address was rejected, because a layer 4 balancer may hide the addresses.
+- **HAProxy keeps a reserve.** It cannot evict, and 2.6 has no timeout for a handshake alone, so 8,050 idle
+  connections excluded new clients. Above 7,000 connections it now rejects sources that have more than 8, and
+  it closes a connection after 401. Behind a balancer that hides addresses this only lowers the limit by an eighth;
+  that balancer is then the first to fill. Eviction with `SOCK_DESTROY` would need another privileged daemon.
 - **One HTTP server for both APIs.** The tenant API had a header limit that the operator API lacked,
   and that limit did not cover chunked trailers.
 - **Strings in operator requests are limited by one walk over the document.** `Policy` is also the
@@ -38,4 +42,3 @@ which buffers headers without a bound, has no timeout for a request that is arri
 - A tenant with a valid token that slowly reads responses larger than the buffer is expected to hold
   API connections. A second backend for tokens with many requests in progress would isolate it, but
   would change the stall behaviour that control-plane-speed.md tuned.
-- HAProxy cannot evict, so as many idle connections as its `maxconn` exclude new clients for up to 120 s.

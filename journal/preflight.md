@@ -49,3 +49,9 @@ restore wait for that date.
   changing. `tests/orchestrator/test_recovery.py` found this.
 - "`Address already in use` comes from the old API process." The node agent's descriptor store kept the
   removed component's listening socket.
+
+## The other control nodes' daemons
+
+The first check of the other nodes' HAProxy and server took their URLs from a new table, `daemon_urls`. It was empty in every
+released configuration, so the default was unsafe. Each server now answers `GET /health` with its own probe of the API, and the
+leader finds the servers in the journal's directory. That needs no configuration, and works for every driver.

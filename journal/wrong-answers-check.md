@@ -74,4 +74,4 @@ The other edits rename, move or tighten. The tests of Patroni's fence and failur
   SYN+ACK from it, delete it at a SYN, and admit recorded ports only by a rule. That set must migrate.
 - **Idle connections to HAProxy.** 8,050 connections that sent nothing excluded a new client for the 18 s of the trial.
   With 8,000 keep-alive connections that had got 401, it waited 18 s. In HAProxy 2.6 the timeout of a handshake is
-  `timeout client`, which [cannot be shorter](listener-limits.md#wrong-guesses).
+  `timeout client`, which cannot be shorter. It was [fixed afterwards](listener-limits.md#decisions) by a reserve for other sources.

@@ -13,7 +13,7 @@ FLEET = {"reboot_required_roles": ["control"], "reboot_duration_s": 1}
     ("file_name", "expected_cause"),
     [
         ("database/database.toml", "the database agent on control-0 is unreachable"),
-        ("haproxy.cfg", "https://10.5.0.1/health/database"),
+        ("haproxy.cfg", "10.1.0.1:7003 must answer before control-1 reboots: 503 the cloud's API"),
         ("server.toml", "https://10.1.0.1:7003 must answer"),
     ],
 )

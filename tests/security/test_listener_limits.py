@@ -17,6 +17,7 @@ import pytest_asyncio
 
 from hitless_lab.description import API_PORT
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.launcher.topology import BALANCER_ADDRESS
 from hitless_lab.scenario import load_scenario
 from tests.support.lab import write_scenario
 from tests.support.waiting import wait_until
@@ -104,6 +105,24 @@ async def test_unread_responses_do_not_exclude_tenants(lab, path):
     with open_connections(lab, "proxy", requests, 40):
         await asyncio.sleep(8)  # The responses fill the socket buffers.
         await assert_new_client_is_served(lab, "proxy")
+
+
+async def test_idle_connections_of_one_source_do_not_exclude_another(lab):
+    address = (lab.get_node("control-0").addresses["public"], 443)
+    context = ssl.create_default_context(cafile=lab.authority)
+    with contextlib.ExitStack() as stack:
+        for _ in range(8200):
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(socket.create_connection(address, 5, (BALANCER_ADDRESS, 0)))
+        async with httpx.AsyncClient(verify=context, trust_env=False) as client:
+            assert (await client.get(f"https://{address[0]}/health")).status_code == 200
+
+
+async def test_connection_without_a_token_is_not_kept_alive(lab):
+    request = b"GET /v1/servers HTTP/1.1\r\nHost: lab\r\n\r\n"
+    with open_connections(lab, "proxy", request) as [connection]:
+        connection.settimeout(5)
+        assert b"".join(iter(lambda: connection.recv(4096), b"")).startswith(b"HTTP/1.1 401")
 
 
 async def test_proxy_passes_the_largest_body_and_names_the_limit(lab):

@@ -23,6 +23,7 @@ class NodeActions:
         self._nodes = environment.nodes
         self._driver = environment.driver
         self._recorder = environment.recorder
+        self._server_checks = environment.server_checks
         self._transition = transition
         self._node = node
         self._maintenance = environment.recorder.state.maintenances[node]
@@ -152,11 +153,19 @@ class NodeActions:
         deadline = loop.time() + _PREPARE_REBOOT_TIMEOUT_S
         while True:
             try:
+                await self._require_other_servers()
                 return await self.call(lambda: self._driver.prepare_reboot(self._node))
             except BlockedError:
                 if loop.time() >= deadline:
                     raise
             await asyncio.sleep(0.5)
+
+    async def _require_other_servers(self) -> None:
+        if self._server_checks is None:
+            return
+        checks, nodes = self._server_checks, await self.call(self._driver.list_nodes)
+        if blockers := await self.call(lambda: checks.check_replacements(self._node, nodes)):
+            raise BlockedError(*blockers)
 
     async def _wait_for_boot(
         self, intent: records.ActionStarted, observe: Callable[[str, str], Awaitable[StepOutcome]]

@@ -15,7 +15,7 @@ from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.decisions.pauses import list_findings, merge_failures
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
-from hitless.orchestrator.environment import Environment, RefusedError, ServerCheck, Transition
+from hitless.orchestrator.environment import Environment, RefusedError, ServerChecks, Transition
 from hitless.orchestrator.executor import Executor
 from hitless.orchestrator.gates import describe_unreachable
 from hitless.orchestrator.hooks import Hooks
@@ -62,7 +62,7 @@ class Orchestrator:
         create_drain_planner: DrainPlannerFactory,
         hooks: Hooks | None = None,
         bundle_store: BundleStore | None = None,
-        check_servers: ServerCheck | None = None,
+        server_checks: ServerChecks | None = None,
         create_self_environment: Callable[[Environment], Environment] | None = None,
     ) -> None:
         self._recorder = Recorder(journal, clock)
@@ -75,7 +75,7 @@ class Orchestrator:
             self._bundles,
             create_drain_planner,
             hooks,
-            check_servers,
+            server_checks,
         )
         if create_self_environment:
             self.environment = dataclasses.replace(

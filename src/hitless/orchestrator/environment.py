@@ -2,11 +2,12 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping, Sequence
+from typing import Protocol
 
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
-from hitless.orchestrator.driver import Blocker, Driver
+from hitless.orchestrator.driver import Blocker, Driver, Node
 from hitless.orchestrator.hooks import HookKind, Hooks
 from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.recorder import Recorder
@@ -15,8 +16,12 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeApi
 
-# Verifies that the servers' certificates stay valid for that many seconds.
-ServerCheck = Callable[[float], Awaitable[list[Blocker]]]
+
+class ServerChecks(Protocol):
+    async def check_certificates(self, valid_for_s: float) -> list[Blocker]: ...
+
+    async def check_replacements(self, node: str, nodes: Sequence[Node]) -> list[Blocker]:
+        """If `node` runs a server, those on the other `nodes` must be able to replace it."""
 
 
 class RefusedError(Exception):
@@ -51,7 +56,7 @@ class Environment:
     bundles: Mapping[str, Bundle]
     create_drain_planner: DrainPlannerFactory
     hooks: Hooks | None
-    check_servers: ServerCheck | None
+    server_checks: ServerChecks | None
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
     self_environment: "Environment | None" = None  # Its fleet is the daemons of hitless itself.

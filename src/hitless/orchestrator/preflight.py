@@ -21,7 +21,7 @@ async def find_unmet_preconditions(
     environment: Environment, transition: Transition, survey: Survey, window_end: float
 ) -> list[Blocker]:
     """`transition` is an upgrade. Changes nothing."""
-    old, new = transition.old, transition.new
+    old, new, servers = transition.old, transition.new, environment.server_checks
     valid_for_s = max(window_end - environment.clock.get_time(), 0)
     # A signed manifest cannot follow the removal of a host.
     names = survey.nodes.keys() | environment.recorder.state.removed_nodes
@@ -29,7 +29,7 @@ async def find_unmet_preconditions(
         *find_component_blockers(old.manifest, new.manifest, survey.nodes.values()),
         *find_unmatched_reboot_patterns(new.manifest, names),
         *_find_replaced_bundles(transition, survey),
-        *(await environment.check_servers(valid_for_s) if environment.check_servers else ()),
+        *(await servers.check_certificates(valid_for_s) if servers else ()),
         *await check_nodes(environment.nodes, survey.statuses, (old, new), valid_for_s),
     ]
 

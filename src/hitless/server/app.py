@@ -18,6 +18,7 @@ from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
 from hitless.server import fleet_routes, monitor_routes, upgrade_routes
 from hitless.server.config import ServerConfig
+from hitless.server.health import create_health_route
 from hitless.server.leadership import Leadership
 from hitless.server.monitor import Monitor
 from hitless.server.notifications import WebhookSender
@@ -38,8 +39,8 @@ def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
 
     limiter = RateLimiter(REQUESTS_PER_S)
     routes = [create_route(endpoint, leadership, limiter) for endpoint in endpoints]
-    public_routes = [Route("/openapi.json", get_document), *monitor_routes.create_page_routes()]
-    return Starlette(routes=[*routes, *public_routes])
+    public_routes = [Route("/openapi.json", get_document), create_health_route(leadership)]
+    return Starlette(routes=[*routes, *public_routes, *monitor_routes.create_page_routes()])
 
 
 async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:

@@ -36,7 +36,7 @@ from hitless.server.drivers import ClosableDriver
 from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
-from hitless.server.server_checks import check_servers
+from hitless.server.server_checks import DirectoryServerChecks
 from hitless.server.store import JournalStore, PostgresJournal
 
 T = TypeVar("T")
@@ -70,7 +70,7 @@ class Term:
             create_drain_planner=create_planner,
             hooks=CommandHooks(config.hooks) if config.hooks else None,
             bundle_store=leadership.bundle_store,
-            check_servers=functools.partial(check_servers, config, leadership.database),
+            server_checks=DirectoryServerChecks(config, leadership.database),
             create_self_environment=functools.partial(self_upgrade.create_environment, self.nodes),
         )
         self.manual = ManualOperations(self.orchestrator)
@@ -212,6 +212,15 @@ class Leadership:
         if term is None or term.lease is None or term.has_ended:
             return None
         return term if term.is_ready and term.lease.is_current else None
+
+    async def can_reach_cloud_api(self) -> bool:
+        """A standby probes too. A cloud without an API passes."""
+        if self._term is None:
+            return False
+        try:
+            return await self._term.driver.measure_api_latency() is not None
+        except NotImplementedError:
+            return True
 
     def describe_refusal(self) -> str:
         """Return why `get_term` returns None."""

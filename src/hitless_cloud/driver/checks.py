@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 import httpx
 import msgspec
@@ -87,18 +87,6 @@ class GateChecks:
                 return [Blocker("api_unhealthy", "api", detail)]
             await asyncio.sleep(0.1)
         return []
-
-    async def check_peers(self, node: str, urls: Mapping[str, Collection[str]]) -> list[Blocker]:
-        """If `node` is in `urls`, the other nodes' daemons must be able to replace its own."""
-        if node not in urls:
-            return []
-        targets = [(name, url) for name in sorted(urls.keys() - {node}) for url in urls[name]]
-        failures = await asyncio.gather(*(self._request_health(url) for _, url in targets))
-        return [
-            Blocker("member_unreachable", name, f"{url} must answer before {node} reboots: {cause}")
-            for (name, url), cause in zip(targets, failures, strict=True)
-            if cause
-        ]
 
     async def measure_api_latency(self) -> float | None:
         started_at = time.monotonic()

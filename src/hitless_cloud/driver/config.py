@@ -12,5 +12,3 @@ class BuiltinConfig(Strict, frozen=True):
     api_health_url: str  # Through HAProxy, as tenants reach it.
     # HOST:PORT by node name, for moving the primary before a control node's reboot.
     database_agents: dict[str, str] = {}
-    # By control node, the URLs of its HAProxy and server. One reboots only while the others' pass.
-    daemon_urls: dict[str, tuple[str, ...]] = {}

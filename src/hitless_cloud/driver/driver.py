@@ -75,7 +75,6 @@ class BuiltinDriver:
         self._database_agents = AgentClient(
             config.database_agents, create_context(tls, server_side=False)
         )
-        self._daemon_urls = config.daemon_urls
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -164,8 +163,6 @@ class BuiltinDriver:
             if time.monotonic() > deadline:
                 raise BlockedError(blocker)
             await asyncio.sleep(_POLL_INTERVAL_S)
-        if blockers := await self._checks.check_peers(node, self._daemon_urls):
-            raise BlockedError(*blockers)
         try:
             await self._database_agents.release_member(node)
         except SwitchoverError as error:

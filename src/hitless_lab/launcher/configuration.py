@@ -286,16 +286,10 @@ def _configure_server(
     (directory / "bundles").mkdir()
     for path in Path(description.bundle_directory).iterdir():
         os.link(path, directory / "bundles" / path.name)
-    health_urls = {
-        peer.name: f"https://{peer.addresses['public']}/health/database" for peer in control_nodes
-    }
     driver = BuiltinConfig(
         kind="builtin",
         database=cloud,
-        api_health_url=health_urls[node.name],
-        daemon_urls={
-            peer.name: (health_urls[peer.name], _get_server_url(peer)) for peer in control_nodes
-        },
+        api_health_url=f"https://{node.addresses['public']}/health/database",
         database_agents={
             peer.name: _format_endpoint(peer, constants.DATABASE_AGENT_PORT)
             for peer in control_nodes

@@ -22,6 +22,8 @@ _HEALTH_PORT = 8404
 # that an API can hold those of a planned switchover (journal/control-plane-speed.md).
 _MIN_API_CONNECTIONS, _MAX_API_CONNECTIONS = 8, 32
 _FULL_LOAD_REQUEST_COUNT = 192
+# HAProxy cannot evict a client, so its last connections are for sources that have few.
+_MAX_CLIENT_COUNT, _UNRESERVED_CLIENT_COUNT, _RESERVE_PER_SOURCE = 8000, 7000, 8
 # A stopping API waits until its idle connections are closed. With a shorter delay, requests wait
 # for TLS handshakes all the time (journal/lab.md).
 _PURGE_DELAY = "1s"
@@ -38,7 +40,7 @@ _ERRORS = {
 _COMMON_SETTINGS = """\
 global
     nbthread 1
-    maxconn 8000
+    maxconn 8100
     hard-stop-after 2s
 
 defaults
@@ -64,6 +66,12 @@ def configure_api_proxy(
         "listen api",
         "mode http",
         f"bind {node.addresses['public']}:{PROXY_PORT} ssl crt {_CONFIG_DIRECTORY}/haproxy.pem",
+        f"maxconn {_MAX_CLIENT_COUNT}",
+        "stick-table type ipv6 size 100k expire 10s store conn_cur",
+        "tcp-request connection track-sc0 src",
+        f"tcp-request connection reject if {{ fe_conn gt {_UNRESERVED_CLIENT_COUNT} }}"
+        f" {{ sc0_conn_cur gt {_RESERVE_PER_SOURCE} }}",
+        "http-after-response set-header Connection close if { status 401 }",
         "option idle-close-on-response",
         "option httpchk GET /health",
         f"http-after-response set-header Connection close if {is_drained}",
