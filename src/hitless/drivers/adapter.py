@@ -15,9 +15,12 @@ from hitless.orchestrator.driver import (
     Blocker,
     CoreDriver,
     Member,
+    Metric,
     Migration,
     Move,
+    Node,
     RemovedNode,
+    Sample,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -129,6 +132,15 @@ class DriverAdapter:
 
     async def wait_for_change(self, timeout_s: float) -> None:
         await asyncio.sleep(timeout_s)
+
+    async def list_metrics(self) -> list[Metric]:
+        return []
+
+    async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        return []
+
+    async def stop_evidence(self) -> None:
+        pass
 
 
 def _refuse(capability: Capability, subject: str) -> NoReturn:

@@ -8,7 +8,7 @@ from hitless.placement.model import Host
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Manifest
 
-Capability = Literal["members", "schema", "cordon", "hosts", "migration"]
+Capability = Literal["members", "schema", "cordon", "hosts", "migration", "evidence"]
 
 
 def _list_methods(protocol: type) -> tuple[str, ...]:
@@ -22,6 +22,7 @@ CAPABILITY_METHODS: dict[Capability, tuple[str, ...]] = {
     "cordon": _list_methods(protocols.CordonCapability),
     "hosts": _list_methods(protocols.HostsCapability),
     "migration": _list_methods(protocols.MigrationCapability),
+    "evidence": _list_methods(protocols.EvidenceCapability),
 }
 _PREREQUISITES: dict[Capability, Capability] = {"hosts": "cordon", "migration": "hosts"}
 

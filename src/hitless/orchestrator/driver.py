@@ -55,6 +55,8 @@ class Node(msgspec.Struct, frozen=True):
     role: str
     agent_address: str
     rack: str = ""
+    # Each class of a role has its own canary. If empty, the node agent reports the class.
+    hardware_class: str = ""
 
 
 class RemovedNode(Node, frozen=True):
@@ -118,6 +120,39 @@ class Migration(msgspec.Struct, frozen=True):
     # The cloud is queueing or preparing it under its own timeouts, so it cannot show progress.
     is_waiting: bool = False
     has_switched: bool = False  # The copy is over. False if the driver cannot tell.
+
+
+class Metric(msgspec.Struct, frozen=True):
+    """A measurement on which a greater value is worse. Soaks test it on each observed node.
+
+    | kind    | A Sample has                    | Harm is an increase of more than `min_effect` in |
+    | ratio   | trial_count and failure_count   | failures per trial                               |
+    | latency | values, one for each trial      | the values, beyond `min_factor` times the usual  |
+    | gauge   | values: the level, such as MiB  | the growth per second                            |
+    | event   | failure_count, such as restarts | (any event is harm)                              |
+
+    The comparison is with nodes that have not changed, and with the node's own past. A ratio or a
+    gauge that has neither is compared with 0.
+    """
+
+    name: str  # By convention "COMPONENT.QUANTITY".
+    kind: Literal["ratio", "latency", "gauge", "event"]
+    roles: tuple[str, ...]
+    min_effect: float = 0
+    min_factor: float = 2
+    unit: str = ""
+    is_required: bool = False  # A soak pauses if a changed node of `roles` has no sample.
+    reason: PauseReason = "step_failed"
+
+
+class Sample(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What was measured since the previous collection. Omit it if nothing was."""
+
+    node: str
+    metric: str
+    trial_count: int = 0
+    failure_count: int = 0
+    values: tuple[float, ...] = ()
 
 
 class CoreDriver(Protocol):
@@ -235,6 +270,21 @@ class MigrationCapability(Protocol):
         """Return when a host or a migration may have changed since the previous return."""
 
 
+class EvidenceCapability(Protocol):
+    """The driver measures nodes, so that a soak can compare them. Unused if `soak_s` is 0."""
+
+    async def list_metrics(self) -> list[Metric]: ...
+
+    async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        """Measure `nodes` from now on, and return their samples since the previous call.
+
+        It is called every second, with at most 16 nodes of a role, and must not wait for probes.
+        """
+
+    async def stop_evidence(self) -> None:
+        """Stop measuring, and remove the probes of this and of every earlier leader."""
+
+
 class Driver(
     CoreDriver,
     MembersCapability,
@@ -242,6 +292,7 @@ class Driver(
     CordonCapability,
     HostsCapability,
     MigrationCapability,
+    EvidenceCapability,
     Protocol,
 ):
     """What the orchestrator calls. `hitless.drivers.adapter` supplies what a driver omits."""

@@ -12,10 +12,12 @@ from hitless.orchestrator.driver import (
     CloudVersion,
     Guarantees,
     Member,
+    Metric,
     Migration,
     Move,
     Node,
     RemovedNode,
+    Sample,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -27,6 +29,8 @@ from hitless_lab.simulator.loop import get_time
 from hitless_lab.simulator.session import Session
 
 T = TypeVar("T")
+_LOSS = Metric("probe.loss", "ratio", ("control", "network", "host"), 0.002, is_required=True)
+_PROBE_COUNT = 200  # In each sample.
 
 
 class SimulatedDriver:
@@ -49,13 +53,17 @@ class SimulatedDriver:
     async def list_nodes(self) -> list[Node]:
         nodes, removed = self._world.nodes.values(), self._world.removed_nodes
         return await self._read(
-            lambda: [Node(n.name, n.role, n.name, n.rack) for n in nodes if n.name not in removed]
+            lambda: [
+                Node(n.name, n.role, n.name, n.rack, n.hardware_class)
+                for n in nodes
+                if n.name not in removed
+            ]
         )
 
     async def list_removed_nodes(self) -> list[RemovedNode]:
         def describe_node(name: str) -> RemovedNode:
             node, host = self._world.nodes[name], self._ledger.hosts.get(name)
-            return RemovedNode(name, node.role, name, node.rack, host.guests if host else ())
+            return RemovedNode(name, node.role, name, node.rack, guests=host.guests if host else ())
 
         return await self._read(lambda: list(map(describe_node, self._world.removed_nodes)))
 
@@ -191,6 +199,20 @@ class SimulatedDriver:
 
     async def check_cloud(self) -> list[Blocker]:
         return await self._read(list)
+
+    async def list_metrics(self) -> list[Metric]:
+        return [_LOSS]
+
+    async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        targets = (self._world.nodes[node.name] for node in nodes)
+        return [
+            Sample(node.name, _LOSS.name, _PROBE_COUNT, round(_PROBE_COUNT * loss_ratio))
+            for node in targets
+            if (loss_ratio := node.loss_ratios.get(node.release, 0)) is not None
+        ]
+
+    async def stop_evidence(self) -> None:
+        pass  # A simulated probe has no process.
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         return await self._read(lambda: self._ledger.list_changed_hosts(known_revisions))

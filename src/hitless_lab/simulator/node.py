@@ -43,6 +43,8 @@ class SimulatedNode:
         self.stopped_components: list[str] = []  # "node_agent" too; once for each fault.
         self.unacknowledged_components: set[str] = set()
         self.unstartable_release = self.defective_release = ""
+        self.loss_ratios: dict[str, float | None] = {}  # By release. None omits the samples.
+        self.hardware_class = "simulated"
         self._upgrade = upgrade
         self._checker = checker
         self._report_members = report_members
