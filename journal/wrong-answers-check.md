@@ -71,7 +71,7 @@ The other edits rename, move or tighten. The tests of Patroni's fence and failur
 - **TCP to ephemeral ports.** After all rules were removed, an open connection to port 20000 was blocked, and one to port
   40000 still delivered data 5 s later. The rule is in the frozen layouts. Tracking outbound connections would drop
   those that are idle since before the upgrade. An untried option for a new layout: record a port when the guest sends
-  SYN+ACK from it, delete it at a SYN, and admit recorded ports only by a rule. That set must migrate.
+  SYN+ACK from it, delete it at a SYN, and admit recorded ports only by a rule. That set must migrate. [Fixed since](reply-filter.md).
 - **Idle connections to HAProxy.** 8,050 connections that sent nothing excluded a new client for the 18 s of the trial.
   With 8,000 keep-alive connections that had got 401, it waited 18 s. In HAProxy 2.6 the timeout of a handshake is
   `timeout client`, which cannot be shorter. It was [fixed afterwards](listener-limits.md#decisions) by a reserve for other sources.

@@ -10,7 +10,7 @@ import pytest
 from hitless.linux import routes
 from hitless_cloud.services.network import agent as network_agent
 from hitless_cloud.services.network import host as host_agent
-from tests.agents.overlay import DENIED_PORT, list_paths
+from tests.agents.overlay import DENIED_PORT, is_received, list_paths
 from tests.agents.support import Conductor
 from tests.support.waiting import block_until
 
@@ -160,3 +160,18 @@ def test_idle_successor_with_other_settings_changes_nothing(overlay, role, monke
 
     node.switch_agent(successor)
     assert read_live_state(node) != expected
+
+
+@pytest.mark.parametrize("damage", ["flush ruleset", "add table inet hitless { flags dormant; }"])
+def test_host_without_its_table_denies_everything_until_the_repair(overlay, damage):
+    host, guest = overlay.hosts[0], overlay.guests[0]
+    receivers = [guest.open_socket(address=("", 9)), host.open_socket(address=("", 9))]
+    block_until(lambda: "netfilter_sockets" in host.agent.context.descriptors)
+    host.stop_agent()
+    host.execute("nft", damage)
+    overlay.client.open_socket().sendto(b"denied", (guest.floating_address, 9))
+    guest.open_socket().sendto(b"denied", (host.tunnel_address, 9))
+    assert [is_received(receiver) for receiver in receivers] == [False, False]
+
+    host.switch_agent(host.prepare_agent(1))
+    block_until(lambda: overlay.client.is_answered(guest.floating_address), MAX_REPAIR_S)

@@ -73,11 +73,12 @@ class Defects:
             await self.database.execute("UPDATE version_state SET cap = $1, epoch = epoch + 1", cap)
             await asyncio.sleep(2)
 
-    async def flush_rules(self):
+    async def bypass_rules(self):
         node = self.description.get_node("host-1")
         pid = self.get_pid(node.name, "network_agent")
         os.kill(pid, signal.SIGSTOP)  # It would repair them.
-        subprocess.run([*node.command_prefix, "nft", "flush", "ruleset"], check=True)
+        command = "insert rule inet hitless dispatch accept"
+        subprocess.run([*node.command_prefix, "nft", command], check=True)
         await asyncio.sleep(1.5)
         os.kill(pid, signal.SIGCONT)
 
@@ -128,7 +129,7 @@ async def test_each_broken_promise_is_reported(tmp_path):
         await defects.raise_cap_early()
         defects.kill_guest()
         defects.restart_hypervisor_without_descriptors()
-        await defects.flush_rules()
+        await defects.bypass_rules()
         report = await observation.finish("running")
 
     ids = {name: guest.guest_id for name, guest in defects.guests.items()}

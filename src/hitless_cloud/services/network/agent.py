@@ -33,8 +33,15 @@ from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.checks import FLOWS_QUERY, answer_check
 from hitless_cloud.services.messages import Gateway
 from hitless_cloud.services.network.generation import Generation
+from hitless_cloud.services.network.guard import build_guard_commands, build_marking_rules
 from hitless_cloud.services.network.layout import OVERLAY, FlowLayout
-from hitless_cloud.services.network.ruleset import TABLE, TABLE_ID, Ruleset, build_commands
+from hitless_cloud.services.network.ruleset import (
+    TABLE,
+    TABLE_ID,
+    Ruleset,
+    build_commands,
+    compute_digest,
+)
 from hitless_cloud.services.network.settings import (
     GUEST_TABLE_ID,
     OVERLAY_NEXT_HOP,
@@ -141,6 +148,9 @@ class NetworkAgent(AgentBase, abc.ABC):
         """Update what the view derives from the kernel. Return whether the rules must change."""
         return False
 
+    def prepare_activation(self, generation: Generation) -> None:
+        """Adapt the sets outside the generations to `generation`."""
+
     def delete_unused_sets(self, generation: Generation) -> None:
         """Delete the sets outside the generations that the view no longer needs."""
 
@@ -153,6 +163,11 @@ class NetworkAgent(AgentBase, abc.ABC):
         if not netlink.has_chain(TABLE_ID, "dispatch"):
             denial = build_commands(Ruleset(), self.build_base(""))
             yield Drift("chain dispatch is missing", lambda: commit(denial))
+        marking = build_marking_rules()
+        for name, chain in marking.chains.items():
+            if netlink.list_comments(TABLE_ID, name) != tuple(map(compute_digest, chain.rules)):
+                problem = f"chain {name} is missing or differs"
+                yield Drift(problem, lambda: commit(build_commands(Ruleset(), marking)))
 
     async def prepare(self) -> None:
         self.tasks.spawn(repeat_forever(self.receive_state))
@@ -198,9 +213,15 @@ class NetworkAgent(AgentBase, abc.ABC):
         """Leave the last close of each netfilter socket to the node agent, which uses a thread.
 
         After a rule change it waits for an RCU grace period. In this process's exit, that would
-        keep the node in maintenance for up to 400 ms (journal/flow-generations.md).
+        keep the node in maintenance for up to 400 ms (journal/flow-generations.md). The sockets
+        also own the table of `guard.py`.
         """
         await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.
+        try:
+            base = self.build_base("")
+            self._generation.commit_beside(build_guard_commands(self._generation.prefix, base))
+        except OSError as error:
+            _log.error("a deletion of table %s would leave this node unfiltered: %s", TABLE, error)
         close_descriptors(previous.descriptors if previous else ())
         copies = [os.dup(descriptor) for descriptor in self.nftables.socket_descriptors]
         self.context.descriptors.store(_SOCKETS_KEY, b"", copies)
@@ -268,6 +289,7 @@ class NetworkAgent(AgentBase, abc.ABC):
             return
         if not generation.active:
             self._check_view()
+            self.prepare_activation(generation)
             generation.activate()
         if self.applied_revision != self.revision:
             view = AppliedView(1, self.revision, self.gateways)

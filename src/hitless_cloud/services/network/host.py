@@ -10,8 +10,6 @@ import logging
 import time
 from collections.abc import Mapping
 
-import msgspec
-
 from hitless.linux.links import read_link
 from hitless.linux.nftables_netlink import NftablesError
 from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, Routes, RouteTable
@@ -21,7 +19,7 @@ from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import Acknowledgement, Port, ReportPorts, WatchPorts
-from hitless_cloud.services.network import udp_flows
+from hitless_cloud.services.network import replies
 from hitless_cloud.services.network.agent import (
     GATEWAY_MAC,
     HOST_MAC,
@@ -87,11 +85,16 @@ class HostNetworkAgent(NetworkAgent):
         return {f"conf/{get_interface_name(address)}/forwarding": 1 for address in self._ports}
 
     def build_base(self, prefix: str) -> Ruleset:
-        return build_host_base(self.config.network, prefix and prefix + udp_flows.HOST_ENTRY_CHAIN)
+        return build_host_base(self.config.network, prefix and prefix + replies.HOST_ENTRY_CHAIN)
 
     def update_rules(self, generation: Generation) -> bool:
         installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-        if commands := udp_flows.build_set_commands(installed_sets, self._ports):
+        incoming = {port.address for _, port in self._port_rulesets if port.incoming}
+        arrived = [
+            key for key, port in self._ports.items() if key in incoming and not port.incoming
+        ]
+        commands = replies.build_set_commands(installed_sets, self._ports)
+        if commands := commands + replies.build_untracked_commands(arrived):
             generation.commit_beside(commands)
         prefix, built = generation.prefix, self._port_rulesets
         self._port_rulesets = {
@@ -99,13 +102,17 @@ class HostNetworkAgent(NetworkAgent):
             for port in self._ports.values()
         }
         ruleset = self.layout.build_filter(prefix, ()).merge(
-            *self._port_rulesets.values(), udp_flows.build_flow_rules(prefix, self._ports)
+            *self._port_rulesets.values(), replies.build_host_rules(prefix)
         )
         return generation.update(ruleset, LOAD_TIMEOUT_S)
 
+    def prepare_activation(self, generation: Generation) -> None:
+        if self._ports and replies.is_filter_stateless(self.nftables.netlink):
+            generation.commit_beside(replies.build_reset_commands(self._ports))
+
     def delete_unused_sets(self, generation: Generation) -> None:
         installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-        for name in udp_flows.list_unused_sets(installed_sets, self._ports):
+        for name in replies.list_unused_sets(installed_sets, self._ports):
             with contextlib.suppress(NftablesError):  # Another generation still refers to it.
                 generation.commit_beside([f"delete set {TABLE} {name}"])
 
@@ -169,8 +176,9 @@ class HostNetworkAgent(NetworkAgent):
             raise
 
     def _build_filter(self, prefix: str, port: Port) -> Ruleset:
-        # For an incoming port, a layout would admit datagrams that belong to no flow.
-        return self.layout.build_filter(prefix, [msgspec.structs.replace(port, incoming=False)])
+        return self.layout.build_filter(prefix, [port]).merge(
+            replies.build_guest_rules(prefix, port)
+        )
 
     def _find_guest_interface(self, address: str) -> int | None:
         link = read_link(self.netlink, get_interface_name(address))

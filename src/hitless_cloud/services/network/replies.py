@@ -1,0 +1,206 @@
+"""Which packets a host admits without a security rule: those of flows that the guest opened.
+
+The state is in three sets for each guest, so that no guest can fill another's. They are outside the
+generations, so they outlast a switch, and `udp_flows.py` moves them in a migration.
+
+    udp_flows     the UDP flows that the guest opened
+    served_ports  ephemeral ports on which the guest has accepted a connection
+    exceptions    TCP connections that the guest opened from a port that it serves or may serve;
+                  UDP flows that a peer opened; the addresses that the guest pings
+
+Any other TCP segment to an ephemeral port counts as a reply. So an outbound connection needs no
+state: it has no limit or timeout, and survives even if no filter saw its handshake.
+"""
+
+import ipaddress
+from collections import defaultdict
+from collections.abc import Collection
+
+from hitless.linux.nftables_netlink import NftablesNetlink
+from hitless_cloud.services.hypervisor.messages import get_interface_name
+from hitless_cloud.services.messages import Port, SecurityRule
+from hitless_cloud.services.network.generation import ENTRY_CHAIN
+from hitless_cloud.services.network.layout import (
+    CREATE_UDP_FLOWS,
+    EPHEMERAL_PORTS,
+    OVERLAY,
+    get_valid_rules,
+)
+from hitless_cloud.services.network.ruleset import TABLE, TABLE_ID, Ruleset, compute_digest
+
+HOST_ENTRY_CHAIN = "host"  # Runs the layout's entry chain between the rules of this module.
+# The layouts record every UDP flow in SHARED_SET, which is all that hitless 0.1.0 reads.
+SHARED_SET, DEPARTED_SET, _UNTRACKED_SET = "udp_flows", "departed_guests", "untracked_guests"
+# Each is followed by the guest's address.
+UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
+UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.
+UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
+_FIRST_PORT, _LAST_PORT = map(int, EPHEMERAL_PORTS.split("-"))
+_GUEST_SETS = {  # Key type, default and longest timeout, size.
+    UDP_FLOWS: ("ipv4_addr . inet_service . ipv4_addr . inet_service", "30s", 16384),
+    SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
+    EXCEPTIONS: ("inet_proto . inet_service . ipv4_addr . inet_service", "3650d", 16384),
+}
+_HANDSHAKE_TIMEOUT = "timeout 2m"  # Of a connection that opens or closes.
+
+
+def build_set_commands(installed: Collection[str], addresses: Collection[str]) -> list[str]:
+    """Create those sets of the guests at `addresses` that are not `installed`, and change none."""
+    commands = [] if SHARED_SET in installed else [CREATE_UDP_FLOWS]
+    if DEPARTED_SET not in installed:
+        # An interface's index is not reused, so the timeout only frees memory.
+        commands.append(f"add set {TABLE} {DEPARTED_SET} {{ type iface_index; timeout 7d; }}")
+    if _UNTRACKED_SET not in installed:
+        options = "type ipv4_addr; flags timeout; gc-interval 30s;"
+        commands.append(f"add set {TABLE} {_UNTRACKED_SET} {{ {options} }}")
+    for kind, (key_type, timeout, size) in _GUEST_SETS.items():
+        options = f"type {key_type}; flags dynamic, timeout; timeout {timeout}; gc-interval 30s;"
+        for name in (kind + address for address in addresses):
+            if name not in installed:
+                # With a size from the start, the kernel would allocate all of the buckets.
+                commands.append(f"add set {TABLE} {name} {{ {options} }}")
+                commands.append(f"add set {TABLE} {name} {{ {options} size {size}; }}")
+    return commands
+
+
+def list_unused_sets(installed: Collection[str], addresses: Collection[str]) -> list[str]:
+    names = (name for name in installed if name.startswith(tuple(_GUEST_SETS)))
+    return [name for name in names if name.rpartition("_")[2] not in addresses]
+
+
+def is_filter_stateless(netlink: NftablesNetlink) -> bool:
+    """Return whether packets enter a layout directly, as with hitless 0.1.0."""
+    digests = netlink.list_comments(TABLE_ID, "dispatch")
+    entries = (name for name in netlink.list_chains(TABLE_ID) if name.endswith(ENTRY_CHAIN))
+    return any(compute_digest(f"goto {name}") in digests for name in entries)
+
+
+def build_untracked_commands(addresses: Collection[str]) -> list[str]:
+    return [
+        f"add element {TABLE} {_UNTRACKED_SET} {{ {address} timeout {UNTRACKED_TIMEOUT_S}s }}"
+        for address in addresses
+    ]
+
+
+def build_reset_commands(addresses: Collection[str]) -> list[str]:
+    """Under a stateless generation, a guest may have opened a connection from a served port."""
+    commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in addresses]
+    return commands + build_untracked_commands(addresses)
+
+
+def build_host_rules(prefix: str) -> Ruleset:
+    """Return HOST_ENTRY_CHAIN, and an empty replacement of the layouts' stateless `replies`."""
+    ruleset = Ruleset()
+    for name in "outbound", "datagrams", "unmatched":
+        ruleset.add_set(prefix + name, "ipv4_addr : verdict", ())
+    ruleset.add_chain(f"{prefix}replies")
+    ruleset.add_chain(
+        prefix + HOST_ENTRY_CHAIN,
+        f"oifname {OVERLAY} ip saddr vmap @{prefix}outbound",
+        f"iifname {OVERLAY} udp dport {EPHEMERAL_PORTS} ip daddr vmap @{prefix}datagrams",
+        f"jump {prefix}{ENTRY_CHAIN}",
+        f"iifname {OVERLAY} ip daddr vmap @{prefix}unmatched",
+    )
+    return ruleset
+
+
+def build_guest_rules(prefix: str, port: Port) -> Ruleset:
+    rules = [
+        rule
+        for rule in get_valid_rules(port)
+        if rule.port_min <= _LAST_PORT and rule.port_max >= _FIRST_PORT
+    ]
+    ruleset, address = Ruleset(), port.address
+    for name, texts in (
+        ("outbound", _list_outbound_rules(address, rules)),
+        ("datagrams", _list_datagram_rules(address, rules)),
+        ("unmatched", _list_reply_rules(port)),
+    ):
+        chain = f"{prefix}{name}_{address}"
+        ruleset.add_chain(chain, *texts)
+        ruleset.add_set(prefix + name, "ipv4_addr : verdict", [f"{address} : jump {chain}"])
+    return ruleset
+
+
+def _list_outbound_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
+    """An update of a full set ends its rule, so the next rule handles the overflow."""
+    ports, exceptions = f"@{SERVED_PORTS}{address}", f"@{EXCEPTIONS}{address}"
+    port, flow = "meta l4proto . th sport", "meta l4proto . th sport . ip daddr . th dport"
+    tcp, udp = f"tcp sport {EPHEMERAL_PORTS}", f"udp sport {EPHEMERAL_PORTS}"
+    record_connection = f"update {exceptions} {{ {flow} {_HANDSHAKE_TIMEOUT} }} return"
+    permitted = [(rule.port_min, rule.port_max) for rule in rules if rule.protocol == "tcp"]
+    first_port = min((first for first, _ in permitted), default=0)
+    last_port = max((last for _, last in permitted), default=0)
+    return [
+        "tcp flags & (fin | syn | rst) == 0 return",
+        f"iifname != {get_interface_name(address)} return",
+        # An answer to a peer's flow skips the layout, which would record it.
+        f"{udp} {flow} {exceptions} update {exceptions} {{ {flow} timeout 30s }} accept",
+        f"{udp} {port} {ports} accept",
+        f"{udp} update @{UDP_FLOWS}{address} {{ ip saddr . udp sport . ip daddr . udp dport }}",
+        f"icmp type echo-request update {exceptions} {{ {_format_echo('daddr')} timeout 30s }}",
+        "meta l4proto != tcp return",
+        f"tcp flags & (syn | ack) == syn | ack {tcp} add {ports} {{ {port} }}"
+        f" delete {exceptions} {{ {flow} }} return",
+        f"{flow} {exceptions} {record_connection}",
+        "tcp flags & syn == 0 return",
+        f"{port} {ports} {record_connection}",
+        f"{port} {ports} delete {ports} {{ {port} }}",
+        f"{tcp} tcp sport >= {first_port} tcp sport <= {last_port} {record_connection}",
+    ]
+
+
+def _list_datagram_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
+    """Admit the guest's own flows, and record those that a security rule admits."""
+    key, own_flows = "ip daddr . udp dport . ip saddr . udp sport", f"@{UDP_FLOWS}{address}"
+    texts = [
+        f"{key} {name} update {own_flows} {{ {key} }} accept"
+        for name in (own_flows, f"@{SHARED_SET}")
+    ]
+    sources = defaultdict(list)
+    for rule in rules:
+        if rule.protocol == "udp":
+            sources[rule.port_min, rule.port_max].append(ipaddress.IPv4Network(rule.source_network))
+    port = "meta l4proto . th dport"
+    for (first_port, last_port), networks in sorted(sources.items()):
+        elements = ", ".join(map(str, ipaddress.collapse_addresses(networks)))
+        condition = f"udp dport >= {first_port} udp dport <= {last_port} ip saddr {{ {elements} }}"
+        texts += [
+            f"{condition} update @{kind}{address} {{ {element} timeout 30s }} accept"
+            for kind, element in (
+                (EXCEPTIONS, f"{port} . ip saddr . th sport"),
+                (SERVED_PORTS, port),
+            )
+        ]
+    return texts
+
+
+def _list_reply_rules(port: Port) -> list[str]:
+    address = port.address
+    ports, exceptions = f"@{SERVED_PORTS}{address}", f"@{EXCEPTIONS}{address}"
+    flow = "meta l4proto . th dport . ip saddr . th sport"
+    segment = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
+    known_segment, echo_reply = f"{segment} {flow} {exceptions}", "icmp type echo-reply"
+    errors = "destination-unreachable, time-exceeded, parameter-problem"
+    return [
+        f"tcp flags & (fin | rst) != 0 {known_segment}"
+        f" update {exceptions} {{ {flow} {_HANDSHAKE_TIMEOUT} }} accept",
+        f"tcp flags & (syn | psh) != 0 {known_segment} update {exceptions} {{ {flow} }} accept",
+        f"{segment} meta l4proto . th dport != {ports} accept",
+        f"{known_segment} accept",
+        # A later fragment has no ports, and is useless without the first one.
+        "ip frag-off & 0x1fff != 0 accept",
+        # The source address of the packet that the error quotes.
+        f"icmp type {{ {errors} }} @th,160,32 {int(ipaddress.IPv4Address(address))} accept",
+        f"{echo_reply} {_format_echo('saddr')} {exceptions} accept",
+        f"{echo_reply} {'' if port.incoming else f'ip daddr @{_UNTRACKED_SET} '}accept",
+        *(
+            f"{condition} oif @{DEPARTED_SET} ip ttl set {UNVERIFIED_TTL} accept"
+            for condition in (segment, f"udp dport {EPHEMERAL_PORTS}", echo_reply)
+        ),
+    ]
+
+
+def _format_echo(peer_field: str) -> str:
+    """Both ports of the key are 0."""
+    return f"meta l4proto . th sport & 0 . ip {peer_field} . th sport & 0"
