@@ -54,7 +54,7 @@ class ScenarioOperator:
 
     async def request_rollback(self) -> None:
         """A refusal is an outcome, not an error: after the contract commit it is the right one."""
-        release = self._scenario.upgrade.get_neighbor(self._release, -1)
+        release = self._scenario.upgrade.get_source(self._release)
         self._observation.record_operation("rollback", release)
         try:
             await self.client.roll_back(RollbackRequest(self._policy))
@@ -89,7 +89,10 @@ class ScenarioOperator:
         """Give the command that `status` calls for. Return True if there will be no other."""
         expected_state = self._scenario.expected.final_state
         is_last_release = self._release == self._scenario.upgrade.releases[-1]
+        upgrade = self._scenario.upgrade
         match status.state:
+            case "paused" | "ready_to_finalize" if upgrade.is_replaced(self._release):
+                await self.start_upgrade(upgrade.get_neighbor(self._release, 1))
             case "idle" | "finalized" if not is_last_release:
                 await self.start_upgrade()
             case "ready_to_finalize" if not is_last_release or expected_state != status.state:

@@ -14,6 +14,8 @@ class ReleaseChain(Strict, frozen=True):
     releases: Annotated[tuple[Release, ...], Meta(min_length=2)] = (1, 2)
     format_versions: dict[Name, FormatVersion] = {}  # By name; a number's default is itself.
     reboot_releases: tuple[Release, ...] | None = None  # Those with a new kernel. Default: all.
+    # The next release replaces the upgrade to each of these, once that pauses or holds.
+    replaced_releases: tuple[Release, ...] = ()
 
     def __post_init__(self) -> None:
         names = list(map(str, self.releases))
@@ -24,6 +26,8 @@ class ReleaseChain(Strict, frozen=True):
         mentioned = {*self.format_versions, *map(str, self.reboot_releases or ())}
         if unknown := sorted(mentioned.difference(names)):
             raise ValueError(f"the releases {unknown} are not among releases={names}")
+        if unknown := sorted(set(map(str, self.replaced_releases)).difference(names[1:-1])):
+            raise ValueError(f"replaced_releases has {unknown}, expected some of {names[1:-1]}")
         versions = list(map(self.get_format_version, self.releases))
         if any(new - old not in (0, 1) for old, new in itertools.pairwise(versions)):
             raise ValueError(
@@ -60,6 +64,14 @@ class ReleaseChain(Strict, frozen=True):
         if index >= 0 and 0 <= index + offset < len(self.releases):
             return self.releases[index + offset]
         return version + offset
+
+    def is_replaced(self, release: Release) -> bool:
+        return str(release) in map(str, self.replaced_releases)
+
+    def get_source(self, release: Release) -> Release:
+        """Return the release that the upgrade to `release` starts from, and rolls back to."""
+        source = self.get_neighbor(release, -1)
+        return self.get_source(source) if self.is_replaced(source) else source
 
     def get_kernel(self, release: Release) -> str:
         """Return the name of the latest release up to `release` that has a kernel of its own."""

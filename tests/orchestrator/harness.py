@@ -57,7 +57,7 @@ class Cloud:
 
     async def __aexit__(self, *_):
         await self.leaders.stop()
-        assert self.world.findings.violations == []
+        assert self.world.findings.violations == [], self.world.findings.violations
 
     @property
     def orchestrator(self):
@@ -66,11 +66,11 @@ class Cloud:
     def get_status(self):
         return self.orchestrator.get_status()
 
-    async def apply(self, **fields):
+    async def apply(self, release="2", **fields):
         limit = self.world.scenario.upgrade.max_hosts_in_maintenance
         policy = Policy(**{"soak_s": 0, "max_hosts_in_maintenance": limit, **fields})
         self.world.order_checker.allow_repetition()
-        await self.leaders.call(lambda leader: leader.apply("2", policy, actor=ACTOR))
+        await self.leaders.call(lambda leader: leader.apply(release, policy, actor=ACTOR))
 
     async def roll_back(self):
         await self.leaders.call(lambda leader: leader.roll_back(Policy(soak_s=0), actor=ACTOR))

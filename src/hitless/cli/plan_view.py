@@ -43,6 +43,8 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
     title = (
         f"{plan.direction.capitalize()} from release {plan.source_release} to {plan.target_release}"
     )
+    if plan.replaced_releases:
+        title += f", replacing {', '.join(plan.replaced_releases)}"
     lines = [style(title, bold=True) + f" (bundle {plan.bundle_digest[:12]})"]
     lines += _format_section("Nodes", _format_nodes(plan, details=details))
     lines += _format_section("Steps", _format_steps(plan))

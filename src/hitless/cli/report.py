@@ -23,7 +23,8 @@ async def show_report(client: OperatorClient, release: str | None, as_json: bool
     upgrades = [
         reports
         for reports in build_reports(await client.get_history())
-        if release in (None, reports[0].target_release)
+        if release is None
+        or any((r.direction, r.target_release) == ("upgrade", release) for r in reports)
     ]
     if not upgrades:
         target = f" to release {release}" if release else ""

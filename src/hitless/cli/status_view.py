@@ -28,6 +28,8 @@ def format_headline(status: Status) -> str:
     if status.direction is None:
         return state
     releases = f"release {status.source_release} to {status.target_release}"
+    if status.replaced_releases:
+        releases += f", replacing {', '.join(status.replaced_releases)}"
     return f"{state}: {status.direction} from {releases}"
 
 

@@ -113,7 +113,7 @@ class NodeActions:
                 raise
             nodes, transition = self._nodes, self._transition
             staged = (await self.call(lambda: nodes.get_status(self._node))).staged
-            bundles = [transition.old, transition.new]
+            bundles = transition.list_bundles()
             if not (missing := [item for item in bundles if item.manifest.release not in staged]):
                 raise
         for bundle in missing:
@@ -123,6 +123,9 @@ class NodeActions:
     async def _send(self, intent: records.ActionStarted) -> StepOutcome:
         nodes, node, action = self._nodes, self._node, intent.action
         new_release = self._transition.new.manifest.release
+        replaced = [bundle.manifest for bundle in self._transition.replaced]
+        if any(item.release == intent.release and item.requires_reboot(node) for item in replaced):
+            new_release = intent.release  # Only its own commands install and undo its platform.
         if action == "switch" or action == "restore":
             return await self.call(
                 lambda: nodes.switch(node, intent.step_id, intent.release, self.excluded_components)

@@ -57,14 +57,13 @@ class BundleCatalog(Mapping[str, Bundle]):
         if (operation := self._recorder.state.get_unfinished_operation()) is None:
             return
         # A server that keeps no bundles may have started the operation.
-        plan = operation.plan
-        releases = (plan.source_release, plan.target_release)
+        releases = operation.plan.list_releases()
         bundles = [self[release] for release in releases if release in self]
         await self._save([bundle for bundle in bundles if self._is_in_use(bundle)])
 
     async def save_transition(self, transition: Transition) -> None:
         """Call before the operation is journaled. Raises ConnectionError."""
-        await self._save([b for b in (transition.old, transition.new) if b.digest != LOCAL_DIGEST])
+        await self._save([b for b in transition.list_bundles() if b.digest != LOCAL_DIGEST])
 
     async def _save(self, bundles: Sequence[Bundle]) -> None:
         digests = {bundle.digest for bundle in self._get_stored().values()}
@@ -81,4 +80,4 @@ class BundleCatalog(Mapping[str, Bundle]):
         if release == operation.newer_release:
             # After a rollback, a corrected bundle may have the same name.
             return bundle.digest == plan.bundle_digest and operation.result != "rolled_back"
-        return release in (plan.source_release, plan.target_release)
+        return release in plan.list_releases()

@@ -26,8 +26,9 @@ from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.preflight import find_unmet_preconditions
 from hitless.orchestrator.recorder import Recorder, Subscriber
 from hitless.orchestrator.recovery import UpgradeRecovery
+from hitless.orchestrator.replacement import find_replacement_problems, has_same_platform
 from hitless.orchestrator.reporting import LiveProgress, build_status, find_rollback_boundary
-from hitless.orchestrator.state import Operation
+from hitless.orchestrator.state import Operation, carry_platforms, carry_reboots
 from hitless.orchestrator.status import Status
 from hitless.orchestrator.survey import (
     find_remaining_nodes,
@@ -145,9 +146,7 @@ class Orchestrator:
         transition = environment.get_transition(operation.plan)
         if not operation.is_rollback:
             await self._check_reversible(operation)
-        return await self._build_plan(
-            Transition("rollback", transition.old, transition.new), policy
-        )
+        return await self._build_plan(dataclasses.replace(transition, direction="rollback"), policy)
 
     async def stage(self, release: str, *, actor: str) -> None:
         bundle = (await self._get_upgrade(release)).new
@@ -163,7 +162,7 @@ class Orchestrator:
     ) -> None:
         async with self._run_command():
             operation = self.state.get_unfinished_operation()
-            if operation and not operation.is_rollback:
+            if operation and not operation.is_rollback and operation.newer_release == release:
                 await self._get_upgrade(release)
                 if operation.state == "ready_to_finalize":
                     raise RefusedError(
@@ -177,7 +176,12 @@ class Orchestrator:
                     )
                 return
             if operation:
-                await self._get_upgrade(release)  # A refusal must not interrupt the rollback.
+                await self._get_upgrade(release)  # A refusal must not interrupt the operation.
+                if operation.state == "running":
+                    raise RefusedError(
+                        f"the upgrade to release {operation.newer_release} is running;"
+                        f" run `hitless pause` before release {release} replaces it"
+                    )
             async with self.executor.suspend_passes():
                 transition = await self._get_upgrade(release)
                 plan = await self._build_plan(transition, policy)
@@ -282,14 +286,15 @@ class Orchestrator:
         new = environment.get_bundle(release)
         if operation := self.state.get_unfinished_operation():
             plan = operation.plan
+            if not operation.is_rollback and operation.newer_release != release:
+                return await self._get_replacement(operation, new)
             # A rollback that cannot go on gives way to the upgrade that it replaced.
             if operation.newer_release != release or operation.state == "rolling_back":
                 raise RefusedError(
                     f"the {plan.direction} from release {plan.source_release} to"
                     f" {plan.target_release} is {operation.state}, and must finish first"
                 )
-            transition = environment.get_transition(plan)
-            return Transition("upgrade", transition.old, transition.new)
+            return dataclasses.replace(environment.get_transition(plan), direction="upgrade")
         current = (await environment.driver.get_version()).contracted
         subject = "hitless" if is_hitless_release(release) else "the cloud"
         if current == release:
@@ -302,6 +307,30 @@ class Orchestrator:
         if problems := await environment.driver.find_release_problems(new):
             raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
         return Transition("upgrade", environment.get_bundle(current), new)
+
+    async def _get_replacement(self, operation: Operation, new: Bundle) -> Transition:
+        """Return the upgrade from the source of `operation` to the corrected release `new`."""
+        plan, release = operation.plan, new.manifest.release
+        prefix = f"release {release} cannot replace the upgrade to {plan.target_release}"
+        if is_hitless_release(release) or is_hitless_release(plan.target_release):
+            raise RefusedError(f"{prefix}, which is {operation.state}, and must finish first")
+        if release in plan.list_releases():
+            raise RefusedError(f"{prefix}, which supersedes it; run `hitless rollback`")
+        try:
+            await self._check_reversible(operation)
+        except _IrreversibleError:
+            raise RefusedError(
+                f"{prefix}, which cannot be rolled back, and must finish first"
+            ) from None
+        current = self.environment.get_transition(plan)
+        transition = Transition("upgrade", current.old, new, (*current.replaced, current.new))
+        problems = list(find_replacement_problems(self.state, transition))
+        if problems := problems or await self.environment.driver.find_release_problems(new):
+            raise RefusedError(
+                f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise the upgrade or"
+                " `hitless rollback` must finish first"
+            )
+        return transition
 
     def _check_boundary(self, operation: Operation) -> None:
         if step := find_rollback_boundary(operation):
@@ -324,12 +353,19 @@ class Orchestrator:
         environment = self.environment.select_for_release(transition.new.manifest.release)
         state = self.state
         survey = await survey_nodes(environment, node_retry_s=0)
-        if state.get_unfinished_operation():
+        new, operation = transition.new.manifest, state.get_unfinished_operation()
+        replaced = [bundle.manifest.release for bundle in transition.replaced]
+        platforms: dict[str, records.Platform] = dict.fromkeys(survey.nodes, "old")
+        reboots, reboot_nodes = state.pending_reboots, tuple[str, ...]()
+        if operation and operation.newer_release == new.release:
             platforms = state.platforms
-        else:
-            platforms = dict.fromkeys(survey.nodes, "old")
+        elif operation:
+            keeps_platform = has_same_platform(transition.new, transition.replaced[-1])
+            platforms |= carry_platforms(state, keeps_platform=keeps_platform)
+            reboots = carry_reboots(state, operation.newer_release, new.release)
+            reboot_nodes = tuple(filter(new.requires_reboot, sorted(platforms)))
         hosts = await list_hosts(environment)
-        nodes = find_remaining_nodes(transition, survey, platforms, hosts, state.pending_reboots)
+        nodes = find_remaining_nodes(transition, survey, platforms, hosts, reboots)
         skipped = state.deferred_hosts | state.maintenances.keys()
         blockers = [
             *find_survey_blockers(transition, survey),
@@ -338,10 +374,12 @@ class Orchestrator:
                 for node, members in survey.members.items()
                 if node not in skipped
                 for member in members
+                if member.release not in replaced  # Their failure is what the release corrects.
             ),
             *await environment.driver.check_cloud(),
         ]
         if transition.direction == "upgrade":
             window_end = policy.get_window_end(environment.clock.get_time())
             blockers += await find_unmet_preconditions(environment, transition, survey, window_end)
-        return build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
+        plan = build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
+        return msgspec.structs.replace(plan, reboot_nodes=reboot_nodes)

@@ -14,6 +14,8 @@ def describe_record(record: records.Record) -> str:
     if isinstance(record, records.OperationStarted):
         plan = record.plan
         releases = f"{plan.source_release} -> {plan.target_release}"
+        if plan.replaced_releases:
+            releases += f" replaces={','.join(plan.replaced_releases)}"
         return f"{kind} {plan.direction} {releases} plan={plan.fingerprint[:12]}"
     if isinstance(record, records.Paused | records.NodeFailed):
         blockers = (f"{item.reason} {item.subject}: {item.detail}" for item in record.blockers)

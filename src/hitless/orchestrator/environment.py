@@ -37,6 +37,10 @@ class Transition:
     direction: Direction
     old: Bundle
     new: Bundle
+    replaced: tuple[Bundle, ...] = ()  # Earlier targets of the upgrade, oldest first.
+
+    def list_bundles(self) -> tuple[Bundle, ...]:
+        return self.old, *self.replaced, self.new
 
     @property
     def source(self) -> Bundle:
@@ -80,7 +84,8 @@ class Environment:
                 f"the bundle of release {new.manifest.release} has digest {new.digest},"
                 f" but the upgrade started with {plan.bundle_digest}"
             )
-        return Transition(plan.direction, old, new)
+        replaced = tuple(map(self.get_bundle, plan.replaced_releases))
+        return Transition(plan.direction, old, new, replaced)
 
     async def run_hooks(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
         return await self.hooks.run(kind, host, release) if self.hooks else []

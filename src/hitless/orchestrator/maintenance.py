@@ -20,6 +20,7 @@ from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.hooks import HookKind
+from hitless.orchestrator.replacement import has_same_platform
 from hitless.orchestrator.state import Operation
 from hitless.orchestrator.survey import is_reboot_postponed
 from hitless.placement.model import Host
@@ -141,7 +142,10 @@ class NodeMaintenance:
             if not self._maintenance.has_actions:
                 await self.actions.prepare_reboot()
                 await self._drains.wait_until_running()
-            await self._install(target, needs_reboot=True)
+            if await self._has_booted_platform():
+                await self._verify_boot(target)
+            else:
+                await self._install(target, needs_reboot=True)
         else:
             await self._apply("switch", target)
         await self._pass_gate(target)
@@ -196,12 +200,58 @@ class NodeMaintenance:
             return error.blockers
         return ()
 
+    async def _has_booted_platform(self) -> bool:
+        """Whether this maintenance has booted the target's platform for a replaced release."""
+        transition, pending = self._transition, self._maintenance.pending
+        releases = [
+            bundle.manifest.release
+            for bundle in transition.replaced
+            if transition.direction == "upgrade" and has_same_platform(transition.new, bundle)
+        ]
+        if pending and pending.release in releases:
+            await self.actions.cancel_pending()
+        return any(("reboot", release) in self._maintenance.succeeded for release in releases)
+
+    def _has_old_platform(self, bundle: Bundle) -> bool:
+        if bundle is self._transition.new:
+            return False
+        return bundle is self._transition.old or not bundle.manifest.requires_reboot(self._node)
+
+    async def _undo_installs(self) -> None:
+        """Run the undo command of each platform that the node has installed, newest first."""
+        transition = self._transition
+        replaced = {bundle.manifest.release: bundle for bundle in transition.replaced}
+        releases = self._recorder.state.installed_releases.get(self._node, [])
+        undone: list[Bundle] = []
+        for bundle in [replaced.get(name, transition.new) for name in releases[::-1]] or [
+            transition.new
+        ]:
+            if not any(has_same_platform(bundle, other) for other in undone):
+                undone.append(bundle)
+                # The undo of the newer release is journaled under the release that it restores.
+                is_newer = has_same_platform(bundle, transition.new)
+                await self._apply("undo", transition.old if is_newer else bundle)
+
     async def _install(self, bundle: Bundle, *, needs_reboot: bool) -> None:
-        is_new = bundle is self._transition.new
-        await self._apply("install" if is_new else "undo", bundle)
+        if self._has_old_platform(bundle):
+            if (
+                "verify_undo",
+                self._transition.old.manifest.release,
+            ) not in self._maintenance.succeeded:
+                await self._undo_installs()
+        else:
+            if bundle is not self._transition.new:  # A restore to a replaced release.
+                await self._apply("undo", self._transition.old)
+            await self._apply("install", bundle)
         if needs_reboot:
             await self._apply("reboot", bundle)
-        await self._apply("verify" if is_new else "verify_undo", bundle)
+        await self._verify_boot(bundle)
+
+    async def _verify_boot(self, bundle: Bundle) -> None:
+        if self._has_old_platform(bundle):
+            await self._apply("verify_undo", self._transition.old)
+        else:
+            await self._apply("verify", bundle)
         # A node that lost its state directory in the reboot starts its initial release.
         status = await self.actions.call(lambda: self._nodes.get_status(self._node))
         if set(status.selected.values()) - {bundle.manifest.release}:
@@ -270,11 +320,11 @@ class NodeMaintenance:
         return await self._environment.run_hooks(kind, self._node, release)
 
     async def _restore(self, *, is_superseded: bool) -> Literal["restored", "abandoned"]:
-        old = self._transition.old
         await self.actions.cancel_pending()
         # Once the cap may be raised, the old release cannot register; a rollback lowers it first.
         version = await self.actions.call(self._driver.get_version)
-        if not self._maintenance.has_actions or version.floor != old.manifest.release:
+        old = self._select_restored_bundle(version.floor, is_superseded=is_superseded)
+        if not self._maintenance.has_actions or old is None:
             await self._end("abandoned")
             return "abandoned"
         try:
@@ -295,10 +345,25 @@ class NodeMaintenance:
         await self._end("restored")
         return "restored"
 
+    def _select_restored_bundle(self, floor: str, *, is_superseded: bool) -> Bundle | None:
+        """Return the node's previous release: nodes that depend on it may run that one too."""
+        start, bundles = self._start, self._transition.list_bundles()[:-1]
+        if all(bundle.manifest.release != floor for bundle in bundles):
+            return None
+        releases = [floor, self._recorder.state.completed_releases.get((start.node, start.role))]
+        if is_superseded and start.runs_guests:  # The rollback would change it a second time.
+            releases = [floor]
+        return next(bundle for bundle in reversed(bundles) if bundle.manifest.release in releases)
+
     async def _drain_again(self) -> None:
         """A crash between the uncordon and its record may have let guests onto the host."""
         node, scope = self._node, self._scope
-        if scope and not await self.actions.call(lambda: self._drains.planner.drain(node, scope)):
+        if scope is None:
+            return
+        host = await self.actions.call(lambda: self._driver.get_host(node))
+        if not (host and (host.guests or host.incoming)):
+            return  # A drain would wait for the end of the pause that the failure has caused.
+        if not await self.actions.call(lambda: self._drains.planner.drain(node, scope)):
             raise BlockedError(Blocker("insufficient_capacity", node, "cannot be emptied again"))
 
     async def _fail_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:

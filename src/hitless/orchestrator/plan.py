@@ -83,3 +83,11 @@ class Plan(msgspec.Struct, frozen=True):
     blockers: tuple[Blocker, ...] = ()  # From the preflight.
     forecast: Forecast | None = None
     format_version: Literal[1] = 1
+    # Earlier targets of this upgrade, oldest first. Nodes may still run them.
+    replaced_releases: tuple[str, ...] = ()
+    keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.
+    reboot_nodes: tuple[str, ...] = ()  # Of a replacement: all that need its platform, or have it.
+
+    def list_releases(self) -> tuple[str, ...]:
+        """Return every release that a node may run during the operation."""
+        return self.source_release, *self.replaced_releases, self.target_release

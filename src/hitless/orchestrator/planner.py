@@ -12,6 +12,7 @@ from hitless.orchestrator.driver import Blocker, Guarantees
 from hitless.orchestrator.environment import RefusedError, Transition
 from hitless.orchestrator.plan import ComponentPlan, NodePlan, Plan, PlanStep, StepKind
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.replacement import has_same_platform
 from hitless.protocol.manifest import Manifest
 
 
@@ -35,12 +36,14 @@ def build_plan(
         steps = build_rollback_steps(manifest)
     # Guest churn changes neither the names nor the bundle, so it never makes a plan stale.
     inputs = (transition.direction, transition.new.digest, policy, sorted(n.name for n in nodes))
+    replaced = transition.replaced
+    content = msgspec.json.encode((*inputs, *(item.digest for item in replaced)), order="sorted")
     return Plan(
         direction=transition.direction,
         source_release=transition.source.manifest.release,
         target_release=transition.target.manifest.release,
         bundle_digest=transition.new.digest,
-        fingerprint=hashlib.sha256(msgspec.json.encode(inputs, order="sorted")).hexdigest(),
+        fingerprint=hashlib.sha256(content).hexdigest(),
         policy=policy,
         steps=steps,
         nodes=tuple(order_nodes(nodes, policy.canary_hosts)),
@@ -53,6 +56,8 @@ def build_plan(
         reboot_duration_s=manifest.reboot.expected_duration_s if manifest.reboot else 0,
         rollback_ends_at=next((step.name for step in steps if step.ends_rollback), ""),
         blockers=tuple(blockers),
+        replaced_releases=tuple(bundle.manifest.release for bundle in replaced),
+        keeps_platform=bool(replaced) and has_same_platform(transition.new, replaced[-1]),
     )
 
 

@@ -11,6 +11,7 @@ from hitless.orchestrator.manifest_checks import (
     find_component_blockers,
     find_unmatched_reboot_patterns,
 )
+from hitless.orchestrator.replacement import has_same_platform
 from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
 from hitless.protocol.bundle import Bundle, open_bundle
 from hitless.protocol.node_api import NodeApi
@@ -27,6 +28,16 @@ async def find_unmet_preconditions(
     names = survey.nodes.keys() | environment.recorder.state.removed_nodes
     return [
         *find_component_blockers(old.manifest, new.manifest, survey.nodes.values()),
+        *(
+            blocker
+            for bundle in transition.replaced
+            for blocker in find_component_blockers(
+                bundle.manifest,
+                new.manifest,
+                survey.nodes.values(),
+                is_in_place=has_same_platform(new, bundle),
+            )
+        ),
         *find_unmatched_reboot_patterns(new.manifest, names),
         *_find_replaced_bundles(transition, survey),
         *(await servers.check_certificates(valid_for_s) if servers else ()),
@@ -105,7 +116,7 @@ async def verify_platforms(environment: Environment, transition: Transition) -> 
 def _find_replaced_bundles(transition: Transition, survey: Survey) -> list[Blocker]:
     """A node refuses to stage another bundle of a release that it runs."""
     blockers = []
-    for bundle in (transition.old, transition.new):
+    for bundle in transition.list_bundles():
         release = bundle.manifest.release
         if nodes := sorted(
             name

@@ -98,6 +98,12 @@ class JobStarted(MaintenanceStarted, frozen=True, kw_only=True):
     reboot: RebootPending | None = None  # That a reboot performs, or that a switch makes pending.
 
 
+class MaintenanceResumed(_Tagged, frozen=True):
+    """Admits a node that a replaced upgrade has left in maintenance."""
+
+    node: str
+
+
 class MaintenanceEnded(_Tagged, frozen=True):
     """Committed after the uncordon."""
 
@@ -233,6 +239,7 @@ Record = (
     | JobStarted
     | PlatformObserved
     | JournalRestored
+    | MaintenanceResumed
 )
 _VERSION_1_REASONS = frozenset(
     (
@@ -254,6 +261,8 @@ _VERSION_1_REASONS = frozenset(
 def get_format_version(record: Record) -> int:
     """Return the oldest format version that can express `record`."""
     match record:
+        case OperationStarted(plan) if plan.replaced_releases:
+            return 2
         case OperationStarted(plan):
             blockers = plan.blockers
         case MaintenanceStarted():

@@ -44,7 +44,7 @@ class Report(msgspec.Struct):
 
 
 def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
-    """Return one list for each upgrade: its own report, and that of its rollback if it had one."""
+    """Return one list for each upgrade: its report, and those of its replacements and rollback."""
     state, epoch = JournalState(), 0
     upgrades: list[list[Report]] = []
     open_maintenances: dict[str, MaintenanceSpan] = {}
@@ -67,11 +67,14 @@ def _start_report(
     upgrades: list[list[Report]], record: records.OperationStarted, time: float
 ) -> None:
     plan = record.plan
+    is_replacement = False
     if upgrades and (previous := upgrades[-1][-1]).finished_at is None:
         successor = "an upgrade" if plan.direction == "upgrade" else "a rollback"
+        if is_replacement := previous.direction == plan.direction:
+            successor = f"the upgrade to {plan.target_release}"
         previous.state, previous.finished_at = f"replaced by {successor}", time
         _end_pause(previous, time)
-    if plan.direction == "upgrade":
+    if plan.direction == "upgrade" and not is_replacement:
         upgrades.append([])
     releases = plan.source_release, plan.target_release
     upgrades[-1].append(Report(plan.direction, *releases, plan.fingerprint, plan.policy, time))

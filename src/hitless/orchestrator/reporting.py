@@ -92,6 +92,7 @@ def build_status(
         direction=plan.direction,
         source_release=plan.source_release,
         target_release=plan.target_release,
+        replaced_releases=plan.replaced_releases,
         policy=operation.policy,
         steps=_describe_steps(operation, progress, now),
         host_count=len(planned_hosts | operation.completed_hosts),

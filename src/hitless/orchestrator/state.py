@@ -38,7 +38,9 @@ class Maintenance:
     has_actions: bool = False
     failure: tuple[Blocker, ...] = ()
     is_removed: bool = False  # By `host remove`, since it started.
-    is_reversed: bool = False  # An upgrade took it over from a rollback.
+    is_reversed: bool = False  # An upgrade took it over from a rollback or from another upgrade.
+    # A replaced upgrade left it. It holds its slot, and is admitted again in plan order.
+    is_suspended: bool = False
 
     @property
     def job(self) -> records.JobStarted | None:
@@ -124,10 +126,16 @@ class JournalState:
     maintenances: dict[str, Maintenance] = dataclasses.field(default_factory=dict)
     migrations: dict[str, records.MigrationStarted] = dataclasses.field(default_factory=dict)
     platforms: dict[str, Platform] = dataclasses.field(default_factory=dict)
+    # By node: the releases whose install command has started and is not undone, oldest first.
+    installed_releases: dict[str, list[str]] = dataclasses.field(default_factory=dict)
+    # By node and part: the target of its latest completed maintenance.
+    completed_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
+    attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
     removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
     # The following outlive every operation.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
+    replaced_releases: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
     pending_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
     # An upgrade's reboot supersedes these, and its rollback makes them pending again.
     earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
@@ -166,6 +174,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             state.job_failures.pop(node, None)
             if node in state.maintenances:
                 state.maintenances[node].is_removed = True
+                state.maintenances[node].is_suspended = False
         case records.ManualCommand("rollback", actor) if operation:
             operation.rollback_requested_by = actor
         case records.ManualCommand("rollback refused") if operation:
@@ -194,6 +203,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             | records.ActionStarted(node)
             | records.ActionFinished(node)
             | records.NodeFailed(node)
+            | records.MaintenanceResumed(node)
             | records.MaintenanceEnded(node)
         ) if node in state.maintenances:
             _apply_to_maintenance(state, state.maintenances[node], entry)
@@ -222,28 +232,89 @@ def _start_operation(
     plan = record.plan
     previous = state.get_unfinished_operation()
     is_upgrade = plan.direction == "upgrade"
-    if not (previous.plan.direction != plan.direction if previous else is_upgrade):
+    is_replacement = bool(
+        previous
+        and is_upgrade
+        and not previous.is_rollback
+        and previous.newer_release in plan.replaced_releases
+    )
+    is_in_order = previous.plan.direction != plan.direction if previous else is_upgrade
+    if not (is_in_order or is_replacement):
         raise JournalError(f"entry {entry.sequence} starts a {plan.direction} out of order")
     if previous is None:
         state.platforms = {node.name: "old" for node in plan.nodes if node.strategy == "reboot"}
         for node, reboot in state.pending_reboots.items():
             if reboot.release == plan.target_release:  # The undo of an earlier attempt.
                 state.platforms[node] = "changing"
-        state.source_releases[plan.target_release] = plan.source_release
         state.earlier_reboots = dict(state.pending_reboots)
+        state.installed_releases.clear()
+        state.attempted_steps.clear()
+        state.completed_releases.clear()
+    elif is_replacement:
+        _replace_target(state, plan)
     else:  # A node whose reboot was postponed has the platform of the new target already.
         state.pending_reboots = state.earlier_reboots | {
             node: reboot
             for node, reboot in state.pending_reboots.items()
             if reboot.release != previous.newer_release
         }
+    if is_upgrade:
+        state.source_releases[plan.target_release] = plan.source_release
+        state.replaced_releases[plan.target_release] = plan.replaced_releases
     for maintenance in state.maintenances.values():
-        if is_upgrade and not maintenance.job:  # It starts again, in the other direction.
+        maintenance.is_suspended = is_replacement and not (
+            maintenance.job or maintenance.is_removed
+        )
+        if is_upgrade and not maintenance.job:  # It starts again, with another target.
+            reboots = (
+                _list_valid_reboots(maintenance) if is_replacement and plan.keeps_platform else ()
+            )
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
-            maintenance.succeeded, maintenance.failure = set(), ()
+            maintenance.succeeded, maintenance.failure = set(reboots), ()
     state.manually_switched_nodes.clear()
     state.is_restored = False
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
+
+
+def carry_platforms(state: JournalState, *, keeps_platform: bool) -> dict[str, Platform]:
+    """Return `state.platforms` as they are for a release that replaces the upgrade's target."""
+    return {
+        node: platform if keeps_platform or platform == "old" else "changing"
+        for node, platform in state.platforms.items()
+    }
+
+
+def carry_reboots(
+    state: JournalState, replaced: str, release: str
+) -> dict[str, records.RebootPending]:
+    """A reboot that was postponed for `replaced` stays postponed for `release`."""
+    return {
+        node: msgspec.structs.replace(item, release=release) if item.release == replaced else item
+        for node, item in state.pending_reboots.items()
+    }
+
+
+def _replace_target(state: JournalState, plan: Plan) -> None:
+    release = plan.target_release
+    state.platforms = carry_platforms(state, keeps_platform=plan.keeps_platform)
+    state.pending_reboots = carry_reboots(state, plan.replaced_releases[-1], release)
+    for node in state.platforms.keys() - plan.reboot_nodes:
+        del state.platforms[node]
+        if node in state.earlier_reboots:
+            state.pending_reboots[node] = state.earlier_reboots[node]
+        elif node in state.pending_reboots and state.pending_reboots[node].release == release:
+            del state.pending_reboots[node]
+    for node in plan.reboot_nodes:
+        if state.platforms.setdefault(node, "old") != "old":  # A restored journal has no installs.
+            state.installed_releases.setdefault(node, [plan.replaced_releases[-1]])
+
+
+def _list_valid_reboots(maintenance: Maintenance) -> list[tuple[records.NodeAction, str]]:
+    """Return the succeeded reboots, unless an undo has followed them."""
+    actions = {action for action, _ in maintenance.succeeded}
+    if "undo" in actions or (maintenance.pending and maintenance.pending.action == "undo"):
+        return []
+    return [item for item in maintenance.succeeded if item[0] == "reboot"]
 
 
 def _add_pending_reboot(state: JournalState, reboot: records.RebootPending) -> None:
@@ -285,6 +356,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.policy, operation.window_end = policy, window_end
         case records.StepStarted(step):
             operation.started_steps[step] = time
+            state.attempted_steps.add(step)
         case records.StepFinished(step):
             operation.finished_steps[step] = time
             operation.automatic_resume_count = 0
@@ -302,6 +374,9 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
         case records.Paused():
             operation.paused_at = operation.paused_at if operation.pause else time
             operation.pause = record
+            if any(item.reason == "journal_restored" for item in record.blockers):
+                steps = operation.plan.steps  # Any of those before the hold may have run.
+                state.attempted_steps.update(s.name for s in steps if s.kind != "contract")
         case records.Resumed(window_end):
             operation.automatic_resume_count += 1
             if entry.actor:
@@ -349,15 +424,22 @@ def _apply_to_maintenance(
                 maintenance.has_actions = True
             if action in ("install", "undo"):
                 _set_platform(state, maintenance, "changing")
+            _record_attempt(state, maintenance, record)
         case records.ActionFinished(_, action, step_id, outcome):
             if maintenance.pending is None or maintenance.pending.step_id != step_id:
                 raise JournalError(f"entry {entry.sequence}: step {step_id} was not started")
             if outcome == "succeeded":
                 maintenance.succeeded.add((action, maintenance.pending.release))
-                if action in ("verify", "verify_undo"):
+                if action == "verify_undo":
+                    state.installed_releases.pop(node, None)
+                if action in ("verify", "verify_undo") and not _is_replaced(
+                    state, maintenance.pending.release
+                ):
                     _set_platform(state, maintenance, "new" if action == "verify" else "old")
                     _clear_pending_reboot(state, maintenance, is_undo=action == "verify_undo")
             maintenance.pending = None
+        case records.MaintenanceResumed():
+            maintenance.is_suspended = False
         case records.NodeFailed(_, blockers):
             maintenance.failure = blockers
         case records.MaintenanceEnded(_, result):
@@ -368,6 +450,25 @@ def _apply_to_maintenance(
                 _complete_maintenance(state, maintenance)
             elif maintenance.job and maintenance.failure and not maintenance.is_removed:
                 state.job_failures[node] = maintenance.failure
+
+
+def _record_attempt(
+    state: JournalState, maintenance: Maintenance, intent: records.ActionStarted
+) -> None:
+    if intent.action == "install":
+        state.installed_releases.setdefault(intent.node, []).append(intent.release)
+    operation = state.operation
+    if maintenance.is_reversed and operation and intent.release == operation.newer_release:
+        # An action of the previous operation can end after the takeover. `intent` reverts it.
+        maintenance.succeeded = {
+            (action, release)
+            for action, release in maintenance.succeeded
+            if release == intent.release or (action == "reboot" and intent.action != "install")
+        }
+
+
+def _is_replaced(state: JournalState, release: str) -> bool:
+    return state.operation is not None and release in state.operation.plan.replaced_releases
 
 
 def _set_platform(state: JournalState, maintenance: Maintenance, platform: Platform) -> None:
@@ -389,6 +490,7 @@ def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None
     state.unrestored_nodes.discard(start.node)
     if maintenance.job or operation is None:
         return
+    state.completed_releases[start.node, start.role] = operation.plan.target_release
     operation.automatic_resume_count = 0
     if start.runs_guests:
         operation.completed_hosts.add(start.node)

@@ -113,6 +113,7 @@ class Status(msgspec.Struct, frozen=True):
     soak_s: float = 0
     pending_reboots: tuple[str, ...] = ()  # Nodes that were switched without their reboot.
     format_version: Literal[1] = 1
+    replaced_releases: tuple[str, ...] = ()  # Earlier targets of the upgrade, oldest first.
 
 
 class HostStatus(msgspec.Struct, frozen=True):

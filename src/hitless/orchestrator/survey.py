@@ -146,10 +146,10 @@ def find_survey_blockers(transition: Transition, survey: Survey) -> list[Blocker
     """Unreachable node agents, and nodes and members that the manifest does not cover."""
     blockers = flatten_blockers(survey.unreachable)
     roles = {role.name for role in transition.new.manifest.roles}
-    releases = [transition.old.manifest.release, transition.new.manifest.release]
+    releases = [bundle.manifest.release for bundle in transition.list_bundles()]
     for name, node in survey.nodes.items():
         if node.role not in roles:
-            detail = f"release {releases[1]} does not declare the role {node.role!r}"
+            detail = f"release {releases[-1]} does not declare the role {node.role!r}"
             blockers.append(Blocker("member_version_mismatch", name, detail))
         for member in survey.members.get(name, ()):
             if member.release not in releases:

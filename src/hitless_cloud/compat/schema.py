@@ -48,11 +48,13 @@ def get_format_version(manifest: Manifest) -> int | None:
 async def apply_step(connection: Connection, bundle: Bundle, step: SchemaStep) -> None:
     """Run an expand or contract step. It gives up on a busy table after `LOCK_TIMEOUT_MS`."""
     version = _require_format_version(bundle)
-    if (await _lock_progress(connection, version, step.name)).done:
+    position = await _lock_progress(connection, version, step.name)
+    is_committed = await connection.fetchval("SELECT contracted FROM version_state") >= version
+    if step.phase == "expand" and not (position.done and is_committed):
+        await _declare_release(connection, bundle)  # A replaced release may have applied the step.
+    if position.done:
         return
-    if step.phase == "expand":
-        await _declare_release(connection, bundle)
-    elif await connection.fetchval("SELECT contracted FROM version_state") < version:
+    if step.phase != "expand" and not is_committed:
         raise SchemaStepError(f"{step.name} needs the contract commit of format {version}")
     await _run_file(connection, bundle, step.file)
     sql = "UPDATE schema_progress SET done = true WHERE release = $1 AND step = $2"
@@ -114,11 +116,18 @@ async def validate_constraints(connection: Connection, bundle: Bundle, step: Sch
 async def _declare_release(connection: Connection, bundle: Bundle) -> None:
     """Record what the contract commit must wait for, and what a rollback must convert."""
     version = _require_format_version(bundle)
+    names = [step.name for step in bundle.manifest.schema_steps if step.phase != "contract"]
+    await connection.execute(  # The unstarted steps that only a replaced release has.
+        "DELETE FROM schema_progress"
+        " WHERE release = $1 AND step <> ALL ($2::text[]) AND NOT done AND next_key = 0",
+        version,
+        names,
+    )
     await connection.execute(
         "INSERT INTO schema_progress (release, step) SELECT $1, unnest($2::text[])"
         " ON CONFLICT DO NOTHING",
         version,
-        [step.name for step in bundle.manifest.schema_steps if step.phase != "contract"],
+        names,
     )
     await connection.execute(
         "INSERT INTO downgrades VALUES ($1, $2)"

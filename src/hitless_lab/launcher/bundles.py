@@ -61,7 +61,7 @@ def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
 
 def _collect_files(description: LabDescription, release: Release) -> dict[str, bytes]:
     upgrade = description.scenario.upgrade
-    sources = [str(upgrade.get_neighbor(release, -1))] if release in upgrade.releases[1:] else []
+    sources = [str(upgrade.get_source(release))] if release in upgrade.releases[1:] else []
     files = collect_bundle_files(
         upgrade.get_format_version(release),
         _plan_reboot(description, release),
@@ -92,7 +92,7 @@ def _plan_reboot(description: LabDescription, release: Release) -> Reboot | None
     ]
     if not nodes or upgrade.get_rank(release) <= upgrade.get_rank(upgrade.releases[0]):
         return None
-    kernel, previous_kernel = map(upgrade.get_kernel, (release, upgrade.get_neighbor(release, -1)))
+    kernel, previous_kernel = map(upgrade.get_kernel, (release, upgrade.get_source(release)))
     if kernel == previous_kernel:
         return None
     durations_s = [(node.host or fleet).reboot_duration_s for node in nodes]

@@ -152,14 +152,14 @@ class SimulatedNode:
 
     async def run_action(self, step_id: str, release: str, action: RebootAction) -> StepOutcome:
         is_undo = action in ("undo", "verify_undo")
-        target = self._upgrade.get_kernel(
-            self._upgrade.get_neighbor(release, -1) if is_undo else release
-        )
+        target = self._upgrade.get_kernel(self._upgrade.get_source(release) if is_undo else release)
 
         async def run_command() -> StepOutcome:
             await asyncio.sleep(timings.COMMAND_S)
             if action in ("install", "undo"):
-                self._checker.observe_node_effect(self.name, action, target)
+                self._checker.observe_node_effect(
+                    self.name, action, self._upgrade.get_kernel(release)
+                )
                 self.installed_release = target
             elif self.booted_release != target:
                 return StepOutcome("failed", detail=f"booted {self.booted_release}", exit_code=1)

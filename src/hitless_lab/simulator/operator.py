@@ -58,7 +58,7 @@ class Operator:
                 await self._changed.wait(60)
             elif not faults.is_settled or (needs_resume and not faults.is_idle):
                 await self._changed.wait(0.1)
-            elif state == "finalized" and not is_last:
+            elif (state == "finalized" and not is_last) or self._get_replaced_release():
                 await self._apply()
             elif state == "ready_to_finalize" and self._should_finalize():
                 await self._send(lambda leader: leader.finalize(actor=_ACTOR))
@@ -77,8 +77,15 @@ class Operator:
         is_last = self._world.version.cap == str(scenario.upgrade.releases[-1])
         return not is_last or scenario.expected.final_state != "ready_to_finalize"
 
+    def _get_replaced_release(self) -> str | None:
+        """Return the target of the unfinished upgrade, if the scenario replaces it."""
+        operation = self.state.get_unfinished_operation()
+        release = operation.plan.target_release if operation else ""
+        return release if self._world.scenario.upgrade.is_replaced(release) else None
+
     async def _apply(self) -> None:
-        release = str(self._world.scenario.upgrade.get_neighbor(self._world.version.contracted, 1))
+        current = self._get_replaced_release() or self._world.version.contracted
+        release = str(self._world.scenario.upgrade.get_neighbor(current, 1))
         previous = self.state.operation
         while self.state.operation is previous:  # An answer can be lost with its leader.
             try:

@@ -133,7 +133,7 @@ class World:
         for component in document["components"]:
             component["command"] = ["true"]
         if release != str(upgrade.releases[0]):
-            previous = upgrade.get_neighbor(release, -1)
+            previous = upgrade.get_source(release)
             document["upgrades_from"] = [str(previous)]
             document["schema_steps"] = [
                 {"name": name, "phase": name.split("_")[0], "file": name, "undo_file": name}
@@ -142,11 +142,11 @@ class World:
             if version > upgrade.get_format_version(previous):
                 for name in _SCHEMA_STEPS:
                     self.order_checker.add_schema_step(release, name.split("_")[0], name)
-            if self.reboot_nodes and upgrade.get_kernel(release) == release:
-                document["reboot"] = self._describe_reboot()
+            if self.reboot_nodes and upgrade.get_kernel(release) != upgrade.get_kernel(previous):
+                document["reboot"] = self._describe_reboot(upgrade.get_kernel(release))
         return Bundle(msgspec.convert(document, Manifest), f"digest-{release}")
 
-    def _describe_reboot(self) -> dict[str, object]:
+    def _describe_reboot(self, kernel: str) -> dict[str, object]:
         durations_s = [host.reboot_duration_s for host in self.layout.hosts if host.reboot_required]
         durations_s = durations_s or [self.scenario.fleet.reboot_duration_s]
         # A pattern for each name would cost the square of the fleet's size to match.
@@ -156,7 +156,9 @@ class World:
             "host-*" if is_every_host and not has_added_host and name.startswith("host-") else name
             for name in self.reboot_nodes
         }
-        commands = dict.fromkeys(("install", "reboot", "verify", "undo", "verify_undo"), ("true",))
+        commands = dict.fromkeys(
+            ("install", "reboot", "verify", "undo", "verify_undo"), ("true", kernel)
+        )
         return commands | {
             "nodes": sorted(patterns),
             "expected_duration_s": sum(durations_s) / len(durations_s) + timings.SERVICE_START_S,

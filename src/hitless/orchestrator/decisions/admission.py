@@ -7,7 +7,12 @@ from hitless.orchestrator import records
 from hitless.orchestrator.decisions import actions, waves
 from hitless.orchestrator.decisions.actions import DRAIN_SCOPES, Baseline, DrainChoice
 from hitless.orchestrator.decisions.draft import Draft
-from hitless.orchestrator.decisions.limits import Occupancy, find_window_blocker, get_occupancy
+from hitless.orchestrator.decisions.limits import (
+    Occupancy,
+    find_suspended_node,
+    find_window_blocker,
+    get_occupancy,
+)
 from hitless.orchestrator.decisions.observations import Backlog
 from hitless.orchestrator.decisions.pauses import (
     CHECK_INTERVAL_S,
@@ -36,6 +41,10 @@ def adopt_maintenances(draft: Draft) -> None:
             continue
         if start.runs_guests and start.strategy in DRAIN_SCOPES:
             draft.observe(_FOLLOW_MIGRATIONS)
+        if maintenance.is_suspended and (
+            maintenance.has_actions or node not in state.deferred_hosts
+        ):
+            continue
         action = actions.AdoptMaintenance(node, node in state.deferred_hosts)
         if action.is_deferred:
             draft.repeat(action, CHECK_INTERVAL_S)
@@ -70,6 +79,10 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
                 draft.start(actions.RecordBaseline(name, backlog.part))
     if is_wave_full and not occupancy.active_count:
         waves.advance_soak(draft)
+    elif suspended_node := find_suspended_node(draft.state, role):
+        limit = operation.policy.max_hosts_in_maintenance if role.runs_guests else 1
+        if draft.may_start and not is_wave_full and occupancy.active_count < limit:
+            draft.propose(records.MaintenanceResumed(suspended_node))
     elif occupancy.is_full:
         _block_if_all_are_deferred(draft, occupancy)
     elif is_wave_full or (role.runs_guests and draft.observed.reserving_hosts):

@@ -10,12 +10,13 @@ from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import MaintenanceStarted
 from hitless.orchestrator.state import JournalState, Operation
+from hitless.protocol.manifest import Role
 
 
 @dataclasses.dataclass(frozen=True)
 class Occupancy:
     holders: list[MaintenanceStarted]  # The maintenances that count against the limit.
-    active_count: int  # Of `holders`, without the deferred ones.
+    active_count: int  # Of `holders`, without the deferred and the suspended ones.
     is_full: bool
     full_racks: frozenset[str]
 
@@ -30,7 +31,10 @@ def get_occupancy(
         if node != excluded_node
         and (item.start.runs_guests if runs_guests else get_role_name(item.start.role) == role)
     ]
-    active_count = sum(start.node not in state.deferred_hosts for start in holders)
+    active_count = sum(
+        start.node not in state.deferred_hosts and not state.maintenances[start.node].is_suspended
+        for start in holders
+    )
     if not runs_guests:
         return Occupancy(holders, active_count, bool(holders), frozenset())
     operation = state.get_unfinished_operation()
@@ -41,6 +45,13 @@ def get_occupancy(
         full_racks = frozenset(rack for rack, count in counts.items() if count >= rack_limit)
     is_full = len(holders) >= policy.max_hosts_in_maintenance
     return Occupancy(holders, active_count, is_full, full_racks)
+
+
+def find_suspended_node(state: JournalState, role: Role) -> str | None:
+    """Return a node that a replaced upgrade has left in one of the slots of `role`."""
+    holders = get_occupancy(state, role.name, runs_guests=role.runs_guests).holders
+    names = (start.node for start in holders if start.node not in state.deferred_hosts)
+    return next((name for name in names if state.maintenances[name].is_suspended), None)
 
 
 def find_window_blocker(

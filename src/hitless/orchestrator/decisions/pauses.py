@@ -68,7 +68,7 @@ def is_exempt(
     subject = f"{member.node}/{member.component}"
     if pause and any(blocker.subject == subject for blocker in pause.blockers):
         return False  # A step needs it, so the pause lasts until it is back.
-    if member.node in changing_nodes:
+    if member.node in changing_nodes or member.release in plan.replaced_releases:
         return True
     return operation.rules.tolerates_source_failures and (
         member.release == plan.source_release

@@ -6,7 +6,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.decisions import actions
 from hitless.orchestrator.decisions.admission import admit_next_node
 from hitless.orchestrator.decisions.draft import Draft
-from hitless.orchestrator.decisions.limits import find_window_blocker
+from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker
 from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
@@ -153,7 +153,7 @@ def _advance_role(draft: Draft, step: PlanStep) -> _Progress:
     survey = actions.SurveyPart(step.name, step.subject, _keeps_last_node(draft, step.subject))
     if outcome := draft.get_outcome(survey):
         return outcome.value.deferred if outcome.value else None
-    if backlog.waiting_count:
+    if backlog.waiting_count or find_suspended_node(state, backlog.role):
         admit_next_node(draft, backlog)
     elif not backlog.admitted and not any(
         get_role_name(item.start.role) == backlog.role.name and node not in state.deferred_hosts

@@ -80,7 +80,8 @@ async def _find_reverted_nodes(
     async def is_reverted(node: str) -> bool:
         with contextlib.suppress(ConnectionError):
             status = await environment.nodes.get_status(node)
-            return operation.plan.source_release in status.selected.values()
+            releases = {operation.plan.source_release, *operation.plan.replaced_releases}
+            return not releases.isdisjoint(status.selected.values())
         return False
 
     results, _ = await map_concurrently(is_reverted, sorted({member.node for member in members}))

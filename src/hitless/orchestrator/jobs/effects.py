@@ -104,7 +104,7 @@ async def _list_unconfirmed_nodes(environment: Environment, floor: str) -> set[s
     if operation := environment.recorder.state.get_unfinished_operation():
         if not (operation.pause or operation.is_holding):
             return set()  # Such a node pauses the operation.
-        releases = (operation.plan.source_release, operation.plan.target_release)
+        releases = operation.plan.list_releases()
     members = await environment.driver.list_members()
     names = {node.name for node in await environment.driver.list_nodes()}
     unconfirmed = {m.node for m in members if not m.reachable or m.release not in releases}

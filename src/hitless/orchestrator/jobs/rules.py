@@ -24,7 +24,8 @@ def find_older_releases(state: JournalState, bundles: Mapping[str, Bundle], floo
     """An unknown release is not among them: the journal may be a backup that predates it."""
     lineage = list_lineage(state, bundles, floor)
     manifests = [bundles[release].manifest for release in lineage if release in bundles]
-    return set(lineage).union(*(item.upgrades_from for item in manifests)) - {floor}
+    replaced = [state.replaced_releases.get(release, ()) for release in lineage]
+    return set(lineage).union(*replaced, *(item.upgrades_from for item in manifests)) - {floor}
 
 
 def needs_update(
@@ -39,7 +40,7 @@ def needs_update(
     releases = set(status.selected.values())
     if operation := state.get_unfinished_operation():
         plan = operation.plan
-        if is_registered and releases <= {plan.source_release, plan.target_release}:
+        if is_registered and releases <= set(plan.list_releases()):
             return False
         if operation.is_rollback and floor != plan.target_release:
             return False
