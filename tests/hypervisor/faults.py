@@ -15,6 +15,8 @@ runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__mai
 _PACKET_PROGRAM = """
 import os, runpy, signal
 from hitless.linux import libc
+from hitless_cloud.services.hypervisor.relay import PacketPath
+PacketPath.release = lambda self: self.divert(self.inject)
 def wrap(original, get_packet):
     def call(descriptor, content, *arguments):
         result = original(descriptor, content, *arguments)
@@ -34,7 +36,7 @@ ECHO_CALLS = ("inbound read", "inbound write", "outbound read", "outbound write"
 
 
 def inject_kill_after_call(host, release, marker, call):
-    """Make `release` kill itself once, right after `call` for an echo that contains `marker`."""
+    """Make `release` relay, and kill itself once after `call` for an echo with `marker`."""
     counter = host.directory / f"calls-{marker.hex()}"
     call_count = ECHO_CALLS.index(call) + 1
     program = _PACKET_PROGRAM.format(

@@ -27,7 +27,7 @@ async def test_guest_sees_only_its_own_devices(host):
     assert first["scheduler"] == os.SCHED_OTHER
     assert set(first["root"]) <= {"bin", "dev", "lib", "lib64", "proc", "usr", "volume"}
     assert first["writable"] == []
-    assert first["interfaces"] == ["lo", "eth0"]
+    assert first["interfaces"] == ["lo", "eth0", "link0"]
     assert first["descriptors"] == [0, 1, 2, 3, 4, 5]
 
 

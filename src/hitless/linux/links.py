@@ -1,13 +1,15 @@
-"""Network interfaces, their addresses and neighbours, and a VXLAN device in external mode."""
+"""Network interfaces, their addresses and neighbours, veth pairs, and an external VXLAN device."""
 
 import errno
 import fcntl
 import socket
 import struct
+import time
 from typing import NamedTuple
 
 from hitless.linux.netlink import (
     IFF_UP,
+    IFLA_AF_SPEC,
     IFLA_IFNAME,
     IFLA_MTU,
     LINK_HEADER,
@@ -33,6 +35,10 @@ _IFLA_VXLAN_LEARNING, _IFLA_VXLAN_PORT, _IFLA_VXLAN_COLLECT_METADATA = 7, 15, 25
 _NDA_DST, _NDA_LLADDR, _NDA_IFINDEX, _NUD_PERMANENT = 1, 2, 8, 0x80
 _SIOCGIFFLAGS, _SIOCGIFMTU, _SIOCGIFHWADDR, _SIOCGIFINDEX = 0x8913, 0x8921, 0x8927, 0x8933
 _IFA_CACHEINFO = 6
+_IFLA_NET_NS_FD, _IFLA_NUM_TX_QUEUES, _IFLA_NUM_RX_QUEUES, _VETH_INFO_PEER = 28, 31, 32, 1
+_IFLA_INET6_ADDR_GEN_MODE = 8
+_IFF_RUNNING = 0x40
+_RUNNING_TIMEOUT_S = 5.0
 
 
 class Link(NamedTuple):
@@ -61,6 +67,39 @@ def read_link(netlink: Netlink, name: str) -> Link | None:
 def configure_link(netlink: Netlink, index: int, mac: bytes, mtu: int) -> None:
     attributes = pack_attribute(_IFLA_ADDRESS, mac) + pack_attribute(IFLA_MTU, U32.pack(mtu))
     netlink.execute(build_link_change(index, attributes, up=True))
+
+
+def build_activation(index: int) -> list[Message]:
+    """Set the interface up, without an IPv6 address."""
+    # Writing the equivalent sysctl for each interface makes mass creation superlinear.
+    ipv6_options = pack_attribute(socket.AF_INET6, pack_attribute(_IFLA_INET6_ADDR_GEN_MODE, b"\1"))
+    return [
+        build_link_change(index, pack_attribute(IFLA_AF_SPEC, ipv6_options)),
+        build_link_change(index, up=True),
+    ]
+
+
+def wait_until_running(netlink: Netlink, index: int) -> None:
+    """Block until the kernel has processed the interface's carrier. Before, it drops packets."""
+    deadline = time.monotonic() + _RUNNING_TIMEOUT_S
+    request = Message(RTM_GETLINK, 0, LINK_HEADER.pack(0, 0, index, 0, 0))
+    while (reply := netlink.get(request)) and not LINK_HEADER.unpack_from(reply)[3] & _IFF_RUNNING:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"interface {index} has no carrier after {_RUNNING_TIMEOUT_S:g} s")
+        time.sleep(0.001)
+
+
+def build_veth_pair(name: str, peer_name: str, peer_namespace: int) -> Message:
+    link = LINK_HEADER.pack(0, 0, 0, 0, 0)
+    for attribute in (_IFLA_NUM_TX_QUEUES, _IFLA_NUM_RX_QUEUES):  # The default is one for each CPU.
+        link += pack_attribute(attribute, U32.pack(1))
+    peer = link + pack_attribute(_IFLA_NET_NS_FD, U32.pack(peer_namespace))
+    peer += pack_attribute(IFLA_IFNAME, peer_name.encode() + b"\0")
+    link += pack_attribute(IFLA_IFNAME, name.encode() + b"\0")
+    kind = pack_attribute(_IFLA_INFO_KIND, b"veth")
+    kind += pack_attribute(_IFLA_INFO_DATA, pack_attribute(_VETH_INFO_PEER, peer))
+    payload = link + pack_attribute(_IFLA_LINKINFO, kind)
+    return Message(RTM_NEWLINK, NLM_F_CREATE | NLM_F_EXCL, payload)
 
 
 def _list_vxlan_options(port: int) -> dict[int, bytes]:

@@ -33,11 +33,13 @@ IFLA_MTU = 4
 IFLA_TXQLEN = 13
 IFLA_AF_SPEC = 26
 IFF_UP = 0x1
+TCA_KIND = 1
 
 LINK_HEADER = struct.Struct("=BxHiII")  # ifinfomsg: family, type, index, flags, change.
 ADDRESS_HEADER = struct.Struct("=BBBBI")  # ifaddrmsg: family, prefix length, flags, scope, index.
 # rtmsg: family, destination length, source length, TOS, table, protocol, scope, type, flags.
 ROUTE_HEADER = struct.Struct("=BBBBBBBBI")
+TC_HEADER = struct.Struct("=BxxxiIII")  # tcmsg: family, index, handle, parent, info.
 U32 = struct.Struct("=I")
 
 _MESSAGE_HEADER = struct.Struct("=IHHII")  # Length, type, flags, sequence number, port.

@@ -6,7 +6,7 @@ import os
 import socket
 import struct
 
-from hitless.linux import netlink
+from hitless.linux import links, netlink
 from hitless.linux.netlink import U32, Message, Netlink, pack_attribute
 
 _TUNSETIFF = 0x400454CA
@@ -14,10 +14,7 @@ _TUNSETPERSIST = 0x400454CB
 _TUNGETIFF = 0x800454D2
 _IFF_TUN_NO_PI = 0x1001
 _INTERFACE_REQUEST = struct.Struct("=16sH22x")
-_QDISC_HEADER = struct.Struct("=BxxxiIII")  # tcmsg: family, index, handle, parent, info.
 _TC_H_ROOT = 0xFFFFFFFF
-_TCA_KIND = 1
-_IFLA_INET6_ADDR_GEN_MODE = 8
 _RTA_OIF = 4
 
 
@@ -32,18 +29,23 @@ def create_tun(name: str, mtu: int, queue_length: int, device_directory: int) ->
     index = socket.if_nametoindex(name)
     sizes = pack_attribute(netlink.IFLA_MTU, U32.pack(mtu))
     sizes += pack_attribute(netlink.IFLA_TXQLEN, U32.pack(queue_length))
-    # Writing the equivalent sysctl for each interface makes mass creation superlinear.
-    ipv6_options = pack_attribute(socket.AF_INET6, pack_attribute(_IFLA_INET6_ADDR_GEN_MODE, b"\1"))
     # The TUN has a queue of its own, so a qdisc would only cost memory.
-    qdisc = _QDISC_HEADER.pack(0, index, 0, _TC_H_ROOT, 0) + pack_attribute(_TCA_KIND, b"noqueue\0")
+    qdisc = netlink.TC_HEADER.pack(0, index, 0, _TC_H_ROOT, 0)
+    qdisc += pack_attribute(netlink.TCA_KIND, b"noqueue\0")
     with Netlink() as connection:
         connection.execute(
             netlink.build_link_change(index, sizes),
-            netlink.build_link_change(index, pack_attribute(netlink.IFLA_AF_SPEC, ipv6_options)),
             Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, qdisc),
-            netlink.build_link_change(index, up=True),
+            *links.build_activation(index),
         )
     return descriptor
+
+
+def set_queue_length(index: int, queue_length: int) -> None:
+    """The interface drops what it is asked to queue during this call."""
+    attribute = pack_attribute(netlink.IFLA_TXQLEN, U32.pack(queue_length))
+    with Netlink() as connection:
+        connection.execute(netlink.build_link_change(index, attribute))
 
 
 def bind_to_namespace(descriptor: int) -> None:

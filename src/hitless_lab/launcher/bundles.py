@@ -30,8 +30,8 @@ _DEFECTS = {
     "fails_to_start": ("compute_agent", "import os\nos._exit(1)\n"),
     "drops_packets": (
         "hypervisor",
-        "from hitless_cloud.services.hypervisor.relay import PacketPath, TunPath\n"
-        "TunPath.release = PacketPath.release\n"
+        "from hitless_cloud.services.hypervisor.relay import PacketPath\n"
+        "PacketPath.release = lambda self: self.divert(self.inject)\n"
         "PacketPath.inject = lambda self, packet: None\n",
     ),
 }

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import logging
 import signal
 import socket
 from collections.abc import Mapping, Sequence
@@ -10,15 +12,18 @@ from hitless.linux import tun
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.channel import close_descriptors
+from hitless_cloud.services.hypervisor.gate import Field
+from hitless_cloud.services.hypervisor.kernel_path import KernelPath
 from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.hypervisor.packet_memory import PacketMemory
 from hitless_cloud.services.hypervisor.poller import Poller
-from hitless_cloud.services.hypervisor.relay import PacketPath, TunPath
+from hitless_cloud.services.hypervisor.relay import PacketPath
 from hitless_cloud.services.hypervisor.state import GuestRecord
 from hitless_cloud.services.hypervisor.volume import Volume
 
 DESCRIPTOR_COUNT = 7  # Those of a migration follow.
+_log = logging.getLogger(__name__)
 
 
 class Guest:
@@ -31,6 +36,7 @@ class Guest:
         poller: Poller,
         store: DescriptorStore,
         packet_memory: PacketMemory,
+        kernel_path: KernelPath,
     ) -> None:
         self.spec = record.spec
         self.state = record.state
@@ -50,12 +56,21 @@ class Guest:
         self.exited = asyncio.Event()
         self._poller = poller
         self._slots = packet_memory.get_slots(record.slot_index)
+        self._kernel_path = kernel_path
+        self._gates = kernel_path.get_gates(record.slot_index, record.spec.address)
         self._connect_process()
 
     def _connect_process(self) -> None:
-        poller, (inbound_slot, outbound_slot) = self._poller, self._slots
-        self.inbound: PacketPath = TunPath(poller, self.host_tun, self.guest_tun, inbound_slot)
-        self.outbound: PacketPath = TunPath(poller, self.guest_tun, self.host_tun, outbound_slot)
+        inbound, outbound = zip(self._slots, self._gates, strict=True)
+        self.inbound = PacketPath(self._poller, self.host_tun, self.guest_tun, *inbound)
+        self.outbound = PacketPath(self._poller, self.guest_tun, self.host_tun, *outbound)
+
+    async def _attach_programs(self) -> bool:
+        """Return whether the kernel can forward to this guest."""
+        path = self._kernel_path
+        connect = functools.partial(path.connect_namespace, self.slot_index, self._gates)
+        await path.run_blocking(connect, self.network_namespace)
+        return True
 
     def _read_inbound_write_count(self) -> int:
         with enter_network_namespace(self.network_namespace):
@@ -79,6 +94,36 @@ class Guest:
             self.migration_report,
             self.migration_state,
         )
+
+    def needs_kernel_path(self) -> bool:
+        is_connected = all(gate.is_connected() for gate in self._gates)
+        return not (is_connected or self.deleting) and self._kernel_path.has_gates(self.slot_index)
+
+    async def connect_kernel_path(self) -> None:
+        """Until this has succeeded, the event loop relays the guest's packets."""
+        if not self.needs_kernel_path():
+            return
+        for gate in self._gates:
+            gate.disconnect()
+        try:
+            if not await self._attach_programs():
+                return
+        except OSError as error:
+            _log.warning("the kernel cannot forward for guest %s: %s", self.spec.guest_id, error)
+            return
+        await self._poller.wait_until_running()
+        for path in () if self.deleting else (self.inbound, self.outbound):
+            path.open_gate()  # Aligns its count with the gate's.
+            path.gate.connect()
+            path.open_gate()
+
+    async def resize_inbound_queue(self, queue_length: int) -> None:
+        """Has no effect while packets use the queue, since the change would drop some."""
+        gate = self.inbound.gate
+        if self.state == "incoming" or gate.is_open():
+            resize = functools.partial(tun.set_queue_length, gate.owner_index, queue_length)
+            gate.words[Field.QUEUE_LENGTH] = queue_length
+            await self._kernel_path.run_blocking(resize)
 
     def release_packets(self) -> None:
         self.inbound.release()

@@ -25,6 +25,7 @@ from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor.guest import DESCRIPTOR_COUNT, Guest
+from hitless_cloud.services.hypervisor.kernel_path import KernelPath
 from hitless_cloud.services.hypervisor.launcher import Sandbox
 from hitless_cloud.services.hypervisor.launching import LauncherClient, execute_command
 from hitless_cloud.services.hypervisor.messages import get_interface_name
@@ -85,6 +86,7 @@ class GuestTable:
         self.context = context
         self.guests: dict[str, Guest] = {}
         self.poller = Poller()
+        self.kernel_path = KernelPath(context.service.runtime_directory)
         self.tasks = TaskSet()
         # Clear during a handoff, in which no guest may leave the table.
         self.removal_allowed = asyncio.Event()
@@ -111,7 +113,12 @@ class GuestTable:
 
     def add(self, record: GuestRecord, descriptors: Sequence[int]) -> Guest:
         guest = self.guest_type(
-            record, descriptors, self.poller, self._store, self.get_packet_memory()
+            record,
+            descriptors,
+            self.poller,
+            self._store,
+            self.get_packet_memory(),
+            self.kernel_path,
         )
         self.guests[record.spec.guest_id] = guest
         self.watch_exit(guest)
@@ -132,6 +139,7 @@ class GuestTable:
         guest = self.add(record, descriptors)
         self._unlaunched[guest] = pending
         self.save(guest)
+        await guest.connect_kernel_path()
         return guest
 
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:
@@ -179,6 +187,7 @@ class GuestTable:
     def close(self) -> None:
         """Forget every guest and leave it running."""
         self.poller.close()
+        self.kernel_path.close()
         self.tasks.request_cancellation()
         self._launcher.close()
         self._executor.shutdown(wait=False)

@@ -2,10 +2,11 @@
 
     predecessor                                   successor
     GuestInventory, guest I/O continues     ->    builds its objects and its epoll set
-                                            <-    acknowledgement
+                                            <-    its features, separated by spaces
     stops guest I/O; VolumeSnapshot         ->    adopts the NBD connections, takes the token
 
-So the pause is one message, and a successor that is late before it causes no pause at all.
+So the pause is one message, and a successor that is late before it causes no pause at all. Packets
+pause only if the successor lacks the predecessor's gates.
 """
 
 import asyncio
@@ -123,7 +124,9 @@ class LocalRuntime:
         descriptors = [self._table.get_packet_memory().descriptor]
         descriptors += [descriptor for guest in guests for descriptor in guest.get_descriptors()]
         await transfer.send_record(channel, self._codec.encode(inventory, version), descriptors)
-        await transfer.receive_record(channel)
+        features, _ = await transfer.receive_record(channel)
+        kernel_path = self._table.kernel_path
+        kernel_path.stop(keep_forwarding=kernel_path.feature in features.split())
         self._table.poller.stop()
         clients = [guest.volume.client for guest in guests]
         snapshot = VolumeSnapshot(tuple(client.export_state() for client in clients))
@@ -138,7 +141,7 @@ class LocalRuntime:
             for record in self._codec.decode(payload, GuestInventory, version).guests:
                 self._table.add(record, descriptors[: record.descriptor_count])
                 del descriptors[: record.descriptor_count]
-            await transfer.send_record(channel, b"")
+            await transfer.send_record(channel, self._table.kernel_path.feature)
             payload, descriptors = await transfer.receive_record(channel)
             for state in self._codec.decode(payload, VolumeSnapshot, version).volumes:
                 client = self._table.guests[state.guest_id].volume.client
@@ -151,18 +154,18 @@ class LocalRuntime:
     def resume(self) -> None:
         table = self._table
         adopted, self._adopted = self._adopted, False
-        # A recovery may have to take a guest's sockets out of repair mode before packets arrive.
-        with table.poller.forwarder.suspend():
-            table.poller.start()
-            table.removal_allowed.set()
-            for guest in list(table.guests.values()):
-                guest.volume.client.resume()
-                if adopted:
-                    self._adopt(guest)
-            self._migrations.resume()
+        table.kernel_path.start()
+        table.poller.start()
+        table.removal_allowed.set()
+        for guest in list(table.guests.values()):
+            guest.volume.client.resume()
+            if adopted:
+                self._adopt(guest)
+        self._migrations.resume()
         table.poller.dispatch_events()
         if adopted:
             table.tasks.spawn_isolated(self._store_guests())
+            table.tasks.spawn_isolated(self._connect_guests())
 
     def release_state(self) -> None:
         self._migrations.close()
@@ -173,6 +176,11 @@ class LocalRuntime:
             self._table.begin_destruction(guest)
         else:
             self._migrations.adopt(guest)
+
+    async def _connect_guests(self) -> None:
+        """Move the packets of guests that the predecessor relayed into the kernel."""
+        for guest in list(self._table.guests.values()):
+            await guest.connect_kernel_path()
 
     async def _store_guests(self) -> None:
         """Take over the store's entries, so that they are sent again to a restarted node agent."""

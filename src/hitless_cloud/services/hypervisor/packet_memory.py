@@ -34,7 +34,6 @@ class PacketSlot:
         _ = memory[0], memory[-1]
 
     def record_write(self, *, discard_packet: bool) -> None:
-        """Without `discard_packet`, another thread may read into the buffer meanwhile."""
         target = self.state if discard_packet else self.write_count
         target[0] = (target[0] + 1) & WRITE_COUNT_MASK
 
@@ -46,7 +45,7 @@ class PacketSlot:
 
     def has_unwritten_packet(self, write_count: int) -> bool:
         """`write_count` is the destination's."""
-        has_packet = self.state[0] >> 32 > 1  # 1 is the carry of the forwarder's count.
+        has_packet = self.state[0] >> 32 > 1  # In hitless 0.1.0, 1 is the count's carry.
         return has_packet and self.write_count[0] == write_count & WRITE_COUNT_MASK
 
 

@@ -1,4 +1,4 @@
-"""All guest I/O: an epoll set nested in the event loop, and the packet forwarder's thread.
+"""All guest I/O: an epoll set nested in the event loop.
 
 A handoff stops or starts the I/O of every guest with one call, and a successor fills its set while
 the predecessor still serves.
@@ -8,8 +8,6 @@ import asyncio
 import select
 from collections.abc import Callable
 
-from hitless_cloud.services.hypervisor.forwarder import PacketForwarder
-
 _MAX_EVENTS = 32
 _MAX_ROUNDS = 2  # Then the event loop runs: a saturated relay must not make a handoff late.
 
@@ -17,7 +15,6 @@ _MAX_ROUNDS = 2  # Then the event loop runs: a saturated relay must not make a h
 class Poller:
     def __init__(self) -> None:
         self.running = False
-        self.forwarder = PacketForwarder()
         self._started = asyncio.Event()
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], object]] = {}
@@ -29,27 +26,23 @@ class Poller:
         if descriptor in self._callbacks:
             self._epoll.modify(descriptor, events)
         else:
-            self.forwarder.remove_path(descriptor)
             self._epoll.register(descriptor, events)
         self._callbacks[descriptor] = callback
 
     def unregister(self, descriptor: int) -> None:
         """Call before closing `descriptor`: its copy in the store would keep it in the set."""
-        self.forwarder.remove_path(descriptor)
         if self._callbacks.pop(descriptor, None) is not None:
             self._epoll.unregister(descriptor)
 
     def start(self) -> None:
         if not self.running:
             self.running = True
-            self.forwarder.start()
             self._started.set()
             asyncio.get_running_loop().add_reader(self._epoll.fileno(), self.dispatch_events)
 
     def stop(self) -> None:
         if self.running:
             self.running = False
-            self.forwarder.stop()
             self._started.clear()
             asyncio.get_running_loop().remove_reader(self._epoll.fileno())
 
@@ -61,7 +54,6 @@ class Poller:
     def close(self) -> None:
         if not self._epoll.closed:
             self.stop()
-            self.forwarder.close()
             self._callbacks.clear()
             self._epoll.close()
 

@@ -11,6 +11,7 @@ from hitless.rpc.peer import split_address
 from hitless.rpc.tls import Identity, create_context
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.forwarding import BATCH_LENGTH, PacketMerger
 from hitless_cloud.services.hypervisor.migration.messages import (
     UDP_FLOWS_PROTOCOL,
     Forward,
@@ -20,11 +21,12 @@ from hitless_cloud.services.hypervisor.migration.messages import (
 )
 from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.pages import receive_rounds
-from hitless_cloud.services.hypervisor.migration.record import get_record, save_stage
+from hitless_cloud.services.hypervisor.migration.record import Record, get_record, save_stage
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.messages import MigrationReport
 from hitless_cloud.services.network import udp_flows
 
+FLUSH_TIMEOUT_S = 1.0  # For a source's last packets.
 MAX_HANDSHAKE_COUNT = 32
 _MAX_HELLO_BYTES = 1024
 _STAGES_BY_PURPOSE = {
@@ -35,7 +37,9 @@ _STAGES_BY_PURPOSE = {
 _log = logging.getLogger(__name__)
 
 
-def start_incoming_guest(table: GuestTable, method: MigrationMethod, guest: Guest) -> None:
+def start_incoming_guest(
+    table: GuestTable, method: MigrationMethod, guest: Guest, *, hold_inbound: bool = False
+) -> None:
     """Act on the source's decision to switch. Repeating this has no effect."""
     record = get_record(guest)
     if record is None or record.stage != "ready":
@@ -45,16 +49,17 @@ def start_incoming_guest(table: GuestTable, method: MigrationMethod, guest: Gues
     save_stage(table, guest, "running")
     method.resume_guest(guest)
     guest.outbound.release()
-    guest.inbound.release()
+    if not hold_inbound:
+        guest.inbound.release()
 
 
-def _receive_packets(stream: Stream, guest: Guest) -> list[bytes]:
-    """Accept the last request, and return the permitted packets of the next `Forward`."""
+def _receive_packets(stream: Stream, guest: Guest) -> tuple[list[bytes], bool]:
+    """Accept the last request. Return the next `Forward`'s permitted packets, and if it is full."""
     while isinstance(request := stream.accept_and_receive(), UdpFlows):
         udp_flows.import_flows(guest.spec.address, request.flows)
     if not isinstance(request, Forward):
         raise ValueError(f"expected Forward, received {type(request).__name__}")
-    return udp_flows.filter_forwarded_packets(request.packets)
+    return udp_flows.filter_forwarded_packets(request.packets), len(request.packets) == BATCH_LENGTH
 
 
 class Receiver:
@@ -63,6 +68,8 @@ class Receiver:
     def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
         self._table = table
         self._method = method
+        # By guest ID: completed migrations, whose source may restart and deliver its last packets.
+        self.arrivals: dict[str, Record] = {}
         self._listeners: dict[str, socket.socket] = {}
         self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
         self._tls_context: ssl.SSLContext | None = None
@@ -87,6 +94,13 @@ class Receiver:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def end_arrival(self, guest_id: str) -> None:
+        """Let the last source of `guest_id` finish, so that the caller can hold its packets."""
+        self.arrivals.pop(guest_id, None)
+        if tasks := [task for task, served_id in self._guest_ids.items() if served_id == guest_id]:
+            await asyncio.wait(tasks, timeout=FLUSH_TIMEOUT_S)
+            await self.disconnect(guest_id)
 
     def _accept_connection(self, listener: socket.socket) -> None:
         try:
@@ -122,11 +136,7 @@ class Receiver:
                 save_stage(self._table, guest, "receiving")
                 await self._method.receive_guest(stream, guest)
                 save_stage(self._table, guest, "ready")
-            while True:
-                packets = await stream.run(functools.partial(_receive_packets, stream, guest))
-                start_incoming_guest(self._table, self._method, guest)
-                for packet in packets:
-                    guest.inbound.inject(packet)
+            await self._deliver_packets(stream, guest)
         except ConnectionError as error:
             _log.debug("a migration stream ended: %s", error)
         except Exception as error:
@@ -134,6 +144,16 @@ class Receiver:
             _log.warning("refusing a migration stream: %s", detail)
             with contextlib.suppress(OSError, ValueError):
                 await stream.run(functools.partial(stream.send, Refused(detail)))
+
+    async def _deliver_packets(self, stream: Stream, guest: Guest) -> None:
+        merger, receive = PacketMerger(guest), functools.partial(_receive_packets, stream, guest)
+        try:
+            while True:
+                packets, is_full = await stream.run(receive)
+                start_incoming_guest(self._table, self._method, guest, hold_inbound=True)
+                await merger.deliver_batch(packets, is_full=is_full)
+        finally:
+            merger.release()
 
     def _receive_hello(self, stream: Stream) -> tuple[Identity, Hello]:
         if self._tls_context is None:
@@ -148,7 +168,7 @@ class Receiver:
 
     def _authorize(self, identity: Identity, hello: Hello) -> Guest:
         guest = self._table.guests.get(hello.guest_id)
-        record = None if guest is None else get_record(guest)
+        record = None if guest is None else get_record(guest) or self.arrivals.get(hello.guest_id)
         if (
             guest is None
             or record is None

@@ -8,7 +8,11 @@ from collections.abc import Iterable
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.destination import Receiver, start_incoming_guest
+from hitless_cloud.services.hypervisor.migration.destination import (
+    FLUSH_TIMEOUT_S,
+    Receiver,
+    start_incoming_guest,
+)
 from hitless_cloud.services.hypervisor.migration.link import Link
 from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.record import (
@@ -18,10 +22,11 @@ from hitless_cloud.services.hypervisor.migration.record import (
     save_record,
 )
 from hitless_cloud.services.hypervisor.migration.source import Source
+from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH, QUEUE_LENGTH
 from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
 
 QUIESCE_TIMEOUT_S = 1.0  # A handoff aborts the copies that take longer.
-_FLUSH_TIMEOUT_S = 1.0
+_CLEANUP_DELAY_S = 5.0  # Covers a restart of the source's hypervisor.
 _LINGER_S = 0.02  # For packets that a network node sent just before its route changed.
 _INACTIVE_STATES = ("departed", "incoming")  # The guest runs on the other host.
 _log = logging.getLogger(__name__)
@@ -63,6 +68,7 @@ class MigrationEngine:
             return
         if record.role == "source":
             source = self._create_source(guest, record)
+            source.spool.open()
             if record.stage == "copying":
                 source.recover()
         elif record.stage == "running":
@@ -75,7 +81,7 @@ class MigrationEngine:
         )
         for guest_id, source in self._sources.items():
             if (guest := self._table.guests[guest_id]).state == "departed":
-                source.forwarder.start(None, [])
+                source.forwarder.start(None)
                 self._tasks.spawn_isolated(self._stop_departed_process(guest, source))
         try:
             self._update_listeners()
@@ -103,9 +109,14 @@ class MigrationEngine:
     async def cancel(self, guest: Guest) -> None:
         """Stop all work for a guest that is about to be destroyed."""
         await self._release(guest, flush_timeout_s=0)
+        self._receiver.arrivals.pop(guest.spec.guest_id, None)
         await self._receiver.disconnect(guest.spec.guest_id)
         guest.migration_state = b""
         self._update_listeners()
+
+    async def end_arrival(self, guest_id: str) -> None:
+        """Call before holding the packets of a guest that may just have arrived."""
+        await self._receiver.end_arrival(guest_id)
 
     def remove_absent_report(self, guest_id: str) -> None:
         """Stop reporting a lost guest that its tenant has deleted."""
@@ -124,6 +135,7 @@ class MigrationEngine:
             if migration.phase == "aborting":
                 await self._cancel_copy(guest_id)
         elif migration.phase in ("copying", "aborting"):
+            await self.end_arrival(guest_id)
             peer, address = migration.destination, migration.destination_address
             record = Record(migration.migration_id, "source", "copying", peer, address)
             save_record(self._table, guest, record)
@@ -160,6 +172,7 @@ class MigrationEngine:
             if guest is not None:  # Left by an earlier migration, or by a failed attempt.
                 await self._table.destroy(guest)
             guest = await self._method.launch_incoming(spec)
+            await guest.resize_inbound_queue(MIGRATION_QUEUE_LENGTH)
             peer, address = migration.source, migration.destination_address
             record = Record(migration.migration_id, "destination", "listening", peer, address)
             save_record(self._table, guest, record)
@@ -185,15 +198,28 @@ class MigrationEngine:
         if (guest := self._table.guests.get(guest_id)) is not None:
             if guest.state == "departed":
                 await asyncio.sleep(_LINGER_S)
-            await self._release(guest, _FLUSH_TIMEOUT_S)
+            await self._release(guest, FLUSH_TIMEOUT_S)
             if guest.state in _INACTIVE_STATES:
                 guest.migration_state = b""
                 self._table.begin_destruction(guest)
-            elif guest.migration_state:
+            elif record := get_record(guest):
+                if record.role == "destination":
+                    self._receiver.arrivals[guest_id] = record
+                self._tasks.spawn_isolated(self._clean_up_later(guest, record))
                 guest.migration_report = None
                 save_record(self._table, guest, None)
         self._update_listeners()
         self._table.context.report_change()
+
+    async def _clean_up_later(self, guest: Guest, record: Record) -> None:
+        try:
+            await asyncio.sleep(_CLEANUP_DELAY_S)
+        finally:
+            if self._receiver.arrivals.get(guest.spec.guest_id) is record:
+                del self._receiver.arrivals[guest.spec.guest_id]
+        self._update_listeners()
+        if not (guest.migration_state or guest.deleting):
+            await guest.resize_inbound_queue(QUEUE_LENGTH)
 
     async def _release(self, guest: Guest, flush_timeout_s: float) -> None:
         guest_id = guest.spec.guest_id
@@ -203,6 +229,7 @@ class MigrationEngine:
             await self._receiver.disconnect(guest_id)
         if (source := self._sources.pop(guest_id, None)) is not None:
             await source.forwarder.stop(flush_timeout_s)
+            await asyncio.to_thread(source.spool.delete)
             await asyncio.to_thread(source.decision.delete)
 
     async def _copy(self, guest: Guest, source: Source, migration: MigrationSpec) -> None:
@@ -244,5 +271,5 @@ class MigrationEngine:
         return [record for guest in self._table.guests.values() if (record := get_record(guest))]
 
     def _update_listeners(self) -> None:
-        records = self._get_records()
+        records = [*self._get_records(), *self._receiver.arrivals.values()]
         self._receiver.listen({r.destination_address for r in records if r.role == "destination"})

@@ -1,66 +1,78 @@
-"""Delivers the source's decision, and the packets that reach it until every route has changed."""
+"""Delivers the source's decision, and the packets that reach it until every route has changed.
+
+A packet that takes the new route must not overtake those still queued on the source. So the
+destination holds it until a `Forward` proves that the source's queue has been empty since. One with
+fewer than BATCH_LENGTH packets has emptied that queue, and the source reads nothing more until it
+is accepted. Two of them in a row are therefore such a proof, and an idle source sends empty ones.
+"""
 
 import asyncio
+import collections
 import functools
 import logging
+import time
 
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.link import Link
-from hitless_cloud.services.hypervisor.migration.messages import Forward, Hello
+from hitless_cloud.services.hypervisor.migration.messages import Accepted, Forward, Hello
 from hitless_cloud.services.hypervisor.migration.record import Record
 from hitless_cloud.services.hypervisor.migration.stream import Stream
-from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
+from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
+from hitless_cloud.services.hypervisor.relay import BURST_LENGTH
 from hitless_cloud.services.network import udp_flows
 
-_MAX_BACKLOG = 2 * QUEUE_LENGTH
+BATCH_LENGTH = 256
+_WINDOW_LENGTH = 4  # Batches in flight, so that both hypervisors work at the same time.
+_POLL_INTERVAL_S = 0.002
+# Routes normally change within _ACTIVE_S. A network node that is down can delay that for hours.
+_ACTIVE_S, _IDLE_POLL_INTERVAL_S = 2.0, 0.01
+_ORDERING_TIMEOUT_S = 0.1  # Then the source is idle, slow or dead, and direct packets pass.
 _MARK_TIMEOUT_S = 0.03  # The guest is paused, and another process may hold the nftables lock.
 _MIN_RETRY_S = 0.005
 _MAX_RETRY_S = 0.1
 _log = logging.getLogger(__name__)
 
 
-class MigrationRelay:
-    """Packets stay in the backlog until accepted, so a reconnection can only duplicate them."""
+def _exchange_batch(stream: Stream, packets: list[bytes], reply_count: int) -> None:
+    stream.send(Forward(packets))
+    for _ in range(reply_count):
+        if not isinstance(reply := stream.receive(), Accepted):
+            raise ConnectionError(f"the destination refused Forward: {reply}")
 
-    def __init__(self, link: Link, guest: Guest, record: Record) -> None:
+
+class MigrationRelay:
+    """Packets stay in the spool until accepted, so a failure can only duplicate them."""
+
+    def __init__(self, link: Link, guest: Guest, record: Record, spool: PacketSpool) -> None:
         self._link = link
         self._guest = guest
         self._record = record
+        self._spool = spool
         self._stream: Stream | None = None
-        self._backlog: list[bytes] = []
-        self._pending = asyncio.Event()
+        self._active_until = 0.0
         self._delivered = asyncio.Event()
         self._tasks = TaskSet()
         self._task: asyncio.Task[None] | None = None
 
-    def start(self, stream: Stream | None, packets: list[bytes]) -> None:
-        if self._task is not None:
-            return
-        self._stream = stream
-        self._backlog += packets
-        self._delivered.clear()
-        self._guest.inbound.divert(self._add_packet)
-        self._guest.inbound.drain()
-        self._task = self._tasks.spawn_isolated(self._run())
+    def start(self, stream: Stream | None) -> None:
+        if self._task is None:
+            self._stream = stream
+            self._delivered.clear()
+            self._task = self._tasks.spawn_isolated(self._run())
 
     async def wait_until_delivered(self, timeout_s: float) -> None:
         await wait_for_event(self._delivered, timeout_s)
 
     async def stop(self, timeout_s: float) -> None:
-        """Leave further packets in the kernel, and deliver the backlog for up to `timeout_s`."""
+        """Deliver for up to `timeout_s`. The rest stays in the spool and in the kernel."""
         if self._task is not None:
-            self._guest.inbound.drain()
-            self._guest.inbound.hold()
-            await self.wait_until_delivered(timeout_s)
+            deadline = self._active_until = time.monotonic() + timeout_s
+            for _ in range(2):  # The batch in flight was read before this call.
+                self._delivered.clear()
+                await self.wait_until_delivered(deadline - time.monotonic())
             await self._tasks.cancel()
             self._task = None
-
-    def _add_packet(self, packet: bytes) -> None:
-        if len(self._backlog) < _MAX_BACKLOG:
-            self._backlog.append(packet)
-            self._delivered.clear()
-            self._pending.set()
 
     async def _run(self) -> None:
         hello = Hello(self._guest.spec.guest_id, self._record.migration_id, "forward")
@@ -69,26 +81,77 @@ class MigrationRelay:
             try:
                 stream = self._stream or await self._link.open_stream(self._record, hello)
                 retry_s = _MIN_RETRY_S
-                await self._forward_packets(stream)
+                try:
+                    await self._mark_departed(stream)
+                    await self._forward_packets(stream)
+                finally:
+                    self._stream = None
+                    stream.close()
             except (OSError, ValueError) as error:
                 if retry_s == _MIN_RETRY_S:
                     _log.warning("forwarding to %s failed: %s", self._record.peer, error)
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, _MAX_RETRY_S)
 
+    async def _mark_departed(self, stream: Stream) -> None:
+        if stream.is_extended():
+            marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
+            await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
+
     async def _forward_packets(self, stream: Stream) -> None:
+        spool = self._spool
+        batch_lengths: collections.deque[int] = collections.deque()  # Sent, and not yet accepted.
+        self._active_until = time.monotonic() + _ACTIVE_S
+        while True:
+            sent_count = sum(batch_lengths)
+            self._guest.inbound.move_to_spool(spool, sent_count + BATCH_LENGTH - len(spool))
+            if packets := spool.get_packets(sent_count, BATCH_LENGTH):
+                self._active_until = time.monotonic() + _ACTIVE_S
+            elif not batch_lengths and time.monotonic() > self._active_until:
+                await asyncio.sleep(_IDLE_POLL_INTERVAL_S)
+                continue
+            batch_lengths.append(len(packets))
+            is_full = len(packets) == BATCH_LENGTH
+            reply_count = max(len(batch_lengths) - (_WINDOW_LENGTH - 1) * is_full, 0)
+            await stream.run(functools.partial(_exchange_batch, stream, packets, reply_count))
+            for _ in range(reply_count):
+                spool.discard_packets(batch_lengths.popleft())
+            if not is_full:
+                self._delivered.set()
+                await asyncio.sleep(0 if packets else _POLL_INTERVAL_S)
+
+
+class PacketMerger:
+    """The destination's end of one stream: orders the forwarded and the direct packets."""
+
+    def __init__(self, guest: Guest) -> None:
+        self._guest = guest
+        self._earlier_count = 0  # Direct packets that arrived before the source's next read.
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def deliver_batch(self, packets: list[bytes], *, is_full: bool) -> None:
+        """Deliver the permitted `packets` of a `Forward`. The caller then accepts it."""
+        path = self._guest.inbound
+        if self._timer is not None:
+            self._timer.cancel()
+        path.hold()
         try:
-            if stream.is_extended():
-                marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
-                await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
-            while True:
-                self._pending.clear()
-                packets = self._backlog.copy()
-                await stream.run(functools.partial(stream.call, Forward(packets)))
-                del self._backlog[: len(packets)]
-                if not self._backlog:
-                    self._delivered.set()
-                    await self._pending.wait()
+            for packet in packets:
+                path.inject(packet)
+            while self._earlier_count and not is_full:
+                count = min(self._earlier_count, BURST_LENGTH)
+                self._earlier_count = 0 if path.drain(count) else self._earlier_count - count
+                await asyncio.sleep(0)
+            self._earlier_count = 0 if is_full else path.get_queued_count()
         finally:
-            self._stream = None
-            stream.close()
+            self._timer = asyncio.get_running_loop().call_later(_ORDERING_TIMEOUT_S, self.release)
+        if path.is_congested() or not path.gate.is_connected():
+            self.release()
+
+    def release(self) -> None:
+        """Let the direct packets pass, until the next batch."""
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer, self._earlier_count = None, 0
+            if self._guest.state == "running":
+                self._guest.inbound.release()

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from hitless.linux import packets
 from hitless.linux.packets import Address, Segment
 from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
 
 _MAX_LOG_LENGTH = 4096  # Packets of one connection: more than the default limit of a send buffer.
@@ -48,12 +49,13 @@ class IsolatedConnection:
 
 
 class Interceptor:
-    """Between `start` and `stop`, the event loop relays the guest's packets through this."""
+    """Between `start` and `stop`, the event loop relays the guest's TCP packets through this."""
 
-    def __init__(self, guest: Guest) -> None:
+    def __init__(self, guest: Guest, spool: PacketSpool) -> None:
         self.holds_connection_requests = False
         self.connection_requests: list[bytes] = []
         self._guest = guest
+        self._spool = spool  # Has a copy of each held packet, for a recovery.
         # Both by the local and the peer's address.
         self._isolated: dict[tuple[Address, Address], IsolatedConnection] = {}
         self._logs = collections.defaultdict[tuple[Address, Address], collections.deque[bytes]](
@@ -61,13 +63,14 @@ class Interceptor:
         )
 
     def start(self) -> None:
-        self._guest.inbound.divert(self._filter_inbound)
-        self._guest.outbound.divert(self._filter_outbound)
+        self._guest.inbound.divert(self._filter_inbound, only_tcp=True)
+        self._guest.outbound.divert(self._filter_outbound, only_tcp=True)
 
     def stop(self) -> None:
         self._guest.outbound.release()
         for packet in self.connection_requests:
             self._guest.inbound.inject(packet)
+        self._spool.discard_packets()
         self._guest.inbound.release()
 
     def list_sent_segments(self, local: Address, peer: Address) -> list[Segment]:
@@ -98,6 +101,7 @@ class Interceptor:
             self._guest.inbound.inject(packet)
         elif len(held_packets) < QUEUE_LENGTH:
             held_packets.append(packet)
+            self._spool.add_packets([packet])
 
     def _filter_outbound(self, packet: bytes) -> None:
         if (addresses := packets.get_tcp_addresses(packet)) is not None:

@@ -132,7 +132,7 @@ class ProcessMethod:
         max_throttle_ratio: float,
     ) -> str | None:
         """Return None once the guest has departed, or the reason to try again."""
-        switchover = Switchover(self._table, source.guest, tracker, stream, precopy)
+        switchover = Switchover(self._table, source.guest, tracker, stream, precopy, source.spool)
         try:
             if await switchover.settle():
                 await precopy.converge(max_throttle_ratio)

@@ -18,6 +18,8 @@ from hitless_cloud.services.hypervisor.migration.messages import (
 from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.record import Decision, Record, save_stage
 from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
+from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH
 from hitless_cloud.services.messages import MigrationReport, MigrationSpec
 from hitless_cloud.services.network import udp_flows
 
@@ -33,7 +35,8 @@ class Source:
     ) -> None:
         self.guest = guest
         self.link = link
-        self.forwarder = MigrationRelay(link, guest, record)
+        self.spool = PacketSpool(table.context.service.runtime_directory, record.migration_id)
+        self.forwarder = MigrationRelay(link, guest, record, self.spool)
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
         self._table = table
@@ -47,6 +50,7 @@ class Source:
         self._share_mib_per_s = spec.link_mib_per_s
         self.report_progress(0)
         try:
+            await self.guest.resize_inbound_queue(MIGRATION_QUEUE_LENGTH)
             await self._method.send_guest(self, spec)
         except asyncio.CancelledError:
             self.abort("cancelled", "")
@@ -79,6 +83,7 @@ class Source:
             self._mark_departed()
         else:
             self._method.recover_source(self.guest)
+            self.guest.inbound.inject_spool(self.spool)
             self.abort("failed", "the source's hypervisor restarted")
 
     async def connect(self, stream_count: int = 1) -> Stream:
@@ -100,6 +105,7 @@ class Source:
         self._streams.append(stream)
         if hello.purpose == "copy":
             await stream.run(self.decision.create)
+            await stream.run(self.spool.open)
         host_mib_per_s = self._table.context.config.node.migration_mib_per_s
         stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
         return stream
@@ -108,6 +114,9 @@ class Source:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
         if stream.is_extended():
             await self._send_udp_flows(stream, pause_start_time + _FLOWS_TIMEOUT_S)
+        earlier_count = len(self.spool)
+        self.spool.add_packets(packets)
+        self.spool.discard_packets(earlier_count)
         ready_time = time.monotonic()
         try:
             await stream.run(self.decision.record_switch)
@@ -118,7 +127,7 @@ class Source:
             # must never run here again.
             self._mark_departed()
             self._streams.remove(stream)
-            self.forwarder.start(stream, packets)
+            self.forwarder.start(stream)
         _log.info(
             "migrated %s to %s: copied_mib=%.1f transfer_ms=%.1f decision_ms=%.1f",
             self.guest.spec.guest_id,

@@ -17,6 +17,7 @@ from hitless_cloud.services.hypervisor.migration.parking import park_guest, resu
 from hitless_cloud.services.hypervisor.migration.precopy import Precopy
 from hitless_cloud.services.hypervisor.migration.sockets import NotTransferableError
 from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 
 # Of the 500 ms that a guest may be paused, the rest is for the decision and its delivery.
 PAUSE_TIMEOUT_S = 0.35
@@ -39,13 +40,14 @@ class Switchover:
         tracker: WriteTracker,
         stream: Stream,
         precopy: Precopy,
+        spool: PacketSpool,
     ):
         self.pause_start_time = 0.0
         self._guest = guest
         self._tracker = tracker
         self._stream = stream
         self._precopy = precopy
-        self._interceptor = Interceptor(guest)
+        self._interceptor = Interceptor(guest, spool)
         self._orphans = Orphans(table, guest, self._interceptor)
         self._queued_size = 0
         self._states_without_descriptor: list[SocketState] = []
@@ -87,6 +89,7 @@ class Switchover:
         guest.inbound.drain()
         guest.inbound.hold()
         guest.volume.hold()
+        await guest.inbound.wait_for_arrivals()
         await self._read_connections_without_descriptor()
         guest.outbound.drain()
         guest.outbound.hold()

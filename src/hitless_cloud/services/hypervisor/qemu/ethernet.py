@@ -10,9 +10,10 @@ import sys
 import termios
 
 from hitless.linux import libc
+from hitless_cloud.services.hypervisor.gate import Gate
 from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
 from hitless_cloud.services.hypervisor.poller import Poller
-from hitless_cloud.services.hypervisor.relay import PacketHandler, PacketPath
+from hitless_cloud.services.hypervisor.relay import PacketPath
 
 GUEST_MAC = bytes.fromhex("525400000002")
 _GATEWAY_MAC = bytes.fromhex("525400000001")
@@ -35,8 +36,10 @@ def create_link() -> tuple[socket.socket, socket.socket]:
 
 
 class InboundPath(PacketPath):
-    def __init__(self, poller: Poller, host_tun: int, link: int, slot: PacketSlot) -> None:
-        super().__init__(poller, host_tun, link, slot)
+    def __init__(
+        self, poller: Poller, host_tun: int, link: int, slot: PacketSlot, gate: Gate
+    ) -> None:
+        super().__init__(poller, host_tun, link, slot, gate)
         self.frame_count = 0
         self._log: collections.deque[bytes] = collections.deque(maxlen=0)
 
@@ -71,21 +74,21 @@ class OutboundPath(PacketPath):
     link_header_bytes = _HEADER_BYTES
 
     def __init__(
-        self, poller: Poller, link: int, host_tun: int, slot: PacketSlot, inbound: InboundPath
+        self,
+        poller: Poller,
+        link: int,
+        host_tun: int,
+        slot: PacketSlot,
+        gate: Gate,
+        inbound: InboundPath,
     ) -> None:
-        super().__init__(poller, link, host_tun, slot)
+        super().__init__(poller, link, host_tun, slot, gate)
         self._inbound = inbound
-        self._packet_handler: PacketHandler = self.inject
-        self._handler = self._handle_frame
 
-    def divert(self, handler: PacketHandler) -> None:
-        self._packet_handler = handler
-        super().divert(self._handle_frame)
-
-    def _handle_frame(self, frame: bytes) -> None:
+    def inject(self, frame: bytes) -> None:
         protocol, payload = frame[_HEADER_BYTES - 2 : _HEADER_BYTES], frame[_HEADER_BYTES:]
         if protocol == _IPV4:
-            self._packet_handler(payload)
+            self._write(payload)
         elif protocol == _ARP and payload.startswith(_ARP_ADDRESS_TYPES + b"\0\1"):
             sender, target_address = payload[8:18], payload[24:28]
             # An answer to a probe or an announcement would look like an address conflict.

@@ -106,14 +106,15 @@ class VirtualMachine(Guest):
         return asyncio.Lock()
 
     def _connect_process(self) -> None:
-        inbound_slot, outbound_slot = self._slots
-        self.inbound = ethernet.InboundPath(
-            self._poller, self.host_tun, self.guest_tun, inbound_slot
-        )
+        inbound, outbound = zip(self._slots, self._gates, strict=True)
+        self.inbound = ethernet.InboundPath(self._poller, self.host_tun, self.guest_tun, *inbound)
         self.outbound = ethernet.OutboundPath(
-            self._poller, self.guest_tun, self.host_tun, outbound_slot, self.inbound
+            self._poller, self.guest_tun, self.host_tun, *outbound, self.inbound
         )
         self.monitor = Monitor(self.control, self._poller)
+
+    async def _attach_programs(self) -> bool:
+        return False
 
     def _read_inbound_write_count(self) -> int:
         return 0  # See `InboundPath._write_and_record`.

@@ -131,6 +131,7 @@ class QemuRuntime(LocalRuntime):
             del self._replacements[machine]
 
     async def _attempt_replacement(self, machine: VirtualMachine) -> bool:
+        await self._migrations.end_arrival(machine.spec.guest_id)
         # Otherwise the guest may be queued behind the start or the translation of another process.
         boost_process(machine.pid, machine.pidfd)
         try:

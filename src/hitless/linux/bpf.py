@@ -1,0 +1,71 @@
+"""Shared-memory eBPF maps, and programs that classify the packets of an interface."""
+
+import ctypes
+import errno
+import os
+import socket
+import struct
+from pathlib import Path
+
+from hitless.linux import libc, netlink
+from hitless.linux.netlink import TC_HEADER, U32, Message, pack_attribute
+
+INGRESS, EGRESS = 0xFFFF_FFF2, 0xFFFF_FFF3  # The two parents that the clsact qdisc has.
+_SYSTEM_CALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280}
+_MAP_CREATE, _PROG_LOAD, _MAP_GET_FD_BY_ID = 0, 5, 14
+_MAP_TYPE_ARRAY, _F_MMAPABLE, _PROG_TYPE_SCHED_CLS = 2, 0x400, 3
+_RTM_NEWTFILTER = 44
+_CLSACT_HANDLE, _CLSACT_PARENT = 0xFFFF_0000, 0xFFFF_FFF1
+_TCA_OPTIONS, _TCA_BPF_CLASSID, _TCA_BPF_FD, _TCA_BPF_FLAGS = 2, 3, 6, 8
+_DIRECT_ACTION = 1
+_ETH_P_ALL = 3
+
+
+def _call_bpf(command: int, attributes: bytes) -> int:
+    if (machine := os.uname().machine) not in _SYSTEM_CALLS:
+        raise OSError(errno.ENOSYS, f"bpf: the architecture {machine} is not supported")
+    number, size = ctypes.c_long(_SYSTEM_CALLS[machine]), len(attributes)
+    result = libc.library.syscall(number, command, ctypes.create_string_buffer(attributes), size)
+    return libc.check_result(result, f"bpf(command={command})")
+
+
+def create_map(size: int) -> int:
+    """Return the descriptor of an array with one element of `size` bytes, which `mmap` accepts."""
+    return _call_bpf(_MAP_CREATE, struct.pack("=5I", _MAP_TYPE_ARRAY, 4, size, 1, _F_MMAPABLE))
+
+
+def open_map(map_id: int) -> int:
+    """Raises FileNotFoundError once no descriptor, mapping or program refers to the map."""
+    return _call_bpf(_MAP_GET_FD_BY_ID, U32.pack(map_id))
+
+
+def read_map_id(descriptor: int) -> int:
+    information = Path(f"/proc/self/fdinfo/{descriptor}").read_text()
+    return int(information.partition("\nmap_id:")[2].split()[0])
+
+
+def load_classifier(code: bytes) -> int:
+    buffers = ctypes.create_string_buffer(code), ctypes.create_string_buffer(1)  # No licence.
+    addresses = map(ctypes.addressof, buffers)
+    attributes = struct.pack("=IIQQ", _PROG_TYPE_SCHED_CLS, len(code) // 8, *addresses)
+    return _call_bpf(_PROG_LOAD, attributes)
+
+
+def build_attachment(index: int, parent: int, program: int, argument: int) -> list[Message]:
+    """Attach or replace the interface's `program`. The first message may fail with EEXIST.
+
+    The program reads the 16 bits of `argument` as `tc_classid`. Unlike a tcx attachment, this waits
+    for no RCU grace period under the RTNL.
+    """
+    qdisc = TC_HEADER.pack(0, index, _CLSACT_HANDLE, _CLSACT_PARENT, 0)
+    qdisc += pack_attribute(netlink.TCA_KIND, b"clsact\0")
+    options = {_TCA_BPF_FD: program, _TCA_BPF_FLAGS: _DIRECT_ACTION, _TCA_BPF_CLASSID: argument}
+    classifier = TC_HEADER.pack(0, index, 1, parent, 1 << 16 | socket.htons(_ETH_P_ALL))
+    classifier += pack_attribute(netlink.TCA_KIND, b"bpf\0") + pack_attribute(
+        _TCA_OPTIONS,
+        b"".join(pack_attribute(kind, U32.pack(value)) for kind, value in options.items()),
+    )
+    return [
+        Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_EXCL, qdisc),
+        Message(_RTM_NEWTFILTER, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, classifier),
+    ]

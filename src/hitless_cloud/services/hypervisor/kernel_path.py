@@ -1,0 +1,160 @@
+"""Connects the guests' interfaces in the kernel, and owns the map of their gates.
+
+The programs stay attached when a hypervisor exits, and the next one finds their map by its ID. The
+descriptors and formats of a handoff are therefore those of hitless 0.1.0, which relays every packet
+and holds them by not reading. For its sake the programs forward only under a lease: a handoff to
+such a hypervisor ends it, and otherwise it expires (journal/kernel-packet-path.md).
+"""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import mmap
+import os
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from hitless.linux import bpf, links
+from hitless.linux.bpf_assembler import assemble_program
+from hitless.linux.files import write_file
+from hitless.linux.namespaces import enter_network_namespace
+from hitless.linux.netlink import Message, Netlink
+from hitless.rpc.channel import close_descriptors
+from hitless_cloud.services.hypervisor import packet_programs as programs
+from hitless_cloud.services.hypervisor.gate import GATE_BYTES, GATE_COUNT, Field, Gate
+from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE
+from hitless_cloud.services.hypervisor.messages import get_interface_name
+from hitless_cloud.services.hypervisor.priority import start_real_time_executor
+
+T = TypeVar("T")
+
+LEASE_S = 4.0  # Covers the replacement of a hypervisor that died.
+_RENEWAL_INTERVAL_S = 1.0
+_GUEST_LINK = "link0"
+_MAP_FILE_NAME = "packet-gates"
+_LAYOUT_VERSION = 1  # Of the gates and programs. A successor with another attaches its own.
+_MAP_BYTES = GATE_COUNT * GATE_BYTES
+_log = logging.getLogger(__name__)
+
+
+def _get_gate_indexes(slot_index: int) -> tuple[int, int]:
+    """Return those of the inbound and the outbound gate."""
+    return 2 * slot_index + 1, 2 * slot_index + 2
+
+
+class KernelPath:
+    """Changes nothing that packets use before `start`."""
+
+    def __init__(self, runtime_directory: str) -> None:
+        self.feature = b""  # Equal in two hypervisors that have the same map.
+        self._map_path = Path(runtime_directory, _MAP_FILE_NAME)
+        self._map: int | None = None
+        self._programs: dict[programs.ProgramBuilder, int] = {}
+        self._renewal: asyncio.TimerHandle | None = None
+        self._executor = start_real_time_executor()
+        try:
+            self._map = self._open_map()
+        except OSError as error:
+            _log.warning("eBPF is unavailable, so this process relays every packet: %s", error)
+        self._memory = memoryview(mmap.mmap(-1 if self._map is None else self._map, _MAP_BYTES))
+        self._lease = self._memory[:8].cast("Q")
+
+    def start(self) -> None:
+        """Call whenever this process starts to serve."""
+        if self._renewal is None:
+            self._renew_lease()
+            self._executor.submit(write_file, self._map_path, self.feature, sync=False)
+
+    def stop(self, *, keep_forwarding: bool) -> None:
+        if self._renewal is not None:
+            self._renewal.cancel()
+            self._renewal = None
+            if not keep_forwarding:
+                self._lease[0] = 0
+
+    def close(self) -> None:
+        self.stop(keep_forwarding=True)
+        self._executor.submit(self._close_descriptors)
+        self._executor.shutdown(wait=False)
+
+    def has_gates(self, slot_index: int) -> bool:
+        return self._map is not None and _get_gate_indexes(slot_index)[1] < GATE_COUNT
+
+    def get_gates(self, slot_index: int, address: str) -> list[Gate]:
+        """Return the inbound and the outbound gate. Without `has_gates`, no program reads them."""
+        owner_index = 0
+        with contextlib.suppress(OSError):  # A predecessor has deleted the interface.
+            owner_index = socket.if_nametoindex(get_interface_name(address))
+        return [
+            Gate(self._memory[index * GATE_BYTES :][:GATE_BYTES], owner_index)
+            if self.has_gates(slot_index)
+            else Gate(memoryview(bytearray(GATE_BYTES)), owner_index)
+            for index in _get_gate_indexes(slot_index)
+        ]
+
+    async def run_blocking(self, function: Callable[..., T], *descriptors: int) -> T:
+        """Call `function`, which waits for the RTNL, in order and with copies of `descriptors`."""
+        copies = [os.dup(descriptor) for descriptor in descriptors]
+        future = self._executor.submit(function, *copies)
+        future.add_done_callback(lambda _: close_descriptors(copies))
+        return await asyncio.wrap_future(future)
+
+    def connect_namespace(self, slot_index: int, gates: list[Gate], namespace: int) -> None:
+        """Join a process guest's TUNs, whose `gates` are closed. Blocks, and may be repeated."""
+        (inbound, outbound), tun_index = gates, gates[0].owner_index
+        inbound_index, outbound_index = _get_gate_indexes(slot_index)
+        name = f"vp{tun_index}"  # Not by address: the pair lasts until the namespace is freed.
+        with Netlink() as host:
+            pair = links.build_veth_pair(name, _GUEST_LINK, namespace)
+            host.execute(pair, tolerated_codes=[errno.EEXIST])
+            with enter_network_namespace(namespace), Netlink() as guest:
+                guest_link, guest_tun = map(socket.if_nametoindex, (_GUEST_LINK, GUEST_INTERFACE))
+                count_arrival = programs.build_count_arrival
+                guest.execute(
+                    *self._attach(guest_link, bpf.INGRESS, programs.build_receive, inbound_index),
+                    *self._attach(guest_tun, bpf.INGRESS, count_arrival, inbound_index),
+                    *self._attach(guest_tun, bpf.EGRESS, programs.build_send, outbound_index),
+                    *links.build_activation(guest_link),
+                    tolerated_codes=[errno.EEXIST],
+                )
+            host_link = socket.if_nametoindex(name)
+            host.execute(
+                *self._attach(host_link, bpf.INGRESS, programs.build_receive, outbound_index),
+                *self._attach(tun_index, bpf.EGRESS, programs.build_send, inbound_index),
+                *links.build_activation(host_link),
+                tolerated_codes=[errno.EEXIST],
+            )
+        with enter_network_namespace(namespace), Netlink() as guest:
+            links.wait_until_running(guest, guest_link)
+        for gate, link, tun in ((inbound, host_link, guest_tun), (outbound, guest_link, tun_index)):
+            gate.words[Field.LINK_INDEX], gate.words[Field.DESTINATION_INDEX] = link, tun
+
+    def _attach(
+        self, interface_index: int, parent: int, build: programs.ProgramBuilder, gate_index: int
+    ) -> list[Message]:
+        if build not in self._programs:
+            self._programs[build] = bpf.load_classifier(assemble_program(build(self._map or -1)))
+        return bpf.build_attachment(interface_index, parent, self._programs[build], gate_index)
+
+    def _open_map(self) -> int:
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        prefix = f"gates/{_LAYOUT_VERSION}/{boot_id}/".encode()  # IDs are unique within a boot.
+        try:
+            descriptor = bpf.open_map(int(self._map_path.read_bytes().removeprefix(prefix)))
+        except (FileNotFoundError, ValueError):
+            descriptor = bpf.create_map(_MAP_BYTES)
+        self.feature = b"%s%d" % (prefix, bpf.read_map_id(descriptor))
+        return descriptor
+
+    def _renew_lease(self) -> None:
+        self._lease[0] = time.monotonic_ns() + int(LEASE_S * 1e9)
+        loop = asyncio.get_running_loop()
+        self._renewal = loop.call_later(_RENEWAL_INTERVAL_S, self._renew_lease)
+
+    def _close_descriptors(self) -> None:
+        if self._map is not None:
+            close_descriptors([self._map, *self._programs.values()])
