@@ -15,7 +15,7 @@ from hitless_cloud.services.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless_cloud.services.store import operations, probes
+from hitless_cloud.services.store import operations
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.support.control_plane import cordon_node, get_guests, report_guest, uncordon_node
 
@@ -173,13 +173,6 @@ async def test_list_hosts_returns_only_changes(cloud):
     hosts = await cloud.run_operation(operations.list_hosts, revisions)
     assert hosts["host-1"] is None
     assert [guest.guest_id for guest in hosts["host-0"].guests] == [guest_id]
-    expected = [probes.ProbedGuest(guest_id, "100.64.0.2", 1)]
-    assert await probes.list_guests(cloud.database, "host-0") == expected
-    assert await probes.sample_guests(cloud.database, 5) == expected
-    assert await probes.filter_pingable(cloud.database, expected) == expected
-    # Its rules have changed since revision 0, and permit no ICMP.
-    closed = [expected[0]._replace(rules_revision=0)]
-    assert await probes.filter_pingable(cloud.database, closed) == []
 
 
 async def test_removed_host_keeps_volumes_until_it_is_powered_off(cloud):

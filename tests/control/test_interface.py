@@ -36,10 +36,14 @@ async def test_driver_needs_no_column_outside_the_interface(cloud, create_driver
     assert (await driver.cordon("source", "test")).guests[0].guest_id == guest_id
     await driver.set_preferred(["destination"])
     assert (await driver.list_hosts({}))["destination"].preferred
-    database = driver._database  # The checks' statements, without their pings.
-    guests = await probes.list_guests(database, "source")
-    assert await probes.filter_pingable(database, guests) == await probes.sample_guests(database, 1)
-    assert await probes.filter_exited(database, [guest_id]) == set()
+    assert await driver._checks._gate.list_excused_guests("source", b"", [], [guest_id]) == set()
+    async with driver._change() as connection:
+        await probes.create_tenant(connection, b"hash")
+        await probes.keep_unscheduled(connection, guest_id)
+        assert not await probes.place_guest(connection, guest_id, "source")
+        assert await connection.fetchval(probes.IS_ROUTED_SQL, guest_id) is False
+        await probes.delete_guests(connection, None)
+        assert await probes.delete_tenant(connection)
     move = Move("move", guest_id, "source", "destination")
     assert await driver.reserve([move], cordon="source", owner="test")
     await driver.start_migration("move", 100, 0)

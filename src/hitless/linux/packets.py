@@ -1,4 +1,4 @@
-"""Builds and parses the few IPv4 packets that moving a socket needs."""
+"""Builds and parses the few IPv4 packets that moving a socket and probing a guest need."""
 
 import socket
 import struct
@@ -60,6 +60,15 @@ def build_udp_datagram(source: Address, destination: Address, payload: bytes) ->
     header = struct.pack("!4H", source[1], destination[1], 8 + len(payload), 0)  # No checksum.
     addresses = socket.inet_aton(source[0]) + socket.inet_aton(destination[0])
     return _build_packet(socket.IPPROTO_UDP, addresses, header + payload)
+
+
+def build_echo_request(source: Address, destination: str, payload: bytes) -> bytes:
+    """The port of `source` is the ICMP identifier. `payload` has an even length."""
+    kind, body = bytes((8, 0)), struct.pack("!HH", source[1], 0) + payload
+    addresses = socket.inet_aton(source[0]) + socket.inet_aton(destination)
+    return _build_packet(
+        socket.IPPROTO_ICMP, addresses, kind + compute_checksum(kind + body) + body
+    )
 
 
 def is_connection_request(packet: bytes) -> bool:

@@ -27,7 +27,8 @@ class NodeQueries:
             raise NodeRefusedError(f"the node agent has no query {name!r}")
         self._hardware_class = self._hardware_class or derive_hardware_class()
         services = self._meter.measure_services(await self._services.get_statuses())
-        return NodeUsage(self._hardware_class, self._boot_id, services, measure_load())
+        counts = {key: item.restart_count for key, item in self._services.supervisors.items()}
+        return NodeUsage(self._hardware_class, self._boot_id, services, measure_load(), counts)
 
     def _take_trace(self, address: str) -> ProbeTrace:
         if was_capturing := address in self._captures:

@@ -33,6 +33,7 @@ class Supervisor(Protocol):
     """Methods raise ServiceError."""
 
     release: StagedRelease  # What a restart would run.
+    restart_count: int  # Of serving processes that exited by themselves, or hung.
 
     def start(self) -> None: ...
     async def get_statuses(self) -> list[ProcessStatus]: ...
@@ -95,6 +96,7 @@ class ProcessSupervisor:
         self, config: NodeConfig, name: str, release: StagedRelease, descriptors: DescriptorStore
     ) -> None:
         self.release = release
+        self.restart_count = 0
         self.processes: list[ServiceProcess] = []
         self.descriptors = descriptors
         self._config = config
@@ -113,6 +115,7 @@ class ProcessSupervisor:
         def handle_exit() -> None:
             if process.phase != "stopping":
                 _log.warning("%s %s", process.describe(), process.describe_exit())
+            self.restart_count += process.phase == "serving"
             self.processes.remove(process)
             if process.is_supervised:
                 self._retirements.add(process.record.incarnation)
@@ -380,4 +383,5 @@ class ProcessSupervisor:
                 self.descriptors.drop_unconfirmed()
             if missed_count >= _WATCHDOG_PING_COUNT and serving.phase == "serving":
                 _log.error("%s missed %d pings; killing it", serving.describe(), missed_count)
+                self.restart_count += 1
                 await serving.kill()

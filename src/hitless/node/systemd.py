@@ -46,6 +46,7 @@ def _quote(value: str) -> str:
 class SystemdSupervisor:
     def __init__(self, config: NodeConfig, name: str, release: StagedRelease) -> None:
         self.release = release
+        self.restart_count = 0
         self._name = name
         self._environment_path = Path(config.state_directory, "units", f"{name}.env")
         self._ready = False
@@ -94,8 +95,11 @@ class SystemdSupervisor:
         raise ServiceError(f"{self._name} is a systemd unit and answers no query")
 
     async def _query_statuses(self) -> list[ProcessStatus]:
-        output = await self._run_systemctl(self.release, "show", "--property=MainPID,InvocationID")
+        output = await self._run_systemctl(
+            self.release, "show", "--property=MainPID,InvocationID,NRestarts"
+        )
         properties = dict(line.partition("=")[::2] for line in output.splitlines())
+        self.restart_count = int(properties.get("NRestarts", 0))
         if not (pid := int(properties["MainPID"])):
             return []
         invocation_id = properties["InvocationID"]

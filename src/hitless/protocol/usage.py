@@ -34,6 +34,7 @@ class NodeUsage(msgspec.Struct, frozen=True):
     boot_id: str
     services: dict[str, ServiceUsage]  # By component.
     load: NodeLoad | None = None  # None from a node agent that measures no resources.
+    restart_counts: dict[str, int] = {}  # By component: exits that no step has asked for.
 
 
 class ProbeTrace(msgspec.Struct, frozen=True):

@@ -17,11 +17,13 @@ from hitless.orchestrator.driver import (
     CloudVersion,
     Guarantees,
     Member,
+    Metric,
     Migration,
     Move,
     Node,
     PauseReason,
     RemovedNode,
+    Sample,
     SchemaProgress,
 )
 from hitless.placement.model import Host
@@ -36,6 +38,9 @@ from hitless_cloud.driver.bundle_checks import find_bundle_problems
 from hitless_cloud.driver.checks import GateChecks
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL
+from hitless_cloud.driver.probes.collector import ProbeCollector
+from hitless_cloud.driver.probes.gate import GuestGate
+from hitless_cloud.driver.probes.measurements import METRICS
 from hitless_cloud.driver.schema_runner import SchemaRunner
 from hitless_cloud.failover.client import AgentClient, SwitchoverError
 from hitless_cloud.services.store import ledger, operations
@@ -68,7 +73,9 @@ class BuiltinDriver:
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
         self._database = Database(config.database, session_sql=USE_INTERFACE_SQL)
         self._nodes = nodes
-        self._checks = GateChecks(self._database, nodes, self._http, config.api_health_url)
+        self._probes = ProbeCollector(config, self._database, self._change, nodes, context)
+        gate = GuestGate(self._database, nodes, self._probes.prober)
+        self._checks = GateChecks(gate, nodes, self._http, config.api_health_url)
         self._schema = SchemaRunner(
             self._database, self._change_tables, self._checks.measure_api_latency
         )
@@ -84,6 +91,7 @@ class BuiltinDriver:
         await self._database.refresh_connections()
 
     async def close(self) -> None:
+        await self._probes.close()
         await self._http.aclose()
         await self._database.close()
 
@@ -152,12 +160,14 @@ class BuiltinDriver:
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         await self._change_once(operations.SET_CORDON_SQL, node, owner, False, preferred)
+        self._probes.resume_node(node)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
         async with self._change() as connection:
             await operations.set_preferred(connection, hosts)
 
     async def prepare_reboot(self, node: str) -> None:
+        await self._probes.prepare_reboot(node)
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
         while blocker := await self._find_drain_blocker(node):
             if time.monotonic() > deadline:
@@ -176,6 +186,15 @@ class BuiltinDriver:
 
     async def check_cloud(self) -> list[Blocker]:
         return await self._checks.check_api()
+
+    async def list_metrics(self) -> list[Metric]:
+        return METRICS
+
+    async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        return await self._probes.collect([node.name for node in nodes])
+
+    async def stop_evidence(self) -> None:
+        await self._probes.stop()
 
     async def measure_api_latency(self) -> float | None:
         return await self._checks.measure_api_latency()

@@ -19,12 +19,14 @@ USE_TABLES_SQL = "SET LOCAL search_path TO DEFAULT"
 
 # The columns that the driver only reads, and those that it also writes, by relation.
 READ_COLUMNS = {
-    "guests": "id uuid, key bigint, memory_mib integer, pool text, migratable boolean,"
+    "guests": "id uuid, key bigint, memory_mib integer, tenant text, migratable boolean,"
     " handoff boolean, group_id uuid, volume_id uuid, address inet, floating_address inet,"
-    " deleted boolean, rules jsonb, rules_revision bigint, dirty_mib_per_s float8,"
+    " rules jsonb, rules_revision bigint, dirty_mib_per_s float8,"
     " working_set_mib float8",
     "groups": "id uuid, scope text",
-    "volumes": "id uuid",
+    "volumes": "id uuid, tenant text",
+    "servers": "tenant text",  # It deletes the rows of its own probe tenant, here and below.
+    "idempotency_keys": "tenant text",
     "node_state": "name text, cordons text[], ledger_revision bigint,"
     " applied_route_revision bigint, drain_route_revision bigint",
     "nodes": "name text, role text, agent_address text, rack text, pool text, memory_mib bigint,"
@@ -32,7 +34,9 @@ READ_COLUMNS = {
 }
 WRITTEN_COLUMNS = {
     "guests": "state text, host text, spare_host text, requested_host text, migration_id text,"
-    " applied_rules_revision bigint, spare_applied_rules_revision bigint",
+    " applied_rules_revision bigint, spare_applied_rules_revision bigint, pool text,"
+    " deleted boolean",
+    "tenants": "name text, token_hash bytea",
     "volumes": "server_id uuid, delete_with_server boolean",
     "node_state": "preferred boolean",
     "nodes": "removed boolean",

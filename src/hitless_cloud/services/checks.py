@@ -17,13 +17,22 @@ ATTACHMENTS_QUERY = "attachments"  # storage_agent: its attachments are adopted 
 GUESTS_QUERY = "guests"
 # Every member: apply the VersionState in the argument, and reply with a Heartbeat.
 VERSION_QUERY = "version"
+# scheduler and conductor: without an argument, confirm that it knows the driver's probe guests.
+# conductor: serve the ConductorProbe in the argument, and fail if that fails.
+PROBE_QUERY = "probe"
 CONVERGENCE_TIMEOUT_S = 2.0
 _MAX_PROBLEM_COUNT = 20
-_STOPPED_GUEST = re.compile(r"guest \S+ is (exited|absent) in the hypervisor")
+STOPPED_GUEST = re.compile(r"guest (\S+) is (exited|absent) in the hypervisor")
 
 
 class CheckReply(Strict, frozen=True):
     problems: tuple[str, ...]
+
+
+class ConductorProbe(Strict, frozen=True):
+    host: str
+    guest_id: str  # Of a probe guest on `host`.
+    is_writing: bool  # The report goes through a transaction with the ledger's lock.
 
 
 async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> bytes:
@@ -34,8 +43,8 @@ async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> byt
     deadline, backoff = time.monotonic() + CONVERGENCE_TIMEOUT_S, Backoff(0.002, 0.2)
     while True:
         found = await find_problems()
-        problems = [item for item in found if not _STOPPED_GUEST.fullmatch(item)]
+        problems = [item for item in found if not STOPPED_GUEST.fullmatch(item)]
         if not problems or time.monotonic() >= deadline:
-            stopped = filter(_STOPPED_GUEST.fullmatch, found)
+            stopped = filter(STOPPED_GUEST.fullmatch, found)
             return msgspec.msgpack.encode(CheckReply((*problems[:_MAX_PROBLEM_COUNT], *stopped)))
         await asyncio.sleep(backoff.take_delay_s())

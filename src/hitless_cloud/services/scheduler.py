@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from hitless.database.client import Database
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.tasks import wait_for_event
+from hitless_cloud.services.checks import PROBE_QUERY
 from hitless_cloud.services.service import ControlBase
 from hitless_cloud.services.store import routes, scheduling
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL, change_ledger
@@ -19,7 +20,7 @@ _PRUNE_INTERVAL_S = 10.0
 _log = logging.getLogger(__name__)
 
 
-async def schedule_guests(database: Database) -> None:
+async def schedule_guests(database: Database, node: str = "") -> None:
     """Consider each pending guest once."""
     if not (await database.fetch(scheduling.HAS_WORK_SQL))[0][0]:
         return
@@ -28,7 +29,7 @@ async def schedule_guests(database: Database) -> None:
         async with database.transaction() as connection:
             hosts = await scheduling.list_responsive_hosts(connection)  # Needs no lock.
             async with change_ledger(connection) as change:
-                after_key = await scheduling.place_pending_guests(change, hosts, after_key)
+                after_key = await scheduling.place_pending_guests(change, hosts, after_key, node)
                 await scheduling.release_deleted_resources(change, hosts)
                 await routes.mark_routed_guests(change)
 
@@ -41,13 +42,16 @@ class Scheduler(ControlBase):
     async def stop(self) -> None:
         await self.tasks.cancel()
 
+    async def answer_query(self, name: str, argument: bytes) -> bytes:
+        return b"" if name == PROBE_QUERY else await super().answer_query(name, argument)
+
     async def _schedule_forever(self) -> None:
         work_arrived = asyncio.Event()
         self.database.listen(SCHEDULER_CHANNEL, lambda _: work_arrived.set())
         while True:
             work_arrived.clear()
             try:
-                await schedule_guests(self.database)
+                await schedule_guests(self.database, self.context.node)
             except ConnectionError as error:
                 _log.warning("scheduling is delayed: %s", error)
             except Exception:

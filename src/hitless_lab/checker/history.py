@@ -323,6 +323,7 @@ class History(msgspec.Struct):
     installed_rules: list[InstalledRules] = []
     placements: list[Placement] = []
     processes: list[Process] = []
+    probe_guest_ids: list[str] = []  # Seen in the database as guests of the driver's own tenant.
     watcher_delays_s: list[float] = []  # How late the process watcher ran, at the most.
     power_events: list[PowerEvent] = []
     schema_samples: list[SchemaSample] = []

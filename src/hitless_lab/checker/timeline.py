@@ -149,8 +149,12 @@ class Timeline:
         self.guest_processes: dict[str, list[Process]] = defaultdict(list)
         self.host_processes: dict[str, list[Process]] = defaultdict(list)  # Of guests.
         services: dict[tuple[str, str], list[Process]] = defaultdict(list)
+        self.probe_processes: list[Process] = []
+        probe_ids = set(history.probe_guest_ids) - self.guests.keys()
         for process in sorted(history.processes, key=lambda process: process.started):
-            if process.guest_id:
+            if process.guest_id in probe_ids:
+                self.probe_processes.append(process)
+            elif process.guest_id:
                 self.guest_processes[process.guest_id].append(process)
                 self.host_processes[process.node].append(process)
             else:

@@ -10,6 +10,7 @@ from hitless_lab.checker import (
     guests,
     linearizability,
     orchestration,
+    probe_guests,
     rules,
     versions,
 )
@@ -42,6 +43,7 @@ CHECKS = (
     orchestration.check_pauses,
     orchestration.check_outcome,
     capacity.check_capacity,
+    probe_guests.check_probe_guests,
 )
 
 
@@ -143,6 +145,7 @@ def _count_probes(timeline: Timeline) -> dict[str, int]:
         "deleted_guests": sum(call.kind == "delete" for call in history.calls),
         "records_read": sum(len(call.states) for call in history.calls),
         "feature_probes": sum(call.kind == "feature" for call in history.calls),
+        "probe_guests": len(timeline.probe_processes),
         "rule_changes": len(history.rule_changes),
         "installed_rules": sum(len(item.installed) for item in history.installed_rules),
         "processes": len(history.processes),

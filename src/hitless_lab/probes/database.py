@@ -32,6 +32,9 @@ SELECT cap, contracted,
        (SELECT count(*) FROM guests WHERE spare_host IS NOT NULL),
        (SELECT coalesce(min(release), 0) FROM members WHERE NOT exited)
 FROM version_state"""
+_PROBE_GUESTS_SQL = """
+SELECT id::text FROM guests
+WHERE tenant = 'hitless:probe' AND EXISTS (SELECT FROM tenants WHERE name = 'hitless:probe')"""
 _JOINED_LABEL = "CASE label_key WHEN '' THEN label_value ELSE label_key || '=' || label_value END"
 # A row's value as each release stores it; NULL in the columns that were not filled yet.
 _ROW_VALUES = {
@@ -49,6 +52,7 @@ class DatabaseObserver:
         self._tasks = ObserverTasks(self._history)
         self._last_archived_key = 0
         self._next_key = 0
+        self._probe_guest_ids: set[str] = set()
 
     async def start(self) -> None:
         # By key, because a later delete can get an earlier time from a skewed clock.
@@ -69,6 +73,7 @@ class DatabaseObserver:
                     self._history.observer_errors.append(f"no final database sample: {error}")
                     break
                 await asyncio.sleep(POLL_INTERVAL_S)
+        self._history.probe_guest_ids = sorted(self._probe_guest_ids)
         save_history(self._history, self._directory, "database")
 
     async def _keep_polling(self) -> None:
@@ -76,6 +81,8 @@ class DatabaseObserver:
             await asyncio.sleep(POLL_INTERVAL_S)
             # A failover, or a contract between the two statements.
             with contextlib.suppress(ConnectionError, asyncpg.UndefinedColumnError):
+                rows = await self._database.fetch(_PROBE_GUESTS_SQL)
+                self._probe_guest_ids.update(row[0] for row in rows)
                 if len(releases := await self._sample_schema()) > 1:
                     await self._compare_rows(*releases[-2:])
 

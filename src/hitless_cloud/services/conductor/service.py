@@ -2,13 +2,17 @@
 
 from collections.abc import Mapping
 
+import msgspec
+
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.dispatch import create_handler
 from hitless_cloud.compat.gateway import MembershipGateway
+from hitless_cloud.services.checks import PROBE_QUERY, ConductorProbe
 from hitless_cloud.services.conductor.handlers import AgentRequests
+from hitless_cloud.services.conductor.probing import run_probe
 from hitless_cloud.services.service import ControlBase, adopt_listener
 
 
@@ -24,9 +28,18 @@ class Conductor(ControlBase):
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         requests = AgentRequests(self.database, self.tasks)
         self._gateway = MembershipGateway(self.database)
-        handler = self._gateway.wrap(create_handler(self._codec, requests.handlers))
+        self._handle_request = create_handler(self._codec, requests.handlers)
+        handler = self._gateway.wrap(self._handle_request)
         with adopt_listener(self.context, stored, self.control.conductor_listen) as listener:
             self._listener = await serve(listener, handler, self._tls_context)
+
+    async def answer_query(self, name: str, argument: bytes) -> bytes:
+        if name != PROBE_QUERY:
+            return await super().answer_query(name, argument)
+        if argument:
+            probe = msgspec.msgpack.decode(argument, type=ConductorProbe)
+            await run_probe(self._handle_request, self._codec, self.membership.state.cap, probe)
+        return b""
 
     async def stop(self) -> None:
         """Close every connection: requests are idempotent, and agents repeat them."""

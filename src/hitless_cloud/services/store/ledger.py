@@ -20,9 +20,13 @@ DESIRED_STATE_CHANNEL = "desired_state_changed"
 SCHEDULER_CHANNEL = "scheduler_work"
 LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
 
+# The pool of a probe guest of the driver. A suffix names the node whose scheduler must place it.
+PROBE_POOL_PREFIX = "probe:"
+IS_PROBE = f"starts_with(g.pool, '{PROBE_POOL_PREFIX}')"
 # An exited guest has no process and no memory, and never runs again. Its row stays with its host,
 # which cleans up once the tenant deletes it, but it claims nothing and no drain has to move it.
-HOLDS_CLAIM = "(g.state <> 'exited' OR g.migration_id IS NOT NULL)"
+# Nor does a probe guest: like an agent, it uses the memory that the host keeps for itself.
+HOLDS_CLAIM = f"((g.state <> 'exited' OR g.migration_id IS NOT NULL) AND NOT {IS_PROBE})"
 # The fields of Guest, from "guests g".
 GUEST_JSON = """json_build_object(
     'guest_id', g.id, 'memory_mib', g.memory_mib, 'pool', g.pool,

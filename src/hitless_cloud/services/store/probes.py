@@ -1,64 +1,83 @@
-"""Selects the guests that the orchestrator's driver pings before and after a maintenance."""
+"""The driver's probe tenant and probe guests. These statements use only the driver's interface."""
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Collection
 
-from hitless.database.client import Database
+from hitless.database.client import Connection
+from hitless_cloud.services.store import ledger
+from hitless_cloud.services.store.ledger import PROBE_POOL_PREFIX, change_ledger
+from hitless_cloud.services.store.routes import build_confirmation_sql
 
-STOPPED_REVISION = -1  # Marks a baseline's guest that may have exited before the maintenance.
-_RUNNING_GUESTS_SQL = """
-SELECT id::text, host(floating_address), rules_revision FROM guests
-WHERE state = 'running' AND NOT deleted"""
+PROBE_TENANT = "hitless:probe"  # The API accepts no tenant or pool whose name has a colon.
 
-# A host whose compute agent is unresponsive has not reported which of its guests have exited.
-_STOPPED_GUESTS_SQL = f"""
-SELECT id::text, host(floating_address), {STOPPED_REVISION} FROM guests
-WHERE host = $1 AND (state = 'exited' OR NOT EXISTS (
-    SELECT FROM member_status WHERE node = $1 AND component = 'compute_agent' AND reachable))"""
+IS_ROUTED_SQL = f"""
+SELECT {build_confirmation_sql("routes.revision")} FROM routes
+WHERE address = (SELECT address FROM guests WHERE id = $1)"""
 
-_PINGABLE_GUESTS_SQL = """
-SELECT id::text FROM guests JOIN unnest($1::uuid[], $2::bigint[]) probed (id, revision) USING (id)
-WHERE NOT deleted AND (
-    rules_revision = revision OR rules @> '[{"protocol": "icmp", "source_network": "0.0.0.0/0"}]')
-"""
+_PLACE_SQL = """
+UPDATE guests SET host = $2, state = 'starting', pool = $3
+WHERE id = $1 AND state = 'pending' AND NOT deleted AND EXISTS (
+    SELECT FROM nodes JOIN node_state USING (name)
+    WHERE name = $2 AND cordons = '{}' AND NOT removed)
+RETURNING id"""
 
+_DELETE_SQL = """
+UPDATE guests SET deleted = true
+WHERE tenant = $1 AND NOT deleted AND ($2::uuid[] IS NULL OR id = ANY ($2)) RETURNING host"""
 
-class ProbedGuest(NamedTuple):
-    guest_id: str
-    address: str  # Floating.
-    rules_revision: int
-
-
-async def list_guests(database: Database, host: str) -> list[ProbedGuest]:
-    rows = await database.fetch(f"{_RUNNING_GUESTS_SQL} AND host = $1", host)
-    return [ProbedGuest(*row) for row in rows]
+_HAS_RESOURCES_SQL = """
+SELECT EXISTS (SELECT FROM guests WHERE tenant = $1)
+    OR EXISTS (SELECT FROM volumes WHERE tenant = $1)"""
 
 
-async def list_stopped_guests(database: Database, host: str) -> list[ProbedGuest]:
-    """Return the guests of `host` that have exited, or may have, with STOPPED_REVISION."""
-    return [ProbedGuest(*row) for row in await database.fetch(_STOPPED_GUESTS_SQL, host)]
-
-
-async def filter_exited(database: Database, guest_ids: Sequence[str]) -> set[str]:
-    if not guest_ids:
-        return set()
-    sql = "SELECT id::text FROM guests WHERE id = ANY ($1::uuid[]) AND state = 'exited'"
-    return {row[0] for row in await database.fetch(sql, guest_ids)}
-
-
-async def sample_guests(database: Database, count: int) -> list[ProbedGuest]:
-    rows = await database.fetch(f"{_RUNNING_GUESTS_SQL} ORDER BY random() LIMIT $1", count)
-    return [ProbedGuest(*row) for row in rows]
-
-
-async def filter_pingable(database: Database, guests: Sequence[ProbedGuest]) -> list[ProbedGuest]:
-    """Return those of `guests` that their tenants have neither deleted nor closed to ICMP."""
-    if not guests:
-        return []
-    rows = await database.fetch(
-        _PINGABLE_GUESTS_SQL,
-        [guest.guest_id for guest in guests],
-        [guest.rules_revision for guest in guests],
+async def create_tenant(connection: Connection, token_hash: bytes) -> None:
+    await connection.execute(
+        "INSERT INTO tenants (name, token_hash) VALUES ($1, $2)"
+        " ON CONFLICT (name) DO UPDATE SET token_hash = $2",
+        PROBE_TENANT,
+        token_hash,
     )
-    guest_ids = {row[0] for row in rows}
-    return [guest for guest in guests if guest.guest_id in guest_ids]
+
+
+async def keep_unscheduled(connection: Connection, guest_id: str) -> None:
+    """A pending guest would make each scheduler load every host once a second."""
+    sql = "UPDATE guests SET state = 'lost' WHERE id = $1 AND state = 'pending'"
+    await connection.execute(sql, guest_id)
+
+
+async def request_placement(
+    connection: Connection, guest_id: str, host: str, scheduler: str
+) -> None:
+    """Have the scheduler of the control node `scheduler`, and no other, place the guest."""
+    await connection.execute(
+        "UPDATE guests SET requested_host = $2, pool = $3 WHERE id = $1"
+        " RETURNING pg_notify($4, '')",
+        *(guest_id, host, PROBE_POOL_PREFIX + scheduler, ledger.SCHEDULER_CHANNEL),
+    )
+
+
+async def place_guest(connection: Connection, guest_id: str, host: str) -> bool:
+    """Place it without a scheduler. Return False if it is not pending, or `host` is cordoned."""
+    async with change_ledger(connection) as change:
+        if not await connection.fetch(_PLACE_SQL, guest_id, host, PROBE_POOL_PREFIX):
+            return False
+        await ledger.update_routes(change, [guest_id])
+        change.notified_hosts.add(host)
+        return True
+
+
+async def delete_guests(connection: Connection, guest_ids: Collection[str] | None) -> None:
+    """Delete those of the probe tenant, or with None all of them, even while no API works."""
+    async with change_ledger(connection) as change:
+        ids = None if guest_ids is None else list(guest_ids)
+        rows = await connection.fetch(_DELETE_SQL, PROBE_TENANT, ids)
+        change.notified_hosts.update(row["host"] for row in rows)
+
+
+async def delete_tenant(connection: Connection) -> bool:
+    """Delete its remaining rows. Return False while a host still has a guest or volume of it."""
+    if await connection.fetchval(_HAS_RESOURCES_SQL, PROBE_TENANT):
+        return False
+    for table in ("servers", "idempotency_keys"):
+        await connection.execute(f"DELETE FROM {table} WHERE tenant = $1", PROBE_TENANT)
+    await connection.execute("DELETE FROM tenants WHERE name = $1", PROBE_TENANT)
+    return True

@@ -28,7 +28,8 @@ EXCEPT SELECT node FROM member_status GROUP BY node, component HAVING NOT bool_o
 
 _PENDING_GUESTS_SQL = f"""
 SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
-    SELECT * FROM guests WHERE host IS NULL AND state = 'pending' AND NOT deleted AND key > $1
+    SELECT * FROM guests g WHERE host IS NULL AND state = 'pending' AND NOT deleted AND key > $1
+    AND (NOT {ledger.IS_PROBE} OR pool = $2)
     ORDER BY key LIMIT {BATCH_SIZE}
 ) g"""
 
@@ -48,13 +49,15 @@ async def list_responsive_hosts(connection: Connection) -> list[str]:
 
 
 async def place_pending_guests(
-    change: LedgerChange, responsive_hosts: list[str], after_key: int
+    change: LedgerChange, responsive_hosts: list[str], after_key: int, node: str
 ) -> int | None:
     """Place one batch in order of arrival, and return the `after_key` of the next, if any.
 
-    A guest that fits nowhere stays pending, and does not hold up those behind it.
+    A guest that fits nowhere stays pending, and does not hold up those behind it. Of the probe
+    guests, the scheduler of `node` places only its own.
     """
-    rows = await change.connection.fetch(_PENDING_GUESTS_SQL, after_key)
+    probe_pool = ledger.PROBE_POOL_PREFIX + node
+    rows = await change.connection.fetch(_PENDING_GUESTS_SQL, after_key, probe_pool)
     if not rows:
         return None
     guests = [_guest_decoder.decode(row["guest"]) for row in rows]
@@ -65,6 +68,8 @@ async def place_pending_guests(
     placements = {}
     for row, guest in zip(rows, guests, strict=True):
         candidates = [row["requested_host"]] if row["requested_host"] else responsive_hosts
+        if guest.pool == probe_pool and (requested := capacity.hosts.get(row["requested_host"])):
+            guest = msgspec.structs.replace(guest, pool=requested.pool, memory_mib=0)
         if host := capacity.claim_best_host(guest, candidates):
             placements[guest.guest_id] = host
     if placements:

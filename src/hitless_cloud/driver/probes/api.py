@@ -1,0 +1,199 @@
+"""Sends the probe tenant's requests to each API replica directly, and checks the answers."""
+
+import asyncio
+import contextlib
+import dataclasses
+import itertools
+import random
+import ssl
+import time
+from typing import Any, NamedTuple
+
+import httpx
+import msgspec
+
+from hitless_cloud.driver.probes.context import ProbeContext, ProbeGuest
+from hitless_cloud.driver.probes.measurements import (
+    API_LIFECYCLE_ERRORS,
+    API_READ_ERRORS,
+    API_READ_LATENCY,
+    API_WRITE_ERRORS,
+    API_WRITE_LATENCY,
+)
+from hitless_cloud.services.store import probes
+
+# 1% of errors in writes alone is then 9 failures in 30 s.
+_CYCLE_INTERVAL_S = 1 / 30
+_REQUEST_TIMEOUT_S = 4.0  # That of the proxy.
+_ROUTE_REFRESH_CYCLE_COUNT = 150
+_UNSCHEDULABLE_POOL = "hitless-probe"
+
+
+class ApiReply(NamedTuple):
+    is_success: bool
+    content: bytes
+    latency_s: float
+
+
+class _Fields(msgspec.Struct, frozen=True):
+    """What a write sets. A release may store each of them in other columns."""
+
+    name: str
+    label: str
+    priority: int
+
+
+def _build_fields(number: int) -> _Fields:
+    return _Fields(f"probe-{number}", f"key{number}=value={number}", number)
+
+
+def _decode_number(content: bytes) -> int:
+    """Return the number of the write that a server reflects, or -1 if its fields disagree."""
+    with contextlib.suppress(msgspec.DecodeError):
+        fields = msgspec.json.decode(content, type=_Fields)
+        if fields == _build_fields(fields.priority):
+            return fields.priority
+    return -1
+
+
+class _OpenApiDocument(msgspec.Struct):
+    paths: dict[str, dict[str, msgspec.Raw]]
+
+
+@dataclasses.dataclass
+class _Record:
+    """A server that never runs, and that one replica writes."""
+
+    server_id: str
+    acknowledged_number: int = 0
+
+
+class ApiProber:
+    def __init__(self, context: ProbeContext, tls_context: ssl.SSLContext, token: str) -> None:
+        self.addresses: dict[str, str] = {}  # HOST:PORT of each replica that is in service.
+        self.server_ids: set[str] = set()  # Those in use. The session deletes any other.
+        self._context = context
+        self._tls_context = tls_context
+        self._token = token
+        self._records: dict[str, _Record] = {}  # By the replica that writes it.
+        self._request_numbers = itertools.count()
+
+    async def create_server(self, **fields: object) -> ProbeGuest | None:
+        """The server stays pending, since no host has its pool."""
+        body = {"pool": _UNSCHEDULABLE_POOL, "migratable": False} | fields
+        reply = await self.change_server("POST", "/v1/servers", body)
+        with contextlib.suppress(msgspec.DecodeError):
+            guest = msgspec.json.decode(reply.content, type=ProbeGuest)
+            self.server_ids.add(guest.id)
+            return guest
+        return None
+
+    async def change_server(self, method: str, path: str, body: object = None) -> ApiReply:
+        """Send an infrequent write to a random replica, on a new connection."""
+        if not (replicas := sorted(self.addresses)):
+            return ApiReply(False, b"", 0)
+        replica = random.choice(replicas)
+        async with self._create_client(replica) as client:
+            reply = await _send_request(client, replica, method, path, body)
+        self._context.measurements.record_outcome(
+            replica, API_LIFECYCLE_ERRORS, has_failed=not reply.is_success
+        )
+        return reply
+
+    async def probe_replica(self, replica: str) -> None:
+        """One request at a time: an idle connection would delay the API's stop."""
+        paths = ["/v1/servers"]
+        async with self._create_client(replica) as client:
+            for number in itertools.count():
+                due_at = time.monotonic() + _CYCLE_INTERVAL_S
+                if number % _ROUTE_REFRESH_CYCLE_COUNT == 0:
+                    paths = await _fetch_readable_paths(client, replica) or paths
+                if record := self._records.get(replica) or await self._create_record(replica):
+                    await self._write_record(client, replica, record)
+                    writers = sorted(self._records)
+                    await self._read_record(client, replica, writers[number % len(writers)])
+                await self._read_path(client, replica, paths[number % len(paths)], record)
+                await asyncio.sleep(due_at - time.monotonic())
+
+    def _create_client(self, replica: str) -> httpx.AsyncClient:
+        return httpx.AsyncClient(
+            base_url=f"https://{self.addresses[replica]}",
+            headers={"Authorization": f"Bearer {self._token}"},
+            verify=self._tls_context,
+            timeout=_REQUEST_TIMEOUT_S,
+            trust_env=False,
+        )
+
+    async def _create_record(self, replica: str) -> _Record | None:
+        fields = msgspec.structs.asdict(_build_fields(0))
+        if server := await self.create_server(memory_mib=1, **fields):
+            self._records[replica] = _Record(server.id)
+            async with self._context.open_change() as connection:
+                await probes.keep_unscheduled(connection, server.id)
+        return self._records.get(replica)
+
+    async def _write_record(self, client: httpx.AsyncClient, replica: str, record: _Record) -> None:
+        number = next(self._request_numbers)
+        path = f"/v1/servers/{record.server_id}"
+        reply = await _send_request(client, replica, "PATCH", path, _build_fields(number))
+        is_correct = reply.is_success and _decode_number(reply.content) == number
+        measurements = self._context.measurements
+        measurements.record_outcome(replica, API_WRITE_ERRORS, has_failed=not is_correct)
+        if is_correct:
+            record.acknowledged_number = number
+            measurements.record_latency(replica, API_WRITE_LATENCY, reply.latency_s)
+
+    async def _read_record(self, client: httpx.AsyncClient, replica: str, writer: str) -> None:
+        """A wrong value may be the fault of either replica, which can run different releases."""
+        record = self._records[writer]
+        min_number = record.acknowledged_number
+        reply = await _send_request(client, replica, "GET", f"/v1/servers/{record.server_id}")
+        is_wrong = reply.is_success and _decode_number(reply.content) < min_number
+        self._record_read(replica, reply._replace(is_success=reply.is_success and not is_wrong))
+        if is_wrong:
+            self._context.measurements.record_outcome(writer, API_WRITE_ERRORS, has_failed=True)
+
+    async def _read_path(
+        self, client: httpx.AsyncClient, replica: str, path: str, record: _Record | None
+    ) -> None:
+        if record or "{id}" not in path:
+            path = path.replace("{id}", record.server_id) if record else path
+            reply = await _send_request(client, replica, "GET", path)
+            if reply.is_success or b'"feature_not_available"' not in reply.content:
+                self._record_read(replica, reply)
+
+    def _record_read(self, replica: str, reply: ApiReply) -> None:
+        measurements = self._context.measurements
+        measurements.record_outcome(replica, API_READ_ERRORS, has_failed=not reply.is_success)
+        if reply.is_success:
+            measurements.record_latency(replica, API_READ_LATENCY, reply.latency_s)
+
+
+async def _fetch_readable_paths(client: httpx.AsyncClient, replica: str) -> list[str]:
+    """Return the tenant routes that the replica's own release documents, new features too."""
+    reply = await _send_request(client, replica, "GET", "/openapi.json")
+    try:
+        document = msgspec.json.decode(reply.content, type=_OpenApiDocument)
+    except msgspec.DecodeError:
+        return []
+    return [
+        path
+        for path, methods in document.paths.items()
+        if "get" in methods
+        and path.startswith("/v1/")
+        and "{" not in path.removeprefix("/v1/servers/{id}")
+    ]
+
+
+async def _send_request(
+    client: httpx.AsyncClient, replica: str, method: str, path: str, body: Any = None
+) -> ApiReply:
+    content = None if body is None else msgspec.json.encode(body)
+    started_at = time.monotonic()
+    try:
+        response = await client.request(
+            method, path, content=content, extensions={"sni_hostname": replica}
+        )
+    except (httpx.HTTPError, ssl.SSLError):
+        return ApiReply(False, b"", time.monotonic() - started_at)
+    return ApiReply(response.is_success, response.content, time.monotonic() - started_at)

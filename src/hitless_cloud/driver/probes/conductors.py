@@ -1,0 +1,54 @@
+"""Has one conductor serve an agent's requests about a probe guest.
+
+Agents choose their conductor, and leave one that restarts, so a canary may have none of its own.
+"""
+
+import asyncio
+import itertools
+import time
+
+import msgspec
+
+from hitless.protocol.node_api import NodeApi, NodeRefusedError
+from hitless_cloud.driver.probes.context import ProbeContext
+from hitless_cloud.driver.probes.measurements import CONDUCTOR_ERRORS, CONDUCTOR_LATENCY
+from hitless_cloud.services.checks import PROBE_QUERY, ConductorProbe
+
+_INTERVAL_S = 0.1  # Each probe is four requests.
+_SUPPORT_INTERVAL_S = 0.5
+_TIMEOUT_S = 3.0
+_WRITING_PROBE_PERIOD = 5  # A write takes the ledger's lock.
+
+
+async def supports_probes(nodes: NodeApi, node: str, component: str) -> bool:
+    """The schedulers and conductors of hitless 0.1.0 do not."""
+    try:
+        await nodes.query(node, component, PROBE_QUERY)
+    except (ConnectionError, NodeRefusedError):
+        return False
+    return True
+
+
+async def probe_conductor(context: ProbeContext, node: str) -> None:
+    measurements = context.measurements
+    for number in itertools.count():
+        if not (residents := list(context.residents.items())):
+            await asyncio.sleep(_INTERVAL_S)
+            continue
+        host, guest = residents[number % len(residents)]
+        probe = ConductorProbe(host, guest.id, is_writing=number % _WRITING_PROBE_PERIOD == 0)
+        started_at = time.monotonic()
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                await context.nodes.query(
+                    node, "conductor", PROBE_QUERY, msgspec.msgpack.encode(probe)
+                )
+        except (TimeoutError, NodeRefusedError):
+            if await supports_probes(context.nodes, node, "conductor"):
+                measurements.record_outcome(node, CONDUCTOR_ERRORS, has_failed=True)
+            else:
+                await asyncio.sleep(_SUPPORT_INTERVAL_S)
+        else:
+            measurements.record_outcome(node, CONDUCTOR_ERRORS, has_failed=False)
+            measurements.record_latency(node, CONDUCTOR_LATENCY, time.monotonic() - started_at)
+        await asyncio.sleep(started_at + _INTERVAL_S - time.monotonic())
