@@ -6,7 +6,6 @@ import json
 import resource
 import socket
 import ssl
-import subprocess
 import sys
 import tempfile
 import time
@@ -16,6 +15,7 @@ import httpx
 import pytest
 import pytest_asyncio
 
+from hitless.linux.namespaces import enter_network_namespace
 from hitless_lab.description import API_PORT
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.scenario import load_scenario
@@ -39,7 +39,6 @@ UNFINISHED_POSTS = {
     + b"Content-Length: 327680\r\nX-Padding: %b\r\n\r\n" % (b"x" * 200000)
     + b" " * 327000,
 }
-SECOND_ADDRESS = "10.5.253.1"
 CONTROL_CHARACTERS = "\x1b[2J\x7f\x9b\u202e\U000e0001"
 
 
@@ -111,11 +110,12 @@ async def test_unread_responses_do_not_exclude_tenants(lab, path):
 async def test_idle_connections_of_one_source_do_not_exclude_another(lab):
     address = (lab.get_node("control-0").addresses["public"], 443)
     context = ssl.create_default_context(cafile=lab.authority)
-    subprocess.run(["ip", "address", "add", SECOND_ADDRESS, "dev", "public"], check=True)
     with contextlib.ExitStack() as stack:
-        for _ in range(8200):
-            with contextlib.suppress(ConnectionError):
-                stack.enter_context(socket.create_connection(address, 5, (SECOND_ADDRESS, 0)))
+        other_source = stack.enter_context(lab.get_node("control-0").network_namespace.open("rb"))
+        with enter_network_namespace(other_source.fileno()):
+            for _ in range(8200):
+                with contextlib.suppress(ConnectionError):
+                    stack.enter_context(socket.create_connection(address, 5))
         async with httpx.AsyncClient(verify=context, trust_env=False) as client:
             assert (await client.get(f"https://{address[0]}/health")).status_code == 200
 
