@@ -127,8 +127,8 @@ async def test_reboot_is_conditional_on_the_boot_id(node):
 
 
 async def test_reboot_keeps_the_release_of_a_component_that_has_its_own_step(node):
-    roles = [{"name": "host", "switch_first": ["handed"]}]
-    bundle = node.build_bundle("2", format_version=2, roles=roles, reboot=REBOOT)
+    services = [{"name": "compute", "steps": ["role:host/handed"]}]
+    bundle = node.build_bundle("2", format_version=2, services=services, reboot=REBOOT)
     assert (await node.switch_to(bundle, "up")).state == "succeeded"
     assert (await node.client.reboot(node.name, "reboot", "2", "boot-1", "1")).state == "running"
     await wait_until((node.directory / "marker").exists)

@@ -1,4 +1,4 @@
-"""A role's `switch_first`, with the production orchestrator and two real node agents."""
+"""A manifest's `services`, with the production orchestrator and two real node agents."""
 
 import asyncio
 import contextlib
@@ -20,7 +20,7 @@ from tests.support.waiting import wait_until
 ACTOR = "alice"
 NODES = ("node-0", "node-1")
 ORDER = ("handed", "passed", "restarted")  # The components of the node harness.
-ROLES = [{"name": "host", "switch_first": list(ORDER[:2])}]
+STEPS = ["role:host/handed", "role:host/passed"]
 POLICY = Policy(soak_s=0)
 
 
@@ -127,7 +127,8 @@ class Cloud:
 
 
 @contextlib.asynccontextmanager
-async def start_cloud(**overrides):
+async def start_cloud(boundary="commit_contract", **overrides):
+    services = [{"name": "compute", "steps": STEPS, "first_irreversible_step": boundary}]
     with tempfile.TemporaryDirectory(prefix="hitless-") as directory:
         agents = {}
         for name in NODES:
@@ -137,7 +138,9 @@ async def start_cloud(**overrides):
         build_bundle = agents[NODES[0]].build_bundle
         bundles = {
             "1": build_bundle("1"),
-            "2": build_bundle("2", format_version=2, upgrades_from=["1"], roles=ROLES, **overrides),
+            "2": build_bundle(
+                "2", format_version=2, upgrades_from=["1"], services=services, **overrides
+            ),
         }
         await asyncio.gather(*(agent.start(bundles["1"]) for agent in agents.values()))
         try:
@@ -167,7 +170,7 @@ async def test_each_component_changes_on_all_nodes_before_the_next():
 
 async def test_rollback_ends_at_the_last_node_of_a_component():
     async with (
-        start_cloud(rollback_ends_at="role:host/handed") as cloud,
+        start_cloud("last_node:host/handed") as cloud,
         cloud.run_leader() as leader,
     ):
         await leader.apply("2", POLICY, actor=ACTOR)
@@ -189,7 +192,7 @@ def is_rollback_suggested(leader):
 
 @pytest.mark.parametrize(("component", "can_roll_back"), [("handed", True), ("passed", False)])
 async def test_remedies_suggest_rollback_only_while_it_is_possible(component, can_roll_back):
-    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+    async with start_cloud("last_node:host/handed") as cloud:
         cloud.driver.broken = component
         async with cloud.run_leader() as leader:
             await leader.apply("2", Policy(soak_s=0, finalize=True), actor=ACTOR)
@@ -200,7 +203,7 @@ async def test_remedies_suggest_rollback_only_while_it_is_possible(component, ca
 
 @pytest.mark.parametrize("can_roll_back", [True, False])
 async def test_remedy_for_a_lost_journal_suggests_rollback_only_while_it_is_possible(can_roll_back):
-    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+    async with start_cloud("last_node:host/handed") as cloud:
         cloud.driver.broken = "passed"
         async with cloud.run_leader() as leader:
             await leader.apply("2", Policy(soak_s=0, finalize=not can_roll_back), actor=ACTOR)
@@ -237,7 +240,7 @@ async def test_failed_gate_restores_only_the_components_of_its_step():
 
 
 async def test_upgrade_that_the_journal_has_lost_can_still_roll_back():
-    async with start_cloud(rollback_ends_at="role:host/handed") as cloud:
+    async with start_cloud("last_node:host/handed") as cloud:
         async with cloud.run_leader() as leader:
             await leader.apply("2", POLICY, actor=ACTOR)
             await wait_for_state(leader, "ready_to_finalize")
@@ -247,3 +250,29 @@ async def test_upgrade_that_the_journal_has_lost_can_still_roll_back():
             await leader.roll_back(POLICY, actor=ACTOR)
             await wait_for_state(leader, "rolled_back")
         assert cloud.router.changes == [("handed", "2"), ("handed", "1")]
+
+
+async def test_rollback_ends_with_the_start_of_an_irreversible_step():
+    async with start_cloud("role:host/passed") as cloud, cloud.run_leader() as leader:
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        assert cloud.router.changes == list_changes(ORDER[:1], "2")
+        assert leader.get_status().can_roll_back
+        cloud.driver.broken = "passed"
+        await leader.finalize(actor=ACTOR)
+        await wait_for_state(leader, "paused")
+        with pytest.raises(RefusedError, match="role:host/passed"):
+            await leader.roll_back(POLICY, actor=ACTOR)
+
+
+@pytest.mark.parametrize("can_roll_back", [True, False])
+async def test_lost_journal_does_not_hide_an_irreversible_step(can_roll_back):
+    async with start_cloud("role:host/passed") as cloud:
+        cloud.driver.broken = "restarted"
+        async with cloud.run_leader() as leader:
+            await leader.apply("2", Policy(soak_s=0, finalize=not can_roll_back), actor=ACTOR)
+            await wait_for_state(leader, "ready_to_finalize" if can_roll_back else "paused")
+        cloud.journal.entries.clear()
+        async with cloud.run_leader() as leader:
+            await wait_until(lambda: leader.state.operation and leader.get_status().blockers)
+            assert leader.get_status().can_roll_back == can_roll_back

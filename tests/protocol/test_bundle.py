@@ -68,11 +68,13 @@ def test_manifest_saved_on_windows_reads_like_a_clean_one():
     assert decode_toml(content, Manifest, "") == decode_toml(MANIFEST, Manifest, "")
 
 
-def order_components(switch_first, **role):
+def order_components(names, boundary="activate", **role):
+    steps = [f"role:host/{name}" for name in names]
     component = {"name": "first", "roles": ["host"], "command": ["true"]}
     return {
         "format_version": 2,
-        "roles": [{"name": "host", "switch_first": switch_first, **role}],
+        "roles": [{"name": "host", **role}],
+        "services": [{"name": "compute", "steps": steps, "first_irreversible_step": boundary}],
         "components": [component, component | {"name": "second", "after": ["first"]}],
     }
 
@@ -92,10 +94,18 @@ def order_components(switch_first, **role):
         ({"schema_steps": [{"name": "step", "phase": "expand"}]}, "either file or command"),
         ({"rollback_ends_at": "never"}, "rollback_ends_at"),
         ({"rollback_ends_at": "role:host/agent"}, "rollback_ends_at"),
-        ({"roles": [{"name": "host", "switch_first": ["agent"]}]}, "needs format_version = 2"),
-        (order_components(["api"]), "the role has no such component"),
-        (order_components(["first", "first"]), "repeats first"),
-        (order_components(["second"]), "against its `after`"),
+        ({"services": [{"name": "compute", "steps": ["role:host"]}]}, "needs format_version = 2"),
+        (order_components(["api"]), "unknown steps .*role:host/api"),
+        (order_components(["first", "first"]), "cycle"),
+        (order_components(["second"]), "cycle.*role:host/second"),
+        (order_components(["first"], "role:host"), "first_irreversible_step='role:host'"),
+        (order_components(["first"]) | {"rollback_ends_at": "role:host"}, "replaces rollback"),
+        (order_components(["first"]) | {"expected_durations_s": {"role:api": 1}}, "role:api"),
+        (
+            order_components(["first"])
+            | {"schema_steps": [{"name": "step", "phase": "expand", "file": "step.sql"}]},
+            "no service lists the step expand:step",
+        ),
         (order_components(["first"], runs_guests=True), "combined with runs_guests"),
     ],
 )

@@ -48,6 +48,8 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
     lines = [style(title, bold=True) + f" (bundle {plan.bundle_digest[:12]})"]
     lines += _format_section("Nodes", _format_nodes(plan, details=details))
     lines += _format_section("Steps", _format_steps(plan))
+    if plan.services and plan.direction == "upgrade":
+        lines += _format_section("Services", _format_services(plan))
     lines += _format_section("Limits", _format_limits(plan))
     if plan.features:
         features = [
@@ -115,6 +117,19 @@ def _format_steps(plan: Plan) -> list[str]:
             lines.append(style("--- rollback is possible until here ---", "red"))
         lines.append(line)
     return lines
+
+
+def _format_services(plan: Plan) -> list[str]:
+    numbers = {step.name: index for index, step in enumerate(plan.steps, 1)}
+    rows = [
+        (
+            service.name,
+            ",".join(str(numbers[name]) for name in service.steps),
+            f"{numbers[service.first_irreversible_step]} {service.first_irreversible_step}",
+        )
+        for service in plan.services
+    ]
+    return format_table(("SERVICE", "STEPS", "ITS ROLLBACK ENDS AT"), rows)
 
 
 def _describe_step(plan: Plan, step: PlanStep) -> str:

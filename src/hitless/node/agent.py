@@ -110,13 +110,13 @@ class NodeAgent:
                 del self._state.steps[record.step_id]  # It had no effect; the leader repeats it.
 
     def _select_for_boot(self, release: StagedRelease) -> Selection:
-        """A component in `switch_first` keeps its release, since it has a step of its own."""
+        """A component that has a step of its own keeps its release."""
         staged = self._releases.staged
         kept = {
             name: selected
             for name, selected in self._state.selected.items()
             if selected in staged
-            and name in staged[selected].manifest.get_switch_first(self._config.role)
+            and name in staged[selected].manifest.list_separate_components(self._config.role)
         }
         return Selection(_select_all(release).releases | kept)
 

@@ -167,8 +167,8 @@ class CoreDriver(Protocol):
 
     async def get_version(self) -> CloudVersion: ...
 
-    async def set_cap(self, release: str) -> None:
-        """Return once every member applies the cap of `release`.
+    async def set_cap(self, release: str) -> bool | None:
+        """Return once every member applies the cap of `release`, or False to be called again.
 
         Raising it is atomic with registration, and raises the floor. Lowering it also converts
         stored data and then lowers the floor; it is refused after `commit_contract`.

@@ -19,7 +19,7 @@ from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.orchestrator.parts import get_role_name
-from hitless.orchestrator.plan import Forecast, Plan
+from hitless.orchestrator.plan import Forecast, Plan, PlanStep
 from hitless.placement.model import Host
 
 # Orders of magnitude, measured on the built-in cloud. The backfill overlaps the hosts.
@@ -103,22 +103,23 @@ def _reset_host(host: Host, is_pending: bool) -> Host:
 
 def _add_other_nodes(plan: Plan, hosts_s: float) -> float:
     """Return the length of the longest path through the plan's steps."""
-    role_durations: dict[str, float] = collections.defaultdict(float)
-    for node in plan.nodes:
-        if node.runs_guests:
-            role_durations[node.role] = hosts_s
-        else:
-            reboot_s = plan.reboot_duration_s if node.strategy == "reboot" else 0
-            role_durations[node.role] += NODE_SWITCH_S + reboot_s
-    node_counts = collections.Counter(node.role for node in plan.nodes)
-    for step in plan.steps:
-        if (role := get_role_name(step.subject)) != step.subject:
-            role_durations[step.subject] = node_counts[role] * NODE_SWITCH_S
     end_times: dict[str, float] = {}
     for step in plan.steps:
         start_time = max((end_times.get(name, 0) for name in step.after), default=0)
-        end_times[step.name] = start_time + role_durations[step.subject] * (step.kind == "role")
+        end_times[step.name] = start_time + _estimate_step_s(plan, step, hosts_s)
     return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
+
+
+def _estimate_step_s(plan: Plan, step: PlanStep, hosts_s: float) -> float:
+    if step.kind != "role":  # A role's step includes its last node.
+        return plan.expected_durations_s.get(step.name, 0)
+    nodes = [node for node in plan.nodes if node.role == get_role_name(step.subject)]
+    if nodes and nodes[0].runs_guests:
+        host_count = sum(node.runs_guests for node in plan.nodes)
+        return hosts_s * len(nodes) / host_count if plan.services else hosts_s
+    reboot_count = sum((node.strategy, node.role) == ("reboot", step.subject) for node in nodes)
+    switch_s = plan.expected_durations_s.get(step.name, NODE_SWITCH_S)
+    return len(nodes) * switch_s + reboot_count * plan.reboot_duration_s
 
 
 def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
@@ -127,8 +128,9 @@ def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
     for node in plan.nodes:
         if not node.runs_guests or (host := fleet.hosts.get(node.name)) is None:
             continue
+        switch_s = plan.expected_durations_s.get(f"role:{node.role}", HOST_SWITCH_S)
         if node.strategy == "switch":
-            jobs.append(_Job(host, 0, 0, HOST_SWITCH_S, 0))
+            jobs.append(_Job(host, 0, 0, switch_s, 0))
             continue
         is_reboot = node.strategy == "reboot"
         scope: DrainScope = "all_guests" if is_reboot else "guests_without_handoff"
@@ -143,7 +145,7 @@ def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
             if missing_mib > shortages.get(host.pool, (0,))[0]:
                 shortages[host.pool] = missing_mib, host, scope
         elif not blockers:
-            fixed_s = HOST_SWITCH_S + plan.reboot_duration_s * is_reboot
+            fixed_s = switch_s + plan.reboot_duration_s * is_reboot
             jobs.append(_Job(host, moved_mib, estimate_drain_s(host, scope), fixed_s, needed_mib))
     pool_blockers = [
         describe_shortage(fleet, host, plan_drain(fleet, host, list_guests(host, scope), {}))

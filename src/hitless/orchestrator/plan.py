@@ -6,7 +6,7 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.policy import Policy
-from hitless.protocol.manifest import Feature
+from hitless.protocol.manifest import Feature, Service
 
 Direction = Literal["upgrade", "rollback"]
 # "switch": in place, by each component's switch method; guests are handed off.
@@ -83,6 +83,8 @@ class Plan(msgspec.Struct, frozen=True):
     blockers: tuple[Blocker, ...] = ()  # From the preflight.
     forecast: Forecast | None = None
     format_version: Literal[1] = 1
+    services: tuple[Service, ...] = ()
+    expected_durations_s: dict[str, float] = {}  # As in the manifest.
     # Earlier targets of this upgrade, oldest first. Nodes may still run them.
     replaced_releases: tuple[str, ...] = ()
     keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.

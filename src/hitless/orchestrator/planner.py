@@ -10,9 +10,11 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker, Guarantees
 from hitless.orchestrator.environment import RefusedError, Transition
+from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import ComponentPlan, NodePlan, Plan, PlanStep, StepKind
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.replacement import has_same_platform
+from hitless.orchestrator.service_order import order_service_steps, remove_schema_steps
 from hitless.protocol.manifest import Manifest
 
 
@@ -26,7 +28,7 @@ def build_plan(
     manifest = transition.new.manifest
     if manifest.get_cloud_format() == transition.old.manifest.get_cloud_format():
         # The steps lead to that format, and the cloud has it already.
-        manifest = msgspec.structs.replace(manifest, schema_steps=())
+        manifest = remove_schema_steps(manifest)
     host_names = {node.name for node in nodes if node.runs_guests}
     if unknown := sorted(set(policy.canary_hosts) - host_names):
         raise RefusedError(f"canary_hosts={unknown} are not among the hosts to change")
@@ -56,6 +58,8 @@ def build_plan(
         reboot_duration_s=manifest.reboot.expected_duration_s if manifest.reboot else 0,
         rollback_ends_at=next((step.name for step in steps if step.ends_rollback), ""),
         blockers=tuple(blockers),
+        services=manifest.services,
+        expected_durations_s=manifest.expected_durations_s,
         replaced_releases=tuple(bundle.manifest.release for bundle in replaced),
         keeps_platform=bool(replaced) and has_same_platform(transition.new, replaced[-1]),
     )
@@ -63,10 +67,33 @@ def build_plan(
 
 def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[PlanStep, ...]:
     steps = [PlanStep("preflight"), PlanStep("stage", after=("preflight",))]
+    if manifest.services:
+        boundary = _append_service_steps(steps, manifest)
+    else:
+        boundary = _append_role_steps(steps, manifest, guarantees)
+    steps.append(PlanStep("activate", after=_find_leaves(steps)))
+    steps.append(PlanStep("commit_contract", after=("activate",)))
+    _append_chain(steps, "contract", _list_schema_steps(manifest, "contract"), ("commit_contract",))
+    last_boundary = "commit_contract" if guarantees.rollback_after_activation else "activate"
+    return _insert_hold(_sort_steps(steps), boundary or last_boundary)
+
+
+def _append_service_steps(steps: list[PlanStep], manifest: Manifest) -> str | None:
+    """Append one chain of steps, and return the first that cannot be undone."""
+    for step in order_service_steps(manifest):
+        _append_chain(steps, step.kind, [step.subject], (steps[-1].name,))
+    irreversible = {service.first_irreversible_step for service in manifest.services}
+    return next((step.name for step in steps if step.name in irreversible), None)
+
+
+def _append_role_steps(
+    steps: list[PlanStep], manifest: Manifest, guarantees: Guarantees
+) -> str | None:
+    """Append the steps before activation, and return the one that cannot be undone."""
     expanded = _append_chain(steps, "expand", _list_schema_steps(manifest, "expand"), ("stage",))
     for role in manifest.roles:
         after = tuple(f"role:{name}" for name in role.after)
-        _append_chain(steps, "role", role.list_parts(), after or expanded)
+        _append_chain(steps, "role", [role.name], after or expanded)
     # The backfill starts once the nodes that write rows have been switched.
     writers = tuple(
         f"role:{role.name}"
@@ -74,17 +101,11 @@ def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[Pla
         if not (guarantees.only_first_roles_write_rows and (role.after or role.runs_guests))
     )
     _append_chain(steps, "migrate", _list_schema_steps(manifest, "migrate"), writers or expanded)
-    steps.append(PlanStep("activate", after=_find_leaves(steps)))
-    steps.append(PlanStep("commit_contract", after=("activate",)))
-    _append_chain(steps, "contract", _list_schema_steps(manifest, "contract"), ("commit_contract",))
-    if manifest.rollback_ends_at.startswith("role:"):
-        role_step = manifest.rollback_ends_at
-        last_node = PlanStep("last_node", role_step.removeprefix("role:"), (role_step,))
-        steps = [*(_replace_dependency(s, role_step, last_node.name) for s in steps), last_node]
-        boundary = last_node.name
-    else:
-        boundary = "commit_contract" if guarantees.rollback_after_activation else "activate"
-    return _insert_hold(_sort_steps(steps), boundary)
+    if not (role_step := manifest.rollback_ends_at).startswith("role:"):
+        return None
+    last_node = PlanStep("last_node", role_step.removeprefix("role:"), (role_step,))
+    steps[:] = [*(_replace_dependency(s, role_step, last_node.name) for s in steps), last_node]
+    return last_node.name
 
 
 def build_rollback_steps(
@@ -96,13 +117,22 @@ def build_rollback_steps(
         PlanStep("stage", after=("preflight",)),
         PlanStep("deactivate", after=("stage",)),
     ]
-    for role in manifest.roles:
-        after = tuple(
-            f"role:{other.list_parts()[0]}"
-            for other in manifest.roles
-            if (other.name in role.after if dependencies_first else role.name in other.after)
-        )
-        _append_chain(steps, "role", role.list_parts()[::-1], after or ("deactivate",))
+    if manifest.services:
+        parts = [step.subject for step in order_service_steps(manifest) if step.kind == "role"]
+        parts.reverse()
+        if dependencies_first:
+            sorter = graphlib.TopologicalSorter({role.name: role.after for role in manifest.roles})
+            role_names = list(sorter.static_order())
+            parts.sort(key=lambda part: role_names.index(get_role_name(part)))
+        _append_chain(steps, "role", parts, ("deactivate",))
+    else:
+        for role in manifest.roles:
+            after = tuple(
+                f"role:{other.name}"
+                for other in manifest.roles
+                if (other.name in role.after if dependencies_first else role.name in other.after)
+            )
+            _append_chain(steps, "role", [role.name], after or ("deactivate",))
     steps.append(PlanStep("verify", after=_find_leaves(steps)))
     applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")
     _append_chain(steps, "undo_schema", applied[::-1], ("verify",))

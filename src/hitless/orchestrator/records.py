@@ -263,6 +263,8 @@ def get_format_version(record: Record) -> int:
     match record:
         case OperationStarted(plan) if plan.replaced_releases:
             return 2
+        case OperationStarted(plan) if plan.services:
+            return 2
         case OperationStarted(plan):
             blockers = plan.blockers
         case MaintenanceStarted():

@@ -14,7 +14,8 @@ from hitless.orchestrator.environment import Environment, RefusedError, Transiti
 from hitless.orchestrator.jobs import runner
 from hitless.orchestrator.jobs.rules import find_older_releases
 from hitless.orchestrator.maintenance import CORDON_OWNER
-from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.parts import get_role_name
+from hitless.orchestrator.plan import Plan, PlanStep
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import Status, describe_blockers
@@ -129,9 +130,7 @@ class UpgradeRecovery:
             if name not in self._state.maintenances:
                 submit(records.MaintenanceStarted(name, node.role, "reboot", b"", True, node.rack))
         for step in plan.steps:
-            if step.kind == "last_node" and not select_part(
-                transition, survey, list(plan.nodes), step.subject
-            ):
+            if step.ends_rollback and _may_have_started(transition, plan, survey, step):
                 submit(records.StepStarted(step.name))  # Rollback has ended.
 
     async def _remove_lost_cordons(self, excluded: Collection[str] = ()) -> None:
@@ -142,3 +141,21 @@ class UpgradeRecovery:
                 may_be_cordoned = node.name not in hosts or owner in hosts[node.name].cordons
                 if may_be_cordoned and node.name not in {*excluded, *self._state.maintenances}:
                     await self._driver.uncordon(node.name, owner)
+
+
+def _may_have_started(transition: Transition, plan: Plan, survey: Survey, step: PlanStep) -> bool:
+    def count_remaining(part: str) -> int:
+        return len(select_part(transition, survey, list(plan.nodes), part))
+
+    match step.kind:
+        case "last_node":
+            return count_remaining(step.subject) == 0
+        case "role":
+            roles = [node.role for node in survey.nodes.values()]
+            return count_remaining(step.subject) < roles.count(get_role_name(step.subject))
+        case "expand" | "migrate":  # No node shows it, so only an unfinished earlier step does.
+            earlier = plan.steps[: plan.steps.index(step)]
+            split_parts = {item.subject for item in plan.steps if item.kind == "last_node"}
+            parts = (item.subject for item in earlier if item.kind == "role")
+            return all(count_remaining(part) <= (part in split_parts) for part in parts)
+    return False

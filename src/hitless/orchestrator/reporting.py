@@ -38,7 +38,9 @@ class LiveProgress:
 def find_rollback_boundary(operation: Operation) -> str | None:
     """Return the step that has certainly ended the ability to roll back."""
     for step in operation.plan.steps:
-        passed = operation.started_steps if step.kind == "last_node" else operation.finished_steps
+        # The driver refuses a rollback if one of these has taken effect unrecorded.
+        is_atomic = step.kind in ("activate", "commit_contract")
+        passed = operation.finished_steps if is_atomic else operation.started_steps
         if step.ends_rollback and step.name in passed:
             return step.name
     return None

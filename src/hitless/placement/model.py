@@ -31,3 +31,5 @@ class Host(msgspec.Struct, frozen=True):
     revision: int = 0  # Increases when any other field changes.
     guests: tuple[Guest, ...] = ()
     incoming: tuple[Guest, ...] = ()  # Guests that hold a reservation here.
+    # What each guest adds to the host's drain besides its copy, such as the cloud's preparation.
+    migration_overhead_s: float = 0

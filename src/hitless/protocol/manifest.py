@@ -15,7 +15,8 @@ from hitless.protocol.configuration import Name, Strict
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
 SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]
-_VERSION_2_KEYS = ("cloud_format_version", "removed_components")
+_VERSION_2_KEYS = ("cloud_format_version", "removed_components", "services", "expected_durations_s")
+_CLOUD_STEPS = ("activate", "commit_contract")
 
 
 class Role(Strict, frozen=True):
@@ -24,12 +25,20 @@ class Role(Strict, frozen=True):
     name: Name
     runs_guests: bool = False
     after: tuple[Name, ...] = ()  # Roles that are upgraded completely before this one starts.
-    # Components that are each switched on all nodes, in this order, before any other component.
-    switch_first: tuple[Name, ...] = ()
 
-    def list_parts(self) -> list[str]:
-        """Return the subjects of the role's steps, in the order of an upgrade."""
-        return [*(f"{self.name}/{name}" for name in self.switch_first), self.name]
+
+class Service(Strict, frozen=True):
+    """Orders steps across nodes. Services may share a step.
+
+    A step is "PHASE:SCHEMA_STEP", "role:ROLE/COMPONENT" for one component on all nodes of a role,
+    or "role:ROLE" for the role's remaining components and its reboots.
+    """
+
+    name: Name
+    steps: Annotated[tuple[str, ...], Meta(min_length=1)]
+    after: tuple[Name, ...] = ()  # Services whose steps come first, except their contract steps.
+    # One of `steps`, "last_node:PART" for the last node of "role:PART", or a step of the cloud.
+    first_irreversible_step: str = "commit_contract"
 
 
 class Requirements(Strict, frozen=True):
@@ -108,11 +117,14 @@ class Manifest(Strict, frozen=True):
     commands: tuple[NamedCommand, ...] = ()
     features: tuple[Feature, ...] = ()
     reboot: Reboot | None = None
-    # "contract", "role:NAME" or "role:NAME/COMPONENT": that step's last node cannot be undone.
+    # "contract", or "role:NAME" if the switch of that role's last node cannot be undone.
     rollback_ends_at: str = "contract"
     # Of its messages, rows and state. A patch or a kernel-only release keeps its predecessor's.
     cloud_format_version: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
     removed_components: tuple[Name, ...] = ()  # Of earlier releases; this one stops them.
+    services: tuple[Service, ...] = ()
+    # For the forecast, by the name of a step. That of a role's step is for one node.
+    expected_durations_s: dict[str, Seconds] = {}
 
     def __post_init__(self) -> None:
         for key in _VERSION_2_KEYS:
@@ -130,12 +142,13 @@ class Manifest(Strict, frozen=True):
                 raise ValueError(f"schema step {step.name} needs either file or command")
             if step.command and step.role not in role_names:
                 raise ValueError(f"schema step {step.name} names the unknown role {step.role!r}")
-        for role in self.roles:
-            self._check_switch_first(role)
-        parts = sorted(part for role in self.roles for part in role.list_parts())
-        boundaries = ["contract", *(f"role:{part}" for part in parts)]
+        boundaries = ["contract", *(f"role:{name}" for name in sorted(role_names))]
         if self.rollback_ends_at not in boundaries:
             raise ValueError(f"rollback_ends_at={self.rollback_ends_at!r} is not in {boundaries}")
+        if self.services:
+            self._check_services()
+        if unknown := self.expected_durations_s.keys() - {*self._list_steps(), *_CLOUD_STEPS}:
+            raise ValueError(f"expected_durations_s names the unknown steps {sorted(unknown)}")
 
     def get_cloud_format(self) -> str:
         """Without `cloud_format_version`, the release has formats of its own, under its name."""
@@ -144,25 +157,80 @@ class Manifest(Strict, frozen=True):
     def get_components(self, role: str) -> list[Component]:
         return [component for component in self.components if role in component.roles]
 
-    def get_switch_first(self, role: str) -> tuple[str, ...]:
-        return next((item.switch_first for item in self.roles if item.name == role), ())
+    def list_separate_components(self, role: str) -> tuple[str, ...]:
+        """Return the components of `role` that a service gives a step of their own."""
+        steps = {step for service in self.services for step in service.steps}
+        names = (component.name for component in self.get_components(role))
+        return tuple(name for name in names if f"role:{role}/{name}" in steps)
+
+    def list_parts(self, role: str) -> list[str]:
+        """Return the subjects of the steps of `role`."""
+        return [*(f"{role}/{name}" for name in self.list_separate_components(role)), role]
+
+    def build_service_graph(self) -> dict[str, set[str]]:
+        """Return the steps before activation, as `services` lists them, with their dependencies."""
+        chains = {
+            service.name: [step for step in service.steps if not step.startswith("contract:")]
+            for service in self.services
+        }
+        graph: dict[str, set[str]] = {step: set() for chain in chains.values() for step in chain}
+        for service in self.services:
+            earlier = {step for name in service.after for step in chains[name]}
+            for step in chains[service.name]:
+                graph[step] |= earlier
+                earlier = {step}
+        for role in self.roles:
+            last = f"role:{role.name}"
+            separate = self.list_separate_components(role.name)
+            components = self.get_components(role.name)
+            steps = {c.name: f"{last}/{c.name}" if c.name in separate else last for c in components}
+            for step in (*steps.values(), last):
+                graph.setdefault(step, set()).update(f"role:{name}" for name in role.after)
+            graph[last] |= set(steps.values()) - {last}
+            for component in components:
+                step = steps[component.name]
+                graph[step] |= {steps[name] for name in component.after if name in steps} - {step}
+        return graph
 
     def requires_reboot(self, node: str) -> bool:
         patterns = self.reboot.nodes if self.reboot else ()
         return any(fnmatch.fnmatchcase(node, pattern) for pattern in patterns)
 
-    def _check_switch_first(self, role: Role) -> None:
-        prefix = f"switch_first of role {role.name}"
-        if role.switch_first and self.format_version == 1:
-            raise ValueError(f"{prefix} needs format_version = 2")
-        if role.switch_first and role.runs_guests:
-            raise ValueError(f"{prefix} cannot be combined with runs_guests")
-        remaining = {item.name: item for item in self.get_components(role.name)}
-        for name in role.switch_first:
-            if (component := remaining.pop(name, None)) is None:
-                raise ValueError(f"{prefix} repeats {name}, or the role has no such component")
-            if later := sorted(remaining.keys() & component.after):
-                raise ValueError(f"{prefix} puts {name} before {later}, against its `after`")
+    def _list_steps(self) -> list[str]:
+        return [
+            *(f"{step.phase}:{step.name}" for step in self.schema_steps),
+            *(f"role:{part}" for role in self.roles for part in self.list_parts(role.name)),
+        ]
+
+    def _check_services(self) -> None:
+        if self.rollback_ends_at != "contract":
+            raise ValueError("with services, first_irreversible_step replaces rollback_ends_at")
+        _check_graph("service", [(service.name, service.after) for service in self.services])
+        for service in self.services:
+            _check_service(service, self._list_steps())
+        listed = {step for service in self.services for step in service.steps}
+        for step in self.schema_steps:
+            if f"{step.phase}:{step.name}" not in listed:
+                raise ValueError(f"no service lists the step {step.phase}:{step.name}")
+        for role in self.roles:
+            if role.runs_guests and (names := self.list_separate_components(role.name)):
+                raise ValueError(f"role:{role.name}/{names[0]} cannot be combined with runs_guests")
+        graph = self.build_service_graph()
+        _check_graph("step", [(step, tuple(sorted(after))) for step, after in graph.items()])
+
+
+def _check_service(service: Service, known_steps: list[str]) -> None:
+    if unknown := sorted(set(service.steps).difference(known_steps)):
+        raise ValueError(f"service {service.name} names the unknown steps {unknown}")
+    if list(service.steps) != sorted(service.steps, key=lambda step: step.startswith("contract:")):
+        raise ValueError(f"service {service.name} must list its contract steps last")
+    parts = (step.removeprefix("role:") for step in service.steps if step.startswith("role:"))
+    boundaries = [*service.steps, *(f"last_node:{part}" for part in parts), *_CLOUD_STEPS]
+    if service.first_irreversible_step not in boundaries:
+        raise ValueError(
+            f"first_irreversible_step={service.first_irreversible_step!r} of service"
+            f" {service.name} is not in {boundaries}"
+        )
 
 
 def _check_component(component: Component, role_names: set[str]) -> None:

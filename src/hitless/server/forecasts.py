@@ -63,6 +63,11 @@ class Forecaster:
                 if node.name not in completed
                 and f"role:{node.role}" not in operation.finished_steps
             ),
+            expected_durations_s={
+                name: duration_s
+                for name, duration_s in plan.expected_durations_s.items()
+                if name not in operation.finished_steps
+            },
             wave_sizes=tuple(s - len(completed) for s in plan.wave_sizes if s > len(completed)),
         )
         with contextlib.suppress(BlockedError):

@@ -43,7 +43,7 @@ async def check_standby_has_no_effect(session: Session) -> None:
     await session.prepare_activation(leader)
     await session.create_standby()
     try:
-        await leader.set_cap(session.new_release)
+        await session.set_cap(leader, session.new_release)
     except StaleEpochError:
         require(False, "a driver that has not called fence deposed the leader")
 
@@ -54,9 +54,9 @@ async def check_deposed_leader_cannot_change_version(session: Session) -> None:
     second = await session.elect_leader()
     version = await second.get_version()
     with require_error(StaleEpochError, "set_cap of a deposed leader"):
-        await first.set_cap(session.new_release)
+        await session.set_cap(first, session.new_release)
     require_equal(await second.get_version(), version, "the version after a refused set_cap")
-    await second.set_cap(session.new_release)
+    await session.set_cap(second, session.new_release)
     third = await session.elect_leader()
     with require_error(StaleEpochError, "commit_contract of a deposed leader"):
         await second.commit_contract(session.bundle)
@@ -68,7 +68,7 @@ async def check_activation_is_durable_and_idempotent(session: Session) -> None:
     expected = CloudVersion(new, new, (await driver.get_version()).contracted)
     await session.prepare_activation(driver)
     for _ in range(2):
-        await driver.set_cap(new)
+        await session.set_cap(driver, new)
         require_equal(await driver.get_version(), expected, "the version after set_cap")
         driver = await session.elect_leader()
         require_equal(await driver.get_version(), expected, "the next leader's version")
@@ -77,15 +77,15 @@ async def check_activation_is_durable_and_idempotent(session: Session) -> None:
 async def check_rollback_matches_guarantees(session: Session) -> None:
     driver = await session.elect_leader()
     initial = await driver.get_version()
-    await driver.set_cap(initial.cap)  # Every rollback calls it, also before activation.
+    await session.set_cap(driver, initial.cap)  # Every rollback calls it, also before activation.
     await session.prepare_activation(driver)
-    await driver.set_cap(session.new_release)
+    await session.set_cap(driver, session.new_release)
     if not driver.guarantees.rollback_after_activation:
         with require_error(BlockedError, "set_cap to the old release after activation"):
-            await driver.set_cap(initial.cap)
+            await session.set_cap(driver, initial.cap)
         return
     try:
-        await driver.set_cap(initial.cap)
+        await session.set_cap(driver, initial.cap)
     except BlockedError as error:
         require(False, f"rollback_after_activation is declared, but set_cap raised: {error}")
     require_equal(await driver.get_version(), initial, "the version after a rollback")
@@ -104,11 +104,11 @@ async def check_contract_ends_rollback(session: Session) -> None:
     driver, new = await session.elect_leader(), session.new_release
     old = (await driver.get_version()).contracted
     await session.prepare_activation(driver)
-    await driver.set_cap(new)
+    await session.set_cap(driver, new)
     for _ in range(2):
         await driver.commit_contract(session.bundle)
         await session.run_schema_steps(driver, "contract")
         driver = await session.elect_leader()
         require_equal(await driver.get_version(), CloudVersion(new, new, new), "the version")
     with require_error(BlockedError, "set_cap to the old release after commit_contract"):
-        await driver.set_cap(old)
+        await session.set_cap(driver, old)

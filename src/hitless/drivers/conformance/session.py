@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from hitless.drivers.adapter import DriverAdapter
 from hitless.drivers.conformance.harness import Harness
 
-_MAX_SCHEMA_CALL_COUNT = 10_000
+_MAX_CALL_COUNT = 10_000
 
 
 class ConformanceError(AssertionError):
@@ -56,13 +56,19 @@ class Session:
         for step in self.bundle.manifest.schema_steps:
             if step.phase != phase:
                 continue
-            for _ in range(_MAX_SCHEMA_CALL_COUNT):
+            for _ in range(_MAX_CALL_COUNT):
                 if (await driver.advance_schema_step(self.bundle, step)).done:
                     break
             else:
                 raise ConformanceError(
-                    f"schema step {step.name} is not done after {_MAX_SCHEMA_CALL_COUNT} calls"
+                    f"schema step {step.name} is not done after {_MAX_CALL_COUNT} calls"
                 )
+
+    async def set_cap(self, driver: DriverAdapter, release: str) -> None:
+        for _ in range(_MAX_CALL_COUNT):
+            if await driver.set_cap(release) is not False:
+                return
+        raise ConformanceError(f"set_cap is not done after {_MAX_CALL_COUNT} calls")
 
     async def prepare_activation(self, driver: DriverAdapter) -> None:
         """Do what precedes `set_cap` in an upgrade."""

@@ -136,7 +136,8 @@ class PassObservations:
             case actions.PrestartSuccessors(part=part):
                 self.backlogs[part].running_prestart_count -= 1
             case actions.StageRole(role=role) if value:
-                self.backlogs |= {part: Backlog(part, role) for part in role.list_parts()}
+                parts = self.manifest.list_parts(role.name) if self.manifest else [role.name]
+                self.backlogs |= {part: Backlog(part, role) for part in parts}
                 self._fill_backlog(role.name, value.ready_nodes)
             case actions.SurveyPart(part=part) if value and value.ready_nodes:
                 self._fill_backlog(part, value.ready_nodes)

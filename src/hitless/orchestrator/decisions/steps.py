@@ -95,7 +95,7 @@ def _require_convergence(draft: Draft, step: PlanStep) -> bool:
         return False
     if step.ends_rollback and not draft.require(actions.VerifyPlatforms(step.name)):
         return False
-    if step.kind == "last_node":
+    if step.kind not in _KINDS_THAT_NEED_CONVERGENCE:
         return True
     if (remaining_count := draft.require(actions.CountRemainingNodes(step.name))) is None:
         return False

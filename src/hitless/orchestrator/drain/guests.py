@@ -65,7 +65,10 @@ def is_path_too_slow(guest: Guest, source: Host, destination: Host) -> bool:
 
 def estimate_drain_s(host: Host, scope: DrainScope) -> float:
     rate = get_drain_rate(host)
-    return sum(compute_demand(guest, rate).link_time_s for guest in list_guests(host, scope))
+    return sum(
+        compute_demand(guest, rate).link_time_s + host.migration_overhead_s
+        for guest in list_guests(host, scope)
+    )
 
 
 def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> Blocker | None:

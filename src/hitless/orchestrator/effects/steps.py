@@ -62,7 +62,7 @@ class StepEffects:
         self, role: Role, inventory: Inventory, *, keeps_last_node: bool
     ) -> PartSurvey:
         await self._stage_target(inventory.survey, role.name)
-        if role.switch_first:  # Each part's step begins with a survey.
+        if self.transition.new.manifest.services:  # Each part's step begins with a survey.
             return PartSurvey(())
         nodes = [node for node in inventory.remaining.values() if node.role == role.name]
         return PartSurvey(_select_ready(inventory.survey, nodes, keeps_last_node))
@@ -105,8 +105,7 @@ class StepEffects:
         """Return whether `step` is done."""
         driver, bundle = self._driver, self.transition.new
         if step.kind in ("activate", "deactivate"):
-            await driver.set_cap(self._operation.plan.target_release)
-            return True
+            return await driver.set_cap(self._operation.plan.target_release) is not False
         if step.kind == "commit_contract":
             await driver.commit_contract(bundle)
             return True
