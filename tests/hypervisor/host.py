@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import os
 import signal
@@ -54,9 +55,9 @@ def collect_hypervisor_files(release, program):
     return files | {MANIFEST_PATH: msgspec.toml.encode(manifest)}
 
 
-async def answer_membership(peer, frame):
+async def answer_membership(peer, frame, version=1):
     """Stands in for the conductor, which only has to admit each successor."""
-    state = VersionState(1, 1, 1, 1)
+    state = VersionState(1, version, version, version)
     if frame.method == "heartbeat":
         await asyncio.sleep(0.5)
         return msgspec.msgpack.encode(HeartbeatReply(state, "registered"))
@@ -116,6 +117,20 @@ class Host(NodeHarness):
         plugin.append('command=truncate -s "$size" "$disk"')
         self.storage = subprocess.Popen(["nbdkit", *options, *plugin, *filter_arguments])
 
+    def start_parallel_storage(self, spec, *filter_arguments):
+        """Replace the server by one with 16 threads, whose only export is the volume of `spec`."""
+        self.kill_storage()
+        path = self.directory / "volumes" / spec.volume.export_name
+        path.touch()
+        os.truncate(path, 2 << 30)
+        options = f"-f --exit-with-parent --log=null --threads 16 -i 127.0.0.1 -p {NBD_PORT}"
+        self.storage = subprocess.Popen(
+            ["nbdkit", *options.split(), "file", path, *filter_arguments]
+        )
+
+    def resume_storage(self):
+        self.storage.send_signal(signal.SIGCONT)
+
     def suspend_storage(self):
         """Return once every thread has stopped, which is later than the signal's delivery."""
         self.storage.send_signal(signal.SIGSTOP)
@@ -131,7 +146,7 @@ class Host(NodeHarness):
 
     async def call_hypervisor(self, request):
         """Repeat `request` when its connection closes, as the compute agent does."""
-        codec, version = (CODEC_V1, 1) if self.release < 3 else (CODEC_V3, 2)
+        codec, version = (CODEC_V1, 1) if self.release < 3 else (CODEC_V3, self.release - 1)
         for _ in range(10):
             peer = await connect_unix(f"{self.config.runtime_directory}/{messages.SOCKET_NAME}")
             with contextlib.closing(peer), contextlib.suppress(ConnectionError):
@@ -205,7 +220,7 @@ def remove_nulls(table):
 
 
 @contextlib.asynccontextmanager
-async def run_host(hypervisor_config=PROCESS_GUESTS):
+async def run_host(hypervisor_config=PROCESS_GUESTS, release=1, contracted=None):
     async with contextlib.AsyncExitStack() as stack:
         original = stack.enter_context(open("/proc/thread-self/ns/net"))  # noqa: SIM115
         libc.unshare(libc.CLONE_NEWNET)
@@ -216,10 +231,12 @@ async def run_host(hypervisor_config=PROCESS_GUESTS):
         host = Host(directory, hypervisor_config)
         context = create_context(host.issue_certificate("control", "control"), server_side=True)
         listener = stack.enter_context(socket.create_server(("127.0.0.1", CONDUCTOR_PORT)))
-        stack.callback((await serve(listener, answer_membership, context)).close)
+        handler = functools.partial(answer_membership, version=contracted or release)
+        stack.callback((await serve(listener, handler, context)).close)
         host.start_storage()
         try:
-            await host.start(host.get_bundle(1))
+            host.release = release
+            await host.start(host.get_bundle(release))
             yield host
         finally:
             for connection in host.connections:

@@ -149,7 +149,11 @@ async def test_nbd_replies_complete_a_request_once_and_with_its_length():
         for content in generate_mutations([b"|".join([*handshake, reply])], 150):
             scripts.append(content.split(b"|"))
             client = nbd.NbdClient(
-                "guest", spec, poller, UNUSED_STORE, lambda *r: replies.put_nowait(r)
+                "guest",
+                spec,
+                poller,
+                UNUSED_STORE,
+                lambda *r: replies.put_nowait((*r[:3], bytes(r[3]))),
             )
             client.submit(7, nbd_protocol.READ, 0, 4, b"")
             *header, data = await asyncio.wait_for(replies.get(), 30)

@@ -20,7 +20,7 @@ INTERRUPT = 36
 BATCH_FORGET = 42
 OPCODES_WITHOUT_REPLY = (FORGET, INTERRUPT, BATCH_FORGET)
 
-MAX_TRANSFER_BYTES = 128 << 10
+MAX_TRANSFER_BYTES = 1 << 20
 REQUEST_BUFFER_BYTES = MAX_TRANSFER_BYTES + 4096
 REQUEST_HEADER = struct.Struct("=4xIQ24x")  # fuse_in_header: opcode, unique.
 TRANSFER_REQUEST = struct.Struct("=48xQI20x")  # The header and fuse_{read,write}_in: offset, size.
@@ -28,13 +28,11 @@ WRITE_REPLY = struct.Struct("=I4x")
 
 _REPLY_HEADER = struct.Struct("=IiQ")  # fuse_out_header: length, error, unique.
 _NOTIFY_RESEND = 7  # Linux 6.9.
-_INIT_FLAGS = 1 << 5 | 1 << 15  # FUSE_BIG_WRITES, FUSE_ASYNC_DIO
-_DIRECT_IO_NO_FLUSH = 0x21  # FOPEN_DIRECT_IO | FOPEN_NOFLUSH
+_INIT_FLAGS = 1 << 5 | 1 << 15 | 1 << 22  # FUSE_BIG_WRITES, FUSE_ASYNC_DIO, FUSE_MAX_PAGES
+_OPEN_FLAGS = 0x61  # FOPEN_DIRECT_IO | FOPEN_NOFLUSH | FOPEN_PARALLEL_DIRECT_WRITES
 _ATTRIBUTE_TIMEOUT_S = 1 << 30
 
-# Protocol 7.31. No locking is offered, so the kernel handles flock and fcntl locks by itself.
-INIT_REPLY = struct.pack("=IIIIHHI40x", 7, 31, 0, _INIT_FLAGS, 12, 9, MAX_TRANSFER_BYTES)
-OPEN_REPLY = struct.pack("=QI4x", 0, _DIRECT_IO_NO_FLUSH)
+OPEN_REPLY = struct.pack("=QI4x", 0, _OPEN_FLAGS)
 
 
 def mount_file(target: str, user_id: int, device_directory: int) -> int:
@@ -46,6 +44,15 @@ def mount_file(target: str, user_id: int, device_directory: int) -> int:
     return descriptor
 
 
+def pack_init_reply(max_write_bytes: int) -> bytes:
+    """Every later server of the mount must read with a buffer larger than `max_write_bytes`.
+
+    No locking is offered, so the kernel handles flock and fcntl locks by itself.
+    """
+    page_count = MAX_TRANSFER_BYTES // 4096
+    return struct.pack("=IIIIHHI4xH34x", 7, 31, 0, _INIT_FLAGS, 12, 9, max_write_bytes, page_count)
+
+
 def pack_attributes(size: int, user_id: int) -> bytes:
     """Return the reply to GETATTR."""
     mode = stat.S_IFREG | 0o600
@@ -54,7 +61,9 @@ def pack_attributes(size: int, user_id: int) -> bytes:
     )
 
 
-def send_reply(descriptor: int, unique: int, payload: bytes = b"", error: int = 0) -> None:
+def send_reply(
+    descriptor: int, unique: int, payload: bytes | memoryview = b"", error: int = 0
+) -> None:
     """Raises FileNotFoundError if the kernel no longer waits for the request `unique`."""
     header = _REPLY_HEADER.pack(_REPLY_HEADER.size + len(payload), -error, unique)
     os.writev(descriptor, (header, payload))

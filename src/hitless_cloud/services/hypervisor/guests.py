@@ -19,6 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from hitless.linux import libc, tun
+from hitless.linux.fuse import MAX_TRANSFER_BYTES
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
@@ -137,6 +138,8 @@ class GuestTable:
             1, spec, state, False, pid, DESCRIPTOR_COUNT, slot_index, None, None, None, b""
         )
         guest = self.add(record, descriptors)
+        if self.context.has_feature("large_writes"):
+            guest.volume.max_write_bytes = MAX_TRANSFER_BYTES
         self._unlaunched[guest] = pending
         self.save(guest)
         await guest.connect_kernel_path()

@@ -168,6 +168,7 @@ def _execute_guest(channel: socket.socket, sandbox: Sandbox) -> NoReturn:
     sources = dict(zip(targets, descriptors, strict=True))
     if sandbox.has_volume:
         sources[VOLUME_DESCRIPTOR] = os.open(VOLUME_PATH, os.O_RDWR)
+        os.fstat(sources[VOLUME_DESCRIPTOR])  # The kernel serializes writes beyond the known size.
     copies = [fcntl.fcntl(source, fcntl.F_DUPFD, _DESCRIPTOR_LIMIT) for source in sources.values()]
     os.closerange(3, _DESCRIPTOR_LIMIT)
     for target, copy in zip(sources, copies, strict=True):

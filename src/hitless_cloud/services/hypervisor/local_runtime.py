@@ -34,6 +34,7 @@ from hitless_cloud.services.hypervisor.state import (
     GuestRecord,
     VolumeSnapshot,
 )
+from hitless_cloud.services.hypervisor.volume import limit_snapshot_size
 from hitless_cloud.services.messages import GuestReport, GuestSpec
 
 _STORE_DELAY_S = 0.25  # Lets the queues of the pause drain, and the other components switch.
@@ -128,6 +129,7 @@ class LocalRuntime:
         kernel_path = self._table.kernel_path
         kernel_path.stop(keep_forwarding=kernel_path.feature in features.split())
         self._table.poller.stop()
+        limit_snapshot_size(guest.volume for guest in guests)
         clients = [guest.volume.client for guest in guests]
         snapshot = VolumeSnapshot(tuple(client.export_state() for client in clients))
         sockets = [client.connection.fileno() for client in clients if client.connection]

@@ -16,6 +16,7 @@ import socket
 import struct
 from collections.abc import Callable
 
+from hitless.linux.fuse import MAX_TRANSFER_BYTES
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import split_address
@@ -29,7 +30,6 @@ CONNECTION_KEY_PREFIX = "volume/"
 _REQUIRED_EXPORT_FLAGS = wire.EXPORT_FLUSH | wire.EXPORT_FUA
 _EXPORT_FLAG_MASK = _REQUIRED_EXPORT_FLAGS | wire.EXPORT_READ_ONLY
 _SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
-_RECEIVE_BYTES = 64 << 10
 _CONNECT_TIMEOUT_MS = 2000
 # A timeout would skip the fence, so only the server's FIN or RST ends a connection.
 _ESTABLISHED_TIMEOUT_MS = (1 << 31) - 1
@@ -43,6 +43,8 @@ _SHORT_RTO_MAX_MS, _DEFAULT_RTO_MAX_MS = 1000, 120_000
 _SO_SNDBUFFORCE, _TCP_RTO_MAX_MS = 32, 44
 _UNACKNOWLEDGED_COUNT = struct.Struct("=24xI")  # In tcp_info.
 _DISCONNECT_REQUEST = wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
+# Shared: one thread serves all volumes.
+_receive_buffer = memoryview(bytearray(wire.REPLY.size + MAX_TRANSFER_BYTES))
 _log = logging.getLogger(__name__)
 
 
@@ -63,6 +65,12 @@ def _shorten_backoff(connection: socket.socket) -> None:
         connection.setsockopt(socket.SOL_TCP, _TCP_RTO_MAX_MS, limit_ms)
 
 
+def _receive_into(connection: socket.socket, buffer: memoryview) -> int:
+    if not (size := connection.recv_into(buffer)):
+        raise ConnectionError("the server closed the connection")
+    return size
+
+
 class NbdClient:
     def __init__(
         self,
@@ -70,9 +78,13 @@ class NbdClient:
         spec: VolumeSpec,
         poller: Poller,
         store: DescriptorStore,
-        on_reply: Callable[[int, int, int, bytes], None],
+        on_reply: Callable[[int, int, int, memoryview], None],
     ) -> None:
-        """`on_reply` receives the cookie, command and length of a request, and the data read."""
+        """`on_reply` receives the cookie, command and length of a request, and the data read.
+
+        That data is valid only during the call.
+        """
+        self.pending_bytes = 0  # Of the unanswered requests, with the data to be read.
         self.size = spec.size_gb * BYTES_PER_GB
         self.connection: socket.socket | None = None
         self._guest_id = guest_id
@@ -83,14 +95,18 @@ class NbdClient:
         self._phase = ConnectionPhase.DISCONNECTED
         self._requests: dict[int, bytes] = {}
         self._unsent = bytearray()
-        self._received = bytearray()
+        self._received = bytearray()  # An incomplete handshake message or reply header.
+        self._partial_reply: memoryview | None = None  # Has the size of the complete reply.
+        self._partial_size = 0  # Of the received part of `_partial_reply`.
         self._events = 0
         self._retry_timer: asyncio.TimerHandle | None = None
         self._backoff = Backoff(_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S, is_first_immediate=True)
         self._stall_timer: asyncio.TimerHandle | None = None
         self._idle: asyncio.Event | None = None
 
-    def submit(self, cookie: int, command: int, offset: int, length: int, data: bytes) -> None:
+    def submit(
+        self, cookie: int, command: int, offset: int, length: int, data: bytes | memoryview
+    ) -> None:
         # With FUA no completed write depends on a server's cache, so the guest's fsync needs no
         # request, and is correct even if the server lost power since the write.
         flags = wire.COMMAND_FUA if command == wire.WRITE else 0
@@ -98,9 +114,15 @@ class NbdClient:
             wire.REQUEST.pack(wire.REQUEST_MAGIC, flags, command, cookie, offset, length) + data
         )
         self._requests[cookie] = request
-        if self._phase is ConnectionPhase.READY:
-            self._unsent += request
-            self._flush()
+        self.pending_bytes += length
+        if self._phase is ConnectionPhase.READY and self.connection is not None:
+            sent_size = 0
+            if not self._unsent:
+                with contextlib.suppress(OSError):  # `_flush` then fails too, and handles it.
+                    sent_size = self.connection.send(request)
+            if sent_size < len(request):
+                self._unsent += memoryview(request)[sent_size:]
+                self._flush()
         self.resume()
 
     def resume(self) -> None:
@@ -113,6 +135,7 @@ class NbdClient:
         """Return the cookies of the unanswered requests, which are never sent again."""
         cookies = list(self._requests)
         self._requests.clear()
+        self.pending_bytes = 0
         if cookies and self._phase is ConnectionPhase.READY:
             self.fence()
         self._notify_idle()
@@ -136,6 +159,7 @@ class NbdClient:
         if self.connection is None:
             return
         self._phase = ConnectionPhase.FENCING
+        self._discard_received()
         self._schedule_stall_check()
         if self._unsent:  # `_flush` calls this again. An older successor only sends these bytes.
             self._unsent += _DISCONNECT_REQUEST
@@ -147,13 +171,16 @@ class NbdClient:
 
     def export_state(self) -> VolumeState:
         requests, unsent = tuple(self._requests.values()), bytes(self._unsent)
-        return VolumeState(self._guest_id, self._phase, requests, unsent, bytes(self._received))
+        partial = self._partial_reply
+        received = bytes(self._received if partial is None else partial[: self._partial_size])
+        return VolumeState(self._guest_id, self._phase, requests, unsent, received)
 
     def import_state(self, state: VolumeState) -> None:
         self._phase = state.phase
         self._requests = {
             wire.REQUEST.unpack_from(request)[3]: request for request in state.requests
         }
+        self.pending_bytes = sum(wire.REQUEST.unpack_from(item)[5] for item in state.requests)
         self._unsent += state.unsent
         self._received += state.received
 
@@ -204,8 +231,12 @@ class NbdClient:
         self.close()
         self._phase = ConnectionPhase.DISCONNECTED
         self._unsent.clear()
-        self._received.clear()
+        self._discard_received()
         self._notify_idle()
+
+    def _discard_received(self) -> None:
+        self._received.clear()
+        self._partial_reply = None
 
     def _reconnect(self, reason: str) -> None:
         if self._phase is not ConnectionPhase.FENCING:
@@ -265,14 +296,13 @@ class NbdClient:
         if self.connection is None:
             return
         try:
-            if not (content := self.connection.recv(_RECEIVE_BYTES)):
-                raise ConnectionError("the server closed the connection")
-            if self._phase is not ConnectionPhase.FENCING:
-                self._received += content
             if self._phase is ConnectionPhase.READY:
-                self._parse_replies()
+                self._receive_replies(self.connection)
             else:
-                self._parse_handshake(self.connection)
+                size = _receive_into(self.connection, _receive_buffer)
+                if self._phase is not ConnectionPhase.FENCING:
+                    self._received += _receive_buffer[:size]
+                    self._parse_handshake(self.connection)
         except BlockingIOError:
             pass
         except OSError as error:
@@ -298,8 +328,20 @@ class NbdClient:
             self._phase = ConnectionPhase.READY
             self._received.clear()
 
-    def _parse_replies(self) -> None:
-        received = self._received
+    def _receive_replies(self, connection: socket.socket) -> None:
+        if (reply := self._partial_reply) is not None:
+            self._partial_size += _receive_into(connection, reply[self._partial_size :])
+            if self._partial_size == len(reply):
+                self._partial_reply = None
+                self._parse_replies(reply)
+            return
+        size = len(self._received)
+        _receive_buffer[:size] = self._received
+        size += _receive_into(connection, _receive_buffer[size:])
+        self._received.clear()
+        self._parse_replies(_receive_buffer[:size])
+
+    def _parse_replies(self, received: memoryview) -> None:
         while len(received) >= wire.REPLY.size:
             magic, error, cookie = wire.REPLY.unpack_from(received)
             if magic != wire.REPLY_MAGIC or error or cookie not in self._requests:
@@ -310,10 +352,14 @@ class NbdClient:
             _, _, command, _, _, length = wire.REQUEST.unpack_from(self._requests[cookie])
             end = wire.REPLY.size + (length if command == wire.READ else 0)
             if len(received) < end:
+                self._partial_reply, self._partial_size = memoryview(bytearray(end)), len(received)
+                self._partial_reply[: len(received)] = received
                 return
-            data = bytes(received[wire.REPLY.size : end])
-            del received[:end], self._requests[cookie]
+            del self._requests[cookie]
+            self.pending_bytes -= length
             self._backoff.reset()
-            self._on_reply(cookie, command, length, data)
+            self._on_reply(cookie, command, length, received[wire.REPLY.size : end])
+            received = received[end:]
+        self._received += received
         if not self._requests:
             self._notify_idle()

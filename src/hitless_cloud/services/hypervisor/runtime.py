@@ -3,13 +3,16 @@
 import dataclasses
 import socket
 from collections.abc import Callable, Mapping
-from typing import Protocol
+from typing import Literal, Protocol
 
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.membership import Membership
 from hitless_cloud.services.config import CloudConfig
 from hitless_cloud.services.messages import GuestReport, GuestSpec
+
+# Guests that use one of these cannot be handed to a hypervisor of version 0.1.0.
+Feature = Literal["large_writes"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -20,6 +23,11 @@ class RuntimeContext:
     message_codec: Codec
     state_codec: Codec  # Of the handoff state.
     report_change: Callable[[], None]  # Call after `get_reports` has changed.
+    feature_releases: Mapping[Feature, int]  # The release whose contract enables each feature.
+
+    def has_feature(self, feature: Feature) -> bool:
+        release = self.feature_releases.get(feature)
+        return release is not None and self.membership.state.contracted >= release
 
 
 class GuestRuntime(Protocol):

@@ -32,7 +32,7 @@ from hitless_cloud.services.hypervisor.messages import (
     WatchGuests,
 )
 from hitless_cloud.services.hypervisor.priority import EVENT_LOOP_PRIORITY, raise_priority
-from hitless_cloud.services.hypervisor.runtime import GuestRuntime, RuntimeContext
+from hitless_cloud.services.hypervisor.runtime import Feature, GuestRuntime, RuntimeContext
 from hitless_cloud.services.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless_cloud.services.service import LISTENER_KEY, AgentBase, adopt_listener
 
@@ -48,9 +48,16 @@ def _reserve_descriptor_table() -> None:
 class HypervisorService(AgentBase):
     conductor_wait_s = 0  # After a crash, guests wait for `start`.
 
-    def __init__(self, context: ServiceContext, message_codec: Codec, state_codec: Codec) -> None:
+    def __init__(
+        self,
+        context: ServiceContext,
+        message_codec: Codec,
+        state_codec: Codec,
+        feature_releases: Mapping[Feature, int] | None = None,
+    ) -> None:
         super().__init__(context, message_codec)
         self._state_codec = state_codec
+        self._feature_releases = feature_releases or {}
         self._changed = Signal()
         self._revision = 0
         _reserve_descriptor_table()
@@ -136,6 +143,7 @@ class HypervisorService(AgentBase):
             self.codec,
             self._state_codec,
             self._report_change,
+            self._feature_releases,
         )
         if config.runtime == "process":
             return create_process_runtime(context, config.guest_command)

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+from collections.abc import Iterable
 
 from hitless.linux import fuse
 from hitless.protocol.service import DescriptorStore
@@ -12,6 +13,10 @@ from hitless_cloud.services.hypervisor.launcher import get_user_id
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.messages import GuestSpec
 
+# A hypervisor of version 0.1.0 cannot serve a mount that permits larger writes.
+COMPATIBLE_MAX_WRITE_BYTES = 128 << 10
+MAX_PENDING_BYTES = 4 << 20  # Of one volume. Further requests wait in the kernel.
+MAX_SNAPSHOT_BYTES = 2 << 20  # Of all volumes. A handoff copies them during its pause.
 _buffer = memoryview(bytearray(fuse.REQUEST_BUFFER_BYTES))  # Shared: one thread serves all volumes.
 
 
@@ -20,17 +25,20 @@ class Volume:
         self, spec: GuestSpec, descriptor: int, poller: Poller, store: DescriptorStore
     ) -> None:
         self.client = nbd.NbdClient(spec.guest_id, spec.volume, poller, store, self._complete)
+        self.max_write_bytes = COMPATIBLE_MAX_WRITE_BYTES  # Fixed by the mount's first request.
         self._address = spec.address
         self._descriptor = descriptor
         self._poller = poller
-        self._aborted = False
+        self._aborted = self._is_held = self._is_saturated = False
         self.release()
 
     def hold(self) -> None:
         """Stop reading the guest's requests, which then wait in the kernel."""
+        self._is_held = True
         self._poller.unregister(self._descriptor)
 
     def release(self) -> None:
+        self._is_held = self._is_saturated = False
         self._poller.register(self._descriptor, self._serve_request)
 
     async def wait_until_idle(self) -> None:
@@ -56,6 +64,17 @@ class Volume:
             self.client.fence()
         fuse.resend_requests(self._descriptor)
 
+    def requeue_requests(self) -> None:
+        """Return the unanswered requests to the kernel. They are repeated after a fence."""
+        self.client.abandon_requests()
+        fuse.resend_requests(self._descriptor)
+        self._end_saturation()
+
+    def _end_saturation(self) -> None:
+        has_capacity = self.client.pending_bytes < MAX_PENDING_BYTES
+        if self._is_saturated and has_capacity and not self._is_held:
+            self.release()
+
     def _serve_request(self) -> None:
         try:
             os.readv(self._descriptor, (_buffer,))
@@ -73,7 +92,7 @@ class Volume:
         elif opcode == fuse.GETATTR:
             self._reply(unique, fuse.pack_attributes(self.client.size, get_user_id(self._address)))
         elif opcode == fuse.INIT:
-            self._reply(unique, fuse.INIT_REPLY)
+            self._reply(unique, fuse.pack_init_reply(self.max_write_bytes))
         elif opcode == fuse.OPEN:
             self._reply(unique, fuse.OPEN_REPLY)
         elif opcode == fuse.RELEASE:
@@ -92,14 +111,27 @@ class Volume:
             self.client.submit(unique, nbd_protocol.READ, offset, length, b"")
         else:
             start = fuse.TRANSFER_REQUEST.size
-            data = bytes(_buffer[start : start + length])
+            data = _buffer[start : start + length]
             self.client.submit(unique, nbd_protocol.WRITE, offset, length, data)
+        if self.client.pending_bytes >= MAX_PENDING_BYTES:
+            self._is_saturated = True
+            self._poller.unregister(self._descriptor)
 
-    def _complete(self, unique: int, command: int, length: int, data: bytes) -> None:
+    def _complete(self, unique: int, command: int, length: int, data: memoryview) -> None:
         self._reply(
             unique, fuse.WRITE_REPLY.pack(length) if command == nbd_protocol.WRITE else data
         )
+        self._end_saturation()
 
-    def _reply(self, unique: int, payload: bytes = b"", error: int = 0) -> None:
+    def _reply(self, unique: int, payload: bytes | memoryview = b"", error: int = 0) -> None:
         with contextlib.suppress(FileNotFoundError):
             fuse.send_reply(self._descriptor, unique, payload, error)
+
+
+def limit_snapshot_size(volumes: Iterable[Volume]) -> None:
+    """Requeue the requests of the busiest volumes, until the rest fits `MAX_SNAPSHOT_BYTES`."""
+    size = 0
+    for volume in sorted(volumes, key=lambda item: item.client.pending_bytes):
+        size += volume.client.pending_bytes
+        if size > MAX_SNAPSHOT_BYTES:
+            volume.requeue_requests()
