@@ -45,5 +45,6 @@ required outside faults. Neither counts requests without a quorum, so `majority-
 
 ## Left as it was
 
-Handoff state and migration streams are not decoded. Above 32 hosts, messages are still sampled. Whether
+Migration streams are sampled, since a whole capture would copy every guest. Handoff state is not decoded: a Unix socket has no
+passive capture, tracing would lengthen the pause that is being measured, and unreadable state aborts the handoff and pauses the run. Above 32 hosts, messages are still sampled. Whether
 Morrow's size reaches the capture's limit was not measured.

@@ -8,11 +8,7 @@ import asyncio
 import contextlib
 import dataclasses
 import os
-import re
 import socket
-import struct
-import subprocess
-import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -20,11 +16,11 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux import libc
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.peer import Frame, FrameKind
 from hitless_lab.checker.history import CapturedMessage, Process
 from hitless_lab.description import CONDUCTOR_PORT, LabDescription, LabNode
-from hitless_lab.probes.sockets import create_socket, get_drop_count, receive_data
+from hitless_lab.probes.decoders import ReleaseDecoders, run_decoder
+from hitless_lab.probes.segments import Endpoint, PacketSources, parse_segment
 from hitless_lab.probes.tls import Stream, load_secrets
 
 MAX_COMPLETE_HOST_COUNT = 32  # Up to this size, every host and network node is captured.
@@ -32,10 +28,6 @@ SAMPLED_HOST_COUNT = 3
 POLL_INTERVAL_S = 0.05
 MAX_OWNER_LOOKUPS = 5
 MAX_CAPTURED_BYTES = 256 << 20
-_ETH_P_ALL = 3
-_TCP_HEADER = struct.Struct("!HHI4xB")
-_PYTHON_PATH = re.compile(rb"(?:\A|\0)PYTHONPATH=([^\0]+)")
-Endpoint = tuple[bytes, int]  # A packed IPv4 address, and a port.
 
 
 @dataclasses.dataclass
@@ -88,17 +80,16 @@ class MessageCapture:
         self, description: LabDescription, services_by_node: Mapping[str, Sequence[Process]]
     ) -> None:
         """The caller keeps `services_by_node` up to date."""
-        self._description = description
         self._services_by_node = services_by_node
         self._nodes = _select_nodes(description)
         self._nodes_by_address = {
             socket.inet_aton(node.addresses["management"]): node
             for node in (*self._nodes, *description.get_nodes("control"))
         }
-        self._sockets: dict[str, tuple[str, socket.socket]] = {}  # With the init process's path.
+        self._sources = PacketSources("management")
         self._connections: dict[tuple[Endpoint, Endpoint], _Connection] = {}
         self._unresolved: list[_Connection] = []
-        self._archives: dict[int | str, bytes] = {}
+        self._decoders = ReleaseDecoders(description)
         self._endpoints_by_link: dict[str, tuple[Endpoint, Endpoint] | None] = {}
         self._captured_size = 0
 
@@ -113,9 +104,7 @@ class MessageCapture:
                 elif frame.version and message.receiver_release:  # Version 0 never changes.
                     by_release[message.receiver_release].append((frame, message))
         for release, items in by_release.items():
-            path = Path(self._description.directory, f"release-{release}.zip")
-            path.write_bytes(self._archives[release])
-            version = self._description.scenario.upgrade.get_format_version(release)
+            path, version = self._decoders.write_code(release)
             errors = decode_frames(path, version, [frame for frame, _ in items])
             for (_, message), error in zip(items, errors, strict=True):
                 yield msgspec.structs.replace(message, error=error)
@@ -124,40 +113,19 @@ class MessageCapture:
         """Raises OverflowError if messages go unseen, which makes the run invalid."""
         while self._captured_size < MAX_CAPTURED_BYTES:
             for node in self._nodes:
-                with contextlib.suppress(OSError):  # The node is off, or has no more packets.
-                    source = self._get_socket(node)
-                    while True:
-                        self._add_packet(*receive_data(source, 1 << 18))
-            for name, (_, source) in self._sockets.items():
-                if drop_count := get_drop_count(source):
+                for packet, time in self._sources.read_packets(node):
+                    self._add_packet(packet, time)
+            for name, drop_count in self._sources.get_drop_counts().items():
+                if drop_count:
                     raise OverflowError(f"the capture of {name} dropped {drop_count} packets")
             self._resolve_owners()
             await asyncio.sleep(POLL_INTERVAL_S)
         raise OverflowError(f"the capture stopped at its limit of {MAX_CAPTURED_BYTES} bytes")
 
-    def _get_socket(self, node: LabNode) -> socket.socket:
-        """A node that has rebooted has a new network namespace."""
-        init_path = os.readlink(node.init_directory)
-        if node.name in self._sockets and self._sockets[node.name][0] != init_path:
-            self._sockets.pop(node.name)[1].close()
-        if node.name not in self._sockets:
-            with node.network_namespace.open("rb") as file, enter_network_namespace(file.fileno()):
-                source = create_socket(socket.SOCK_DGRAM, socket.AF_PACKET)
-                source.bind(("management", _ETH_P_ALL))
-            self._sockets[node.name] = (init_path, source)
-        return self._sockets[node.name][1]
-
     def _add_packet(self, packet: bytes, time: float) -> None:
-        if packet[0] >> 4 != 4 or packet[9] != socket.IPPROTO_TCP:
+        if (segment := parse_segment(packet, CONDUCTOR_PORT)) is None:
             return
-        segment = packet[(packet[0] & 15) * 4 :]
-        source_port, destination_port, sequence, offset = _TCP_HEADER.unpack_from(segment)
-        source, destination = (packet[12:16], source_port), (packet[16:20], destination_port)
-        from_client = destination_port == CONDUCTOR_PORT
-        key = (source, destination) if from_client else (destination, source)
-        payload = segment[(offset >> 4) * 4 :]
-        if not payload or key[1][1] != CONDUCTOR_PORT:
-            return
+        key = (segment.client, segment.server)
         if (connection := self._connections.get(key)) is None:
             if not all(address in self._nodes_by_address for address, _ in key):
                 return
@@ -165,9 +133,9 @@ class MessageCapture:
             connection = _Connection(client, server)
             self._connections[key] = connection
             self._unresolved.append(connection)
-        side = connection.client if from_client else connection.server
-        side.sent.add_segment(time, sequence, payload)
-        self._captured_size += len(payload)
+        side = connection.client if segment.source == segment.client else connection.server
+        side.sent.add_segment(time, segment.sequence, segment.payload)
+        self._captured_size += len(segment.payload)
 
     def _resolve_owners(self) -> None:
         sides: dict[tuple[Endpoint, Endpoint] | None, _Side] = {}
@@ -199,15 +167,8 @@ class MessageCapture:
                 if not self._endpoints_by_link.get(link):
                     self._endpoints_by_link[link] = _read_endpoints(process.pid, int(entry.name))
                 if side := sides.get(self._endpoints_by_link[link]):
-                    self._save_code(process.release, process.pid)
+                    self._decoders.save_code(process)
                     side.component, side.release = process.component, process.release
-
-    def _save_code(self, release: int | str, pid: int) -> None:
-        """Keep the archive that the process imports from, as its node may discard it."""
-        if release not in self._archives:
-            if not (match := _PYTHON_PATH.search(Path(f"/proc/{pid}/environ").read_bytes())):
-                raise ProcessLookupError(f"PID {pid} has no PYTHONPATH")
-            self._archives[release] = Path(f"/proc/{pid}/root{match[1].decode()}").read_bytes()
 
     def _decrypt_connection(
         self, connection: _Connection
@@ -236,11 +197,5 @@ class MessageCapture:
 def decode_frames(code_path: Path, version: int, frames: Sequence[Frame]) -> list[str]:
     """Return each frame's error from the decoder in the archive `code_path`, or ""."""
     entries = [(f.method, f.kind is FrameKind.REPLY, f.version, f.body) for f in frames]
-    result = subprocess.run(
-        [sys.executable, "-P", Path(__file__).with_name("strict_decoder.py"), str(version)],
-        input=msgspec.msgpack.encode(entries),
-        env=os.environ | {"PYTHONPATH": str(code_path)},
-        stdout=subprocess.PIPE,
-        check=True,
-    )
-    return msgspec.msgpack.decode(result.stdout, type=list[str])
+    output = run_decoder("strict_decoder.py", code_path, version, msgspec.msgpack.encode(entries))
+    return msgspec.msgpack.decode(output, type=list[str])

@@ -68,21 +68,24 @@ class Stream:
 
     def decrypt_frames(self, secrets: Iterable[bytes]) -> Iterator[tuple[float, bytes]]:
         """Yield each RPC frame without its length. Yields nothing if no secret fits."""
+        buffer = bytearray()
+        for time, plaintext in self.decrypt_records(secrets):
+            # Each frame is one write, so it starts a record, with a length below 16 MiB.
+            if buffer or (plaintext[:1], plaintext[_FRAME_HEADER_SIZE:][:1]) == (b"\0", b"\x95"):
+                buffer += plaintext
+            while len(buffer) >= (end := _FRAME_HEADER_SIZE + int.from_bytes(buffer[:4])):
+                yield time, bytes(buffer[_FRAME_HEADER_SIZE:end])
+                del buffer[:end]
+
+    def decrypt_records(self, secrets: Iterable[bytes]) -> Iterator[tuple[float, bytes]]:
         encrypted = [item for item in self.records if item[1][0] == _APPLICATION_DATA]
         if not encrypted or not (found := self._find_key(encrypted, secrets)):
             return
         key, first_index, first_number = found
-        buffer = bytearray()
         for number, (time, record) in enumerate(encrypted[first_index:], first_number):
             plaintext = (key.decrypt_record(record, number) or b"").rstrip(b"\0")
-            if not plaintext.endswith(bytes([_APPLICATION_DATA])):
-                continue
-            # Each frame is one write, so it starts a record, with a length below 16 MiB.
-            if buffer or (plaintext[0] == 0 and plaintext[_FRAME_HEADER_SIZE:][:1] == b"\x95"):
-                buffer += plaintext[:-1]
-            while len(buffer) >= (end := _FRAME_HEADER_SIZE + int.from_bytes(buffer[:4])):
-                yield time, bytes(buffer[_FRAME_HEADER_SIZE:end])
-                del buffer[:end]
+            if plaintext.endswith(bytes([_APPLICATION_DATA])):
+                yield time, plaintext[:-1]
 
     def _find_key(
         self, encrypted: list[tuple[float, bytes]], secrets: Iterable[bytes]

@@ -14,6 +14,7 @@ from hitless_lab.checker.history import History, PowerEvent, Process, save_histo
 from hitless_lab.description import DESCRIPTION_FILE, load_description
 from hitless_lab.probes.capture import MessageCapture
 from hitless_lab.probes.firewall import read_installed_rules
+from hitless_lab.probes.migration_capture import MigrationCapture
 from hitless_lab.probes.worker import ObserverTasks
 from hitless_lab.processes import LabProcess, ProcessListing, ProcessTable
 
@@ -63,12 +64,14 @@ class ProcessWatcher:
         self._changed_guest_ids: set[str] = set()
         self._guests_changed = Signal()
         self._services_by_node: dict[str, list[Process]] = {}
+        self._migrations = MigrationCapture(self._description, self._services_by_node)
         self._capture = MessageCapture(self._description, self._services_by_node)
         self._scan()
         if self._description.machine == 0:  # The others begin to watch while guests still start.
             self._unidentified.clear()
         self._tasks.spawn(self._keep_scanning())
         self._tasks.spawn(self._capture.keep_capturing())
+        self._tasks.spawn(self._migrations.capture_sample())
 
     async def wait_for_guest_changes(self) -> dict[str, list[str]]:
         """Return the hosts with a process of each guest that changed since the previous call."""
@@ -97,6 +100,7 @@ class ProcessWatcher:
                 event = PowerEvent(node.name, entry.event, entry.monotonic_s + offset_s)
                 self._history.power_events.append(event)
         self._history.messages += self._capture.decode_messages()
+        self._history.messages += self._migrations.decode_messages()
         save_history(self._history, self._directory, "processes")
 
     async def _keep_scanning(self) -> None:
