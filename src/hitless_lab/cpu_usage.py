@@ -23,6 +23,13 @@ class CpuMeter:
         return CpuUsage(busy, idle, stolen)
 
 
+def read_stolen_times_s() -> dict[int, float]:
+    """Return each CPU's stolen time since the boot."""
+    lines = Path("/proc/stat").read_text().splitlines()[1:]
+    rows = (line.split() for line in lines if line.startswith("cpu"))
+    return {int(fields[0][3:]): int(fields[8]) / _TICKS_PER_S for fields in rows}
+
+
 def _read_ticks() -> tuple[int, int, int]:
     """Return the busy, idle and stolen time of all CPUs."""
     fields = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]

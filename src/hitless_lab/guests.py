@@ -13,9 +13,12 @@ import httpx
 
 from hitless.orchestrator.calls import run_concurrently
 from hitless_cloud.services.limits import MAX_RULE_COUNT
+from hitless_lab.checker.limits import TOGGLED_PORTS
 from hitless_lab.clients import create_api_client
 from hitless_lab.description import LabDescription, LabError, LabGuest
 from hitless_lab.guest.protocol import (
+    BULK_PORT,
+    MAX_FLOW_COUNT,
     SERVICE_PORT,
     Operation,
     Workload,
@@ -32,6 +35,8 @@ _PING_BATCH_SIZE = 100
 
 
 def create_workload(seed: int, plan: PlannedGuest) -> Workload:
+    traffic = plan.traffic
+    bulk_count = traffic.tcp_stream_count + traffic.udp_flow_count + 1 if traffic else 0
     return Workload(
         seed=random.Random(f"workload-{seed}-{plan.name}").getrandbits(63),
         dirty_mib_per_s=plan.dirty_mib_per_s,
@@ -39,17 +44,27 @@ def create_workload(seed: int, plan: PlannedGuest) -> Workload:
         busy_s=plan.busy_s,
         idle_s=plan.idle_s,
         idle_mib_per_s=plan.idle_mib_per_s,
-        connection_limit=plan.connection_count + SPARE_CONNECTION_COUNT,
+        connection_limit=plan.connection_count + SPARE_CONNECTION_COUNT + bulk_count,
+        bulk_flow_count=traffic.udp_flow_count if traffic else 0,
+        serves_ephemeral_port=True,
     )
 
 
-def build_rules(rule_count: int) -> list[dict[str, Any]]:
-    """Return the three rules that the probes need, and unused ports up to `rule_count` rules."""
-    rule_count = min(rule_count, MAX_RULE_COUNT - 1)  # The load adds and removes one more.
-    ports = [("tcp", SERVICE_PORT), ("udp", SERVICE_PORT)]
-    ports += [("tcp", _FIRST_FILLER_PORT + 2 * index) for index in range(rule_count - 3)]
-    rules = [{"protocol": protocol, "port_min": port, "port_max": port} for protocol, port in ports]
+def build_rules(rule_count: int, *, has_traffic: bool = False) -> list[dict[str, Any]]:
+    """Return the rules that probes and loads need, and unused ports up to `rule_count` rules."""
+    rule_count = min(rule_count, MAX_RULE_COUNT - len(TOGGLED_PORTS))
+    ranges = [(SERVICE_PORT, SERVICE_PORT)]
+    if has_traffic:
+        ranges.append((BULK_PORT, BULK_PORT + MAX_FLOW_COUNT - 1))
+    ports = [(protocol, *bounds) for bounds in ranges for protocol in ("tcp", "udp")]
+    fillers = (_FIRST_FILLER_PORT + 2 * index for index in range(rule_count - 1 - len(ports)))
+    ports += [("tcp", port, port) for port in fillers]
+    rules = [{"protocol": name, "port_min": first, "port_max": last} for name, first, last in ports]
     return [{"protocol": "icmp"}, *rules]
+
+
+def build_planned_rules(plan: PlannedGuest) -> list[dict[str, Any]]:
+    return build_rules(plan.flow_rule_count, has_traffic=plan.traffic is not None)
 
 
 def build_create_body(plan: PlannedGuest, workload: Workload) -> dict[str, Any]:
@@ -62,7 +77,7 @@ def build_create_body(plan: PlannedGuest, workload: Workload) -> dict[str, Any]:
         "handoff": plan.handoff,
         "user_data": encode_user_data(workload),
         "volume_size_gb": plan.volume_size_gb,
-        "rules": build_rules(plan.flow_rule_count),
+        "rules": build_planned_rules(plan),
     }
 
 

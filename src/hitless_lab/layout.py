@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hitless_lab.scenario import AntiAffinityGroups, Scenario, ScenarioError
 from hitless_lab.scenario_faults import AddedHost
+from hitless_lab.scenario_traffic import Traffic
 
 T = TypeVar("T")
 
@@ -46,6 +47,8 @@ class PlannedGuest(msgspec.Struct, frozen=True):
     group_scope: Literal["host", "rack"] = "host"
     volume_size_gb: int = 1
     flow_rule_count: int = 5
+    traffic: Traffic | None = None
+    coarse_probes: bool = False
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -131,6 +134,8 @@ def _expand_named_guests(scenario: Scenario, hosts: list[PlannedHost]) -> list[P
                 busy_s=item.busy_s,
                 idle_s=item.idle_s,
                 idle_mib_per_s=item.idle_mib_per_s,
+                traffic=item.traffic,
+                coarse_probes=item.coarse_probes,
             )
             guests.append(guest)
     return guests
@@ -178,8 +183,14 @@ def _assign_attributes(
         _apportion(weights, len(guests), generator)
         for weights in (volume_weights, rule_weights, tenant_weights)
     )
+    named_counts = {item.name: item.flow_rule_count for item in scenario.guests.named_guests}
     return [
-        replace(guest, volume_size_gb=size_gb, flow_rule_count=rule_count, tenant_index=tenant)
+        replace(
+            guest,
+            volume_size_gb=size_gb,
+            flow_rule_count=_get_override(named_counts.get(guest.named_guest), rule_count),
+            tenant_index=tenant,
+        )
         for guest, size_gb, rule_count, tenant in zip(guests, volumes, rules, tenants, strict=True)
     ]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import shutil
 import time
 from collections.abc import Callable, Sequence
@@ -28,14 +29,21 @@ from hitless_lab.checker.verdict import build_report
 from hitless_lab.cpu_usage import CpuMeter
 from hitless_lab.description import LabDescription, LabError, load_description
 from hitless_lab.launcher.units import count_cpus, select_cpus
+from hitless_lab.load.bulk import BulkLoad, list_loads
 from hitless_lab.load.population import Population
 from hitless_lab.load.traffic import ApiTraffic
 from hitless_lab.probes.database import DatabaseObserver
 from hitless_lab.probes.database_servers import DatabaseServerObserver
 from hitless_lab.probes.journal import JournalFollower
 from hitless_lab.probes.remote import RemoteMachine, issue_observer_certificate
-from hitless_lab.probes.selection import FINE_SAMPLE_SIZE, LINGER_S, ProbeSelector
+from hitless_lab.probes.selection import (
+    FINE_SAMPLE_SIZE,
+    LINGER_S,
+    LOOKAHEAD_INTERVAL_S,
+    ProbeSelector,
+)
 from hitless_lab.probes.shard import ProbeSetting, ProbeShard
+from hitless_lab.probes.stolen_time import StolenTimeMonitor
 from hitless_lab.probes.watcher import ProcessWatcher
 from hitless_lab.probes.worker import ObserverTasks, Worker
 from hitless_lab.report import FaultOutcome, Report
@@ -66,8 +74,9 @@ def _get_shard_count(description: LabDescription) -> int:
     scenario, guest_count = description.scenario, len(description.guests)
     # The hosts in maintenance and as many upcoming ones get the fastest probes.
     host_count = min(2 * scenario.upgrade.max_hosts_in_maintenance, scenario.fleet.host_count)
-    fast_pings_per_s = host_count * (
-        guest_count / scenario.fleet.host_count / SAMPLING_INTERVAL_S
+    coarse_count = sum(guest.plan.coarse_probes for guest in description.guests)
+    fast_pings_per_s = coarse_count / LOOKAHEAD_INTERVAL_S + host_count * (
+        (guest_count - coarse_count) / scenario.fleet.host_count / SAMPLING_INTERVAL_S
         + FINE_SAMPLE_SIZE * 1000 / scenario.probes.fast_interval_ms
     )
     echo_count = scenario.guests.connection_count + _EXTRA_EXCHANGES_PER_ECHO_INTERVAL
@@ -95,6 +104,7 @@ class Observation:
         self._workers: list[Worker[Any]] = []
         scenario = description.scenario
         self._selector = ProbeSelector(scenario.probes.fast_interval_ms / 1000, scenario.seed)
+        self._selector.coarse_ids = {g.guest_id for g in description.guests if g.plan.coarse_probes}
         self._selection_changed = asyncio.Event()
         self._tls = issue_observer_certificate(description)
         self._machines = [
@@ -132,6 +142,7 @@ class Observation:
             for pid in (self._watcher.pid, *(shard.pid for shard in self._shards)):
                 set_real_time_priority(pid, FORWARDER_PRIORITY)
         await self._traffic.call(ApiTraffic.start)
+        await asyncio.gather(*(load.call(BulkLoad.start) for load in self._bulk_loads))
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (
             self._follow_journal,
@@ -222,7 +233,11 @@ class Observation:
         cpus = self._cpu_meter.get_usage() if self._cpu_meter else None
         self._selector.stop()
         history.observer_errors += [f"fault {name} never fired" for name in unfired_required_ids]
-        await asyncio.gather(self._population.stop_churn(), self._traffic.call(ApiTraffic.stop))
+        await asyncio.gather(
+            self._population.stop_churn(),
+            self._traffic.call(ApiTraffic.stop),
+            *(load.call(BulkLoad.finish) for load in self._bulk_loads),
+        )
         are_placements_listed = await self._wait_until_settled()
         await self._tasks.cancel()
         await asyncio.gather(
@@ -233,6 +248,7 @@ class Observation:
         # Last, so that the process table covers the final checks.
         await asyncio.gather(
             self._watcher.call(ProcessWatcher.finish),
+            self._stolen_time.call(StolenTimeMonitor.finish),
             self._database.call(DatabaseObserver.finish),
             self._database_servers.call(DatabaseServerObserver.finish),
             *map(self._save_remote_history, self._machines),
@@ -283,6 +299,15 @@ class Observation:
                 for i in range(_get_shard_count(description))
             )
         )
+        loads = asyncio.gather(
+            *(
+                self._start_worker(load[0], description, *load[1:])
+                for load in list_loads(description)
+            )
+        )
+        monitor = asyncio.ensure_future(
+            self._start_worker(StolenTimeMonitor, directory, os.sched_getaffinity(0))
+        )
         (
             self._shards,
             self._traffic,
@@ -298,6 +323,7 @@ class Observation:
             self._start_worker(DatabaseServerObserver, description),
             self._start_worker(JournalFollower, description),
         )
+        self._bulk_loads, self._stolen_time = await loads, await monitor
 
     async def _wait_until_connected(self, timeout_s: float) -> list[str]:
         calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)

@@ -68,6 +68,25 @@ class CpuUsage(msgspec.Struct, frozen=True):
     stolen_count: float  # Waiting for the physical host of a virtual machine.
 
 
+class StolenPeriod(msgspec.Struct, frozen=True):
+    """In a report, the times count from the start of the load."""
+
+    start_s: float
+    end_s: float
+    cpu_count: int  # That lost 20 ms or more.
+    max_stolen_ms: int  # From one CPU. It can have begun before `start_s`.
+
+
+class BulkFigures(msgspec.Struct, frozen=True):
+    guest_id: str
+    kind: str
+    mbit_per_s: float  # Of payload, in one direction.
+    migration_count: int
+    datagram_count: int
+    lost_count: int
+    reordered_count: int
+
+
 class Operation(msgspec.Struct, frozen=True):
     """One upgrade or rollback, from its command to the last state that it reached."""
 
@@ -98,6 +117,9 @@ class Report(msgspec.Struct, kw_only=True):
     pings: Pings | None = None
     api: ApiFigures | None = None
     cpus: CpuUsage | None = None
+    stolen_periods: list[StolenPeriod] = []  # The longest, in descending order.
+    bulk_loads: list[BulkFigures] = []
+    max_neighbour_round_trip_ms: float | None = None
     migrated_to_drained_memory_ratio: float | None = None
     probe_counts: dict[str, int] = {}  # How much evidence of each kind the result rests on.
     extra: dict[str, float] = {}  # Figures that only one kind of run has.
@@ -160,6 +182,14 @@ def format_report(report: Report) -> str:
     if report.pings:
         excused = f" ({report.pings.excused:,} under a fault)" if report.pings.excused else ""
         rows.append(("Pings", f"{report.pings.sent:,} sent, {report.pings.lost:,} lost{excused}"))
+    for load in report.bulk_loads:
+        text = f"{load.mbit_per_s:,.0f} Mbit/s through {load.migration_count} migrations"
+        if load.datagram_count:
+            text += f", {load.datagram_count:,} datagrams, {load.lost_count:,} lost"
+            text += f", {load.reordered_count:,} reordered"
+        rows.append((f"Bulk {load.kind}", text))
+    if report.max_neighbour_round_trip_ms is not None:
+        rows.append(("Neighbours", f"longest ping {report.max_neighbour_round_trip_ms:.1f} ms"))
     if api := report.api:
         latency = f"p99 {api.p99_ms} ms (baseline {api.baseline_p99_ms} ms)"
         rows.append(
@@ -167,6 +197,8 @@ def format_report(report: Report) -> str:
         )
     if cpus := report.cpus:
         usage = f"{cpus.busy_count} busy, {cpus.idle_count} idle, {cpus.stolen_count} stolen"
+        if report.stolen_periods:
+            usage += f", for up to {report.stolen_periods[0].max_stolen_ms} ms"
         rows.append(("CPUs", usage))
     pauses = report.pauses[:MAX_LISTED_PAUSES]
     rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in pauses]

@@ -26,7 +26,8 @@ from hitless_lab.faults.targets import TargetResolver
 from hitless_lab.launcher import readiness
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.launcher.logs import summarize_logs
-from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE
+from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE, count_cpus
+from hitless_lab.load.busy_loops import run_busy_loops
 from hitless_lab.observation import Counters, Observation
 from hitless_lab.operator import ScenarioOperator
 from hitless_lab.report import Report, Violation, decide_result
@@ -102,8 +103,11 @@ class _ScenarioRun:
         self._tasks.spawn(self._follow_declared_faults())
         if show_status:
             self._tasks.spawn_isolated(self._update_display(show_status))
-        await asyncio.sleep(description.scenario.warmup_s)
-        violations = await self._operate()
+        scenario = description.scenario
+        loop_count = scenario.fleet.busy_loops_per_cpu * count_cpus()
+        with run_busy_loops(loop_count, scenario.warmup_s + scenario.deadline_s):
+            await asyncio.sleep(scenario.warmup_s)
+            violations = await self._operate()
         final_state = self._operator.status.state if self._operator.status else "idle"
         await schedule.close()
         if schedule.change_count and not violations and final_state != "paused":

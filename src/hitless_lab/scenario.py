@@ -15,6 +15,7 @@ from hitless.protocol.configuration import ConfigurationError, Name, Strict, loa
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.scenario_faults import Action, Fault, RandomFaults, Target
 from hitless_lab.scenario_releases import ReleaseChain
+from hitless_lab.scenario_traffic import Traffic
 from hitless_lab.scenario_values import (
     DEFAULT_POOL,
     MAX_GUEST_COUNT,
@@ -104,6 +105,7 @@ class Fleet(Strict, frozen=True):
     reboot_required_roles: tuple[Literal["control", "network"], ...] = ()
     reboot_duration_s: NonNegative = 5
     own_installations: bool = False  # Each node has a copy of hitless, which it can then upgrade.
+    busy_loops_per_cpu: Annotated[int, Meta(ge=0, le=16)] = 0
 
     def __post_init__(self) -> None:
         totals = {"host_classes": sum(item.count for item in self.host_classes)}
@@ -152,6 +154,9 @@ class NamedGuest(Strict, frozen=True):
     busy_s: NonNegative = 0
     idle_s: NonNegative = 0
     idle_mib_per_s: NonNegative = 0
+    flow_rule_count: Annotated[int, Meta(ge=0, le=MAX_RULE_COUNT)] | None = None
+    traffic: Traffic | None = None
+    coarse_probes: bool = False  # In a handoff, only a ping every 50 ms.
 
     def __post_init__(self) -> None:
         if bool(self.busy_s) != bool(self.idle_s):
@@ -261,6 +266,9 @@ class Expected(Strict, frozen=True):
     allowed_pauses: tuple[ExpectedPause, ...] = ()
     min_first_attempt_success_ratio: Ratio = 0.99
     max_migrated_memory_ratio: Positive | None = None
+    max_handoff_pause_ms: Positive | None = None
+    max_handoff_pause_p99_ms: Positive | None = None
+    max_neighbour_round_trip_ms: Positive | None = None
 
 
 class Scenario(Strict, frozen=True):

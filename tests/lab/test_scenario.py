@@ -54,8 +54,8 @@ def test_scenario_past_a_limit_is_refused_before_the_lab_boots(tmp_path, tables,
     assert not directory.exists()
 
 
-def test_guest_at_the_rule_limit_has_room_for_the_rule_that_the_load_adds():
-    assert len(build_rules(2000)) == 1999
+def test_guest_at_the_rule_limit_has_room_for_the_rules_that_the_load_adds():
+    assert len(build_rules(2000)) == 1997
 
 
 def test_gib_keys_are_converted():

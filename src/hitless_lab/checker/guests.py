@@ -50,7 +50,7 @@ def check_executions(timeline: Timeline, faults: FaultModel) -> Iterator[Finding
 def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """G2 and G3: replays each guest's acknowledged writes against its reads."""
     for guest_id, evidence in timeline.evidence.items():
-        yield from _replay_writes(guest_id, evidence)
+        yield from replay_writes(guest_id, evidence)
         if evidence.statuses and (error_count := evidence.statuses[-1].disk_error_count):
             time = next(item.time for item in evidence.statuses if item.disk_error_count)
             yield Finding("G3", time, f"guest {guest_id} had {error_count} I/O errors", guest_id)
@@ -68,7 +68,7 @@ def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 yield Finding("G2", timeline.run.finished, detail, guest_id)
 
 
-def _replay_writes(guest_id: str, evidence: GuestEvidence) -> Iterator[Finding]:
+def replay_writes(guest_id: str, evidence: GuestEvidence, unit: str = "block") -> Iterator[Finding]:
     pages: dict[int, int] = {}
     blocks: dict[int, int] = {}
     unacknowledged: set[tuple[int, int]] = set()  # Block writes that may or may not have landed.
@@ -93,7 +93,7 @@ def _replay_writes(guest_id: str, evidence: GuestEvidence) -> Iterator[Finding]:
         elif kind in (ExchangeKind.READ_BLOCK, ExchangeKind.READ_STORAGE):
             source = "through the guest" if kind == ExchangeKind.READ_BLOCK else "from storage"
             if item.error or (item.index, item.value) not in unacknowledged:
-                name = f"block {item.index}, read {source},"
+                name = f"{unit} {item.index}, read {source},"
                 promise, problem = "G3", _compare_read(name, item, blocks.get(item.index, 0))
         if problem:  # Storage must be right even after the guest's host has lost power.
             subject = "" if kind == ExchangeKind.READ_STORAGE else guest_id

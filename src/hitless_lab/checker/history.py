@@ -14,8 +14,9 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from hitless.orchestrator.records import Entry
+from hitless_lab.guest.protocol import FlowCounts
 from hitless_lab.layout import PlannedHost
-from hitless_lab.report import FaultOutcome
+from hitless_lab.report import FaultOutcome, StolenPeriod
 from hitless_lab.scenario import Scenario
 
 HISTORY_DIRECTORY = "history"
@@ -37,6 +38,7 @@ class Guest(msgspec.Struct, frozen=True):
     rules: tuple[str, ...] = ()  # At its create, from `format_rule`.
     group: str = ""
     group_scope: str = "host"
+    coarse_probes: bool = False
 
 
 class ExchangeKind(enum.IntEnum):
@@ -108,6 +110,22 @@ class GuestEvidence(msgspec.Struct):
         return (item for item in self.get_exchanges() if item.kind in kinds)
 
 
+class BulkEvidence(msgspec.Struct):
+    """Of a guest's TCP streams, its disk load, or one of its UDP flows."""
+
+    guest_id: str
+    kind: Literal["tcp", "udp", "disk"]
+    offered_bytes_per_s: float
+    started: float = 0
+    stopped: float = 0
+    byte_count: int = 0  # Echoed and verified; sent; or written.
+    failure: tuple[float, str] | None = None
+    sent_count: int = 0  # Of datagrams.
+    inbound: list[tuple[float, FlowCounts]] = []  # The guest's counts, with their times.
+    outbound: list[tuple[float, FlowCounts]] = []  # The client's, of the echoes.
+    exchanges: bytearray = bytearray()  # EXCHANGE_ROW, with extents in place of blocks.
+
+
 class ServerState(msgspec.Struct, frozen=True, gc=False):
     """The part of a server record that writes change."""
 
@@ -164,7 +182,7 @@ class ApiCall(msgspec.Struct, array_like=True):
 
 
 class RuleChange(msgspec.Struct):
-    """A change that opens or closes the guest's raw echo port."""
+    """A change that opens or closes the guest's TOGGLED_PORTS."""
 
     guest_id: str
     permitted: bool
@@ -172,6 +190,7 @@ class RuleChange(msgspec.Struct):
     checked_until: float
     applied_at: float | None = None  # When the API first showed it as applied.
     reachable: bool | None = None  # Probed right after `applied_at`.
+    surviving_flows: list[str] = []  # The protocols of those that outlived the removal.
 
 
 class InstalledRules(msgspec.Struct):
@@ -316,6 +335,8 @@ class History(msgspec.Struct):
     leader_epochs: list[tuple[int, float]] = []  # When a client first reached each leader.
     guests: list[Guest] = []
     evidence: list[GuestEvidence] = []
+    bulk: list[BulkEvidence] = []
+    stolen_periods: list[StolenPeriod] = []
     server_states: list[ServerState] = []
     initial_states: list[ServerState] = []
     calls: list[ApiCall] = []

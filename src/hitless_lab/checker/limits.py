@@ -2,6 +2,8 @@
 
 from typing import Literal, NamedTuple
 
+from hitless_lab.guest.protocol import EPHEMERAL_SERVICE_PORT, RAW_ECHO_PORT
+
 MAX_HANDOFF_PAUSE_S = 0.2
 MAX_MIGRATION_PAUSE_S = 0.5
 MIN_WORK_RATIO = 0.5
@@ -26,6 +28,12 @@ MIN_PEER_AGE_S = 3  # A new guest's route may have reached only some network nod
 # delay that it measured in the run is added to this.
 PROCESS_TIME_TOLERANCE_S = 0.15
 MAX_WATCHER_DELAY_S = 3.0
+# A rule change adds or removes a rule for each.
+TOGGLED_PORTS = (
+    ("udp", RAW_ECHO_PORT),
+    ("udp", EPHEMERAL_SERVICE_PORT),
+    ("tcp", EPHEMERAL_SERVICE_PORT),
+)
 
 
 class Feature(NamedTuple):

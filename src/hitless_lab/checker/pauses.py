@@ -149,6 +149,10 @@ class PauseAnalysis:
                 if covered and not overlaps_any(exempt, *handoff):
                     if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
+                    if timeline.guests[guest_id].coarse_probes:
+                        self.handoff_pauses_s.append(self._measure_coarsely(guest_id, handoff))
+                        worst = max(worst, (self.handoff_pauses_s[-1], handoff.start, "pings"))
+                        continue
                     pause_s = self._measure_handoff(guest_id, handoff)
                     window = next((m for m in maintenances if m.overlaps(*handoff)), handoff)
                     window = Interval(
@@ -214,6 +218,13 @@ class PauseAnalysis:
             if bound_s > MAX_HANDOFF_PAUSE_S:
                 self._report_gaps(guest_id, handoff, "disk reads", bound_s)
         return pause_s
+
+    def _measure_coarsely(self, guest_id: str, handoff: Interval) -> float:
+        times, delays_s = _get_pings(self._timeline.evidence[guest_id], handoff)
+        bound_s = max(_include_gaps(times, delays_s, handoff, 0)[1])
+        if max(delays_s, default=0) <= MAX_HANDOFF_PAUSE_S < bound_s:
+            self._report_gaps(guest_id, handoff, "coarse pings", bound_s)
+        return sum_stalls(times, delays_s)
 
     def _measure_migration(self, guest_id: str, window: Interval) -> float | None:
         """Return the longest round trip, and report a gap that could hide a violation."""

@@ -6,11 +6,10 @@ from collections.abc import Iterator
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import Finding
 from hitless_lab.checker.history import format_rule, format_translation
-from hitless_lab.checker.limits import MAX_RULE_DELAY_S
+from hitless_lab.checker.limits import MAX_RULE_DELAY_S, TOGGLED_PORTS
 from hitless_lab.checker.timeline import Timeline, get_lifetime, overlaps_any
-from hitless_lab.guest.protocol import RAW_ECHO_PORT
 
-_RAW_ECHO_RULE = format_rule("udp", RAW_ECHO_PORT, RAW_ECHO_PORT)
+_TOGGLED_RULES = [format_rule(protocol, port, port) for protocol, port in TOGGLED_PORTS]
 
 
 def check_rules(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
@@ -39,6 +38,9 @@ def _check_changes(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     for change in timeline.history.rule_changes:
         guest_id, start, applied_at = change.guest_id, change.acknowledged_at, change.applied_at
         name = f"a rule change of guest {guest_id}"
+        for protocol in change.surviving_flows:
+            detail = f"a {protocol} flow to guest {guest_id} outlived its rule"
+            yield Finding("G8", change.checked_until, detail, guest_id)
         if applied_at is None:
             if not _is_isolated(timeline, faults, guest_id, start, change.checked_until):
                 yield Finding(
@@ -70,7 +72,7 @@ def _check_installed_rules(
         elif hosts:
             translations.add(format_translation(guest.address, guest.floating_address))
             translations.add(format_translation(guest.floating_address, guest.address))
-            rules = [*guest.rules, *[_RAW_ECHO_RULE] * (guest_id in open_ids)]
+            rules = [*guest.rules, *_TOGGLED_RULES * (guest_id in open_ids)]
             rules_by_host[hosts[0]].update(f"{guest.address} {rule}" for rule in rules)
     for item in history.installed_rules:
         is_host = item.node in timeline.run.hosts

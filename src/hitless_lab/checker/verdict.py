@@ -6,12 +6,14 @@ from collections.abc import Iterable
 
 from hitless_lab.checker import (
     api,
+    bulk,
     capacity,
     guests,
     linearizability,
     orchestration,
     probe_guests,
     rules,
+    stolen_time,
     versions,
 )
 from hitless_lab.checker.faults import FaultModel
@@ -28,6 +30,8 @@ CHECKS = (
     guests.check_contents,
     guests.check_pings,
     guests.check_connections,
+    bulk.check_bulk_load,
+    bulk.check_neighbours,
     rules.check_rules,
     api.check_requests,
     api.check_refusals,
@@ -58,6 +62,8 @@ def build_report(history: History) -> Report:
         for finding in (*pauses.findings, *(f for check in CHECKS for f in check(timeline, faults)))
         if finding.time < faults.lost_guests.get(finding.guest_id, math.inf)
     ]
+    handoff_pause_ms = summarize_values(item * 1000 for item in pauses.handoff_pauses_s)
+    findings += bulk.check_handoff_pauses(timeline, handoff_pause_ms)
     violations = _format_findings(timeline, findings)
     invalid_reasons = [item.detail for item in violations if item.promise == MISSING_EVIDENCE]
     invalid_reasons += history.observer_errors
@@ -71,6 +77,7 @@ def build_report(history: History) -> Report:
         invalid_reasons.append(f"{', '.join(sorted(early))} broke before the upgrade began")
     operations, takeovers = timeline.operations, orchestration.list_takeovers(timeline, faults)
     maintenances = timeline.list_maintenances("host")
+    neighbours = bulk.list_neighbour_round_trips(timeline, faults) if history.bulk else ()
     return Report(
         result=result,
         final_state=run.final_state,
@@ -92,7 +99,7 @@ def build_report(history: History) -> Report:
             Operation(item.direction, item.release, round(item.end - item.start, 3))
             for item in operations
         ],
-        handoff_pause_ms=summarize_values(item * 1000 for item in pauses.handoff_pauses_s),
+        handoff_pause_ms=handoff_pause_ms,
         probe_interval_ms=summarize_values(
             item * 1000 for item in pauses.coverage.ping_intervals_s
         ),
@@ -101,6 +108,9 @@ def build_report(history: History) -> Report:
         host_maintenance_ms=summarize_values((m.end - m.start) * 1000 for m in maintenances),
         pings=guests.count_pings(timeline, faults),
         api=api.summarize_requests(timeline),
+        stolen_periods=stolen_time.list_longest_periods(timeline),
+        bulk_loads=bulk.summarize_loads(timeline),
+        max_neighbour_round_trip_ms=max((round(item[0], 3) for item in neighbours), default=None),
         migrated_to_drained_memory_ratio=capacity.get_migrated_ratio(timeline),
         probe_counts=_count_probes(timeline),
         extra={
@@ -121,7 +131,10 @@ def _format_findings(timeline: Timeline, findings: Iterable[Finding]) -> list[Vi
     for promise, time, detail, _ in sorted(findings):
         counts[promise] += 1
         if counts[promise] <= MAX_DETAILS_PER_PROMISE:
-            violations.append(Violation(promise, f"at {timeline.format_time(time)}: {detail}"))
+            suffix = stolen_time.describe_stolen_time(timeline, time)
+            violations.append(
+                Violation(promise, f"at {timeline.format_time(time)}: {detail}{suffix}")
+            )
     for promise, count in counts.items():
         if count > MAX_DETAILS_PER_PROMISE:
             violations.append(Violation(promise, f"and {count - MAX_DETAILS_PER_PROMISE} more"))

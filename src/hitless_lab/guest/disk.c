@@ -25,7 +25,7 @@ static _Atomic int thread_error;
 static char thread_stack[128 << 10] __attribute__((aligned(PAGE_BYTES)));
 static struct connection *active;
 /* Outside the RAM, because the kernel's writes to pinned pages escape write tracking. */
-static uint64_t block[PAGE_WORDS] __attribute__((aligned(PAGE_BYTES)));
+static uint64_t block[EXTENT_PAGES * PAGE_WORDS] __attribute__((aligned(PAGE_BYTES)));
 
 void initialize_disk(void) {
     if (fcntl(VOLUME_FD, F_SETFL, O_DIRECT)) exit_with_error("O_DIRECT on the volume");
@@ -47,17 +47,38 @@ static void finish_request(int error) {
         connection->output.reply.payload_size = PAGE_BYTES;
         memcpy(connection->output.payload, block, PAGE_BYTES);
     }
+    if (connection->request.operation == READ_EXTENT) connection->output.reply.first = block[0];
     send_reply(connection);
+}
+
+static void fill_block(uint64_t *words, uint64_t index, uint64_t sequence) {
+    fill_content(words, DOMAIN_BLOCK, index, sequence);
+    words[0] = sequence;
+}
+
+static bool is_extent_intact(uint64_t first_index) {
+    uint64_t expected[PAGE_WORDS];
+    for (size_t page = 0; page < EXTENT_PAGES; page++) {
+        fill_block(expected, first_index + page, block[0]);
+        if (memcmp(block + page * PAGE_WORDS, expected, PAGE_BYTES)) return false;
+    }
+    return true;
 }
 
 /* Returns 0 or an errno value. */
 static int perform_transfer(void) {
-    bool is_write = active->request.operation == WRITE_BLOCK;
-    off_t offset = active->request.first * PAGE_BYTES;
-    ssize_t size = is_write ? pwrite(VOLUME_FD, block, PAGE_BYTES, offset)
-                            : pread(VOLUME_FD, block, PAGE_BYTES, offset);
-    int error = size < 0 ? errno : size != PAGE_BYTES ? EIO : 0;
-    return !error && is_write && fdatasync(VOLUME_FD) ? errno : error;
+    uint64_t operation = active->request.operation;
+    bool is_write = operation == WRITE_BLOCK || operation == WRITE_EXTENT;
+    int page_count = operation == WRITE_EXTENT || operation == READ_EXTENT ? EXTENT_PAGES : 1;
+    uint64_t first_index = active->request.first * page_count;
+    for (int page = 0; is_write && page < page_count; page++)
+        fill_block(block + page * PAGE_WORDS, first_index + page, active->request.second);
+    off_t offset = first_index * PAGE_BYTES;
+    ssize_t size = is_write ? pwrite(VOLUME_FD, block, page_count * PAGE_BYTES, offset)
+                            : pread(VOLUME_FD, block, page_count * PAGE_BYTES, offset);
+    if (size != page_count * PAGE_BYTES) return size < 0 ? errno : EIO;
+    if (operation == READ_EXTENT && !is_extent_intact(first_index)) return EBADMSG;
+    return is_write && fdatasync(VOLUME_FD) ? errno : 0;
 }
 
 /* Returns false if the thread should exit. Whichever thread clears is_thread_idle decides. */
@@ -105,8 +126,6 @@ void start_disk_request(void) {
         if (next->phase != WAITING_FOR_DISK) continue;
         state->disk_waiting_count--;
         active = next;
-        fill_content(block, DOMAIN_BLOCK, next->request.first, next->request.second);
-        block[0] = next->request.second;
         int error = submit_request();
         if (error) finish_request(error);
     }

@@ -12,16 +12,19 @@
 #define SECOND_NS 1000000000ULL
 #define NEVER UINT64_MAX
 #define PROBE_SLOT_COUNT 512
-#define LISTENER_COUNT 6
+#define EXTENT_PAGES 64
+#define MAX_FLOW_COUNT 8
+#define FIRST_FLOW_LISTENER 7 /* After three ports with UDP and TCP, and the bulk TCP port. */
 
 enum { MEMORY_FD = 3, CONTROL_FD, VOLUME_FD, USERFAULT_FD, EPOLL_FD, DISK_EVENT_FD, TIMER_FD };
-enum { SERVICE_PORT = 7000, DENIED_PORT = 7001, RAW_ECHO_PORT = 7007 };
+enum { SERVICE_PORT = 7000, DENIED_PORT = 7001, RAW_ECHO_PORT = 7007, BULK_PORT = 7100 };
+enum { EPHEMERAL_SERVICE_PORT = 40000 };
 /* An epoll tag is a source in the high half and an index in the low half. */
 enum source { SOURCE_CONTROL, SOURCE_DISK, SOURCE_TIMER, SOURCE_LISTENER, SOURCE_CONNECTION };
 enum domain { DOMAIN_PAGE, DOMAIN_BLOCK, DOMAIN_STREAM, DOMAIN_PADDING };
 enum operation {
     ECHO = 1, GET_STATUS, WRITE_PAGE, READ_PAGE, CHECK_MEMORY, WRITE_BLOCK, READ_BLOCK,
-    SET_DIRTY_RATE, SET_SAMPLING, PROBE_PEER, STREAM,
+    SET_DIRTY_RATE, SET_SAMPLING, PROBE_PEER, STREAM, READ_FLOW, WRITE_EXTENT, READ_EXTENT,
 };
 enum stream_ending { KEEP_OPEN, SHUT_DOWN, CLOSE };
 enum phase { UNUSED, READING, WRITING, WAITING_FOR_DISK, CHECKING };
@@ -66,6 +69,10 @@ struct listener {
     int32_t descriptor, type, port;
 };
 
+struct flow {
+    uint64_t next_sequence, received_count, reordered_count, corrupt_count, overflow_count;
+};
+
 struct state {
     uint64_t seed, nonce, counter, connection_limit, versions_offset, pages_offset;
     uint64_t clock_offset_ns, parked_clock_ns, parked_real_ns, started_ns;
@@ -76,7 +83,9 @@ struct state {
     uint64_t probe_address, probe_interval_ns, probe_due_ns, probe_settled_count;
     uint64_t probe_sent_ns[PROBE_SLOT_COUNT]; /* 0 once answered. */
     uint64_t checking_count, disk_waiting_count, disk_cursor;
-    struct listener listeners[LISTENER_COUNT];
+    uint64_t listener_count, flow_count;
+    struct flow flows[MAX_FLOW_COUNT];
+    struct listener listeners[FIRST_FLOW_LISTENER + MAX_FLOW_COUNT + 2];
     struct connection connections[];
 };
 
@@ -118,6 +127,11 @@ void watch_sockets(void);
 void handle_listener(struct listener *);
 void serve_connection(struct connection *);
 void send_reply(struct connection *);
+
+/* bulk.c */
+long echo_stream(int descriptor);
+void serve_flow(struct listener *);
+void read_flow(uint64_t index, struct message *output);
 
 /* checkpoint.c */
 extern bool park_requested;

@@ -15,24 +15,33 @@ static void set_option(int descriptor, int level, int name, int value) {
     if (setsockopt(descriptor, level, name, &value, sizeof value)) exit_with_error("setsockopt");
 }
 
+/* With a buffer_size of 0, the kernel tunes the buffers. */
+static void open_listener(int type, int port, int buffer_size) {
+    int descriptor = socket(AF_INET, type | SOCK_NONBLOCK, 0);
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port)};
+    if (type == SOCK_STREAM) set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (type == SOCK_STREAM) set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+    if (buffer_size) set_option(descriptor, SOL_SOCKET, SO_SNDBUF, buffer_size);
+    if (buffer_size) set_option(descriptor, SOL_SOCKET, SO_RCVBUF, buffer_size);
+    if (bind(descriptor, &address, sizeof address)) exit_with_error("bind");
+    if (type == SOCK_STREAM && listen(descriptor, 1024)) exit_with_error("listen");
+    state->listeners[state->listener_count++] = (struct listener){descriptor, type, port};
+}
+
+static void open_port(int port) {
+    open_listener(SOCK_DGRAM, port, 1 << 20);
+    open_listener(SOCK_STREAM, port, get_option("socket_buffer_kib", 128) * 1024);
+}
+
 void open_listeners(void) {
-    static const int ports[] = {SERVICE_PORT, DENIED_PORT, RAW_ECHO_PORT};
-    int buffer_size = get_option("socket_buffer_kib", 128) * 1024;
-    for (int index = 0; index < LISTENER_COUNT; index++) {
-        int type = index % 2 ? SOCK_STREAM : SOCK_DGRAM, port = ports[index / 2];
-        int descriptor = socket(AF_INET, type | SOCK_NONBLOCK, 0);
-        struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port)};
-        if (type == SOCK_STREAM) set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
-        if (type == SOCK_STREAM) set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
-        if (type == SOCK_STREAM && buffer_size) {
-            set_option(descriptor, SOL_SOCKET, SO_SNDBUF, buffer_size);
-            set_option(descriptor, SOL_SOCKET, SO_RCVBUF, buffer_size);
-        }
-        if (type == SOCK_DGRAM) set_option(descriptor, SOL_SOCKET, SO_RCVBUF, 1 << 20);
-        if (bind(descriptor, &address, sizeof address)) exit_with_error("bind");
-        if (type == SOCK_STREAM && listen(descriptor, 1024)) exit_with_error("listen");
-        state->listeners[index] = (struct listener){descriptor, type, port};
-    }
+    open_port(SERVICE_PORT);
+    open_port(DENIED_PORT);
+    open_port(RAW_ECHO_PORT);
+    uint64_t flow_count = get_option("bulk_flow_count", 0);
+    if (flow_count) open_listener(SOCK_STREAM, BULK_PORT, 512 << 10);
+    while (state->flow_count < flow_count && state->flow_count < MAX_FLOW_COUNT)
+        open_listener(SOCK_DGRAM, BULK_PORT + state->flow_count++, 4 << 20);
+    if (get_option("serves_ephemeral_port", 0)) open_port(EPHEMERAL_SERVICE_PORT);
 }
 
 static void set_events(struct connection *connection, uint32_t events) {
@@ -44,7 +53,7 @@ static void set_events(struct connection *connection, uint32_t events) {
 }
 
 void watch_sockets(void) {
-    for (uint32_t index = 0; index < LISTENER_COUNT; index++)
+    for (uint32_t index = 0; index < state->listener_count; index++)
         watch_descriptor(EPOLL_CTL_ADD, state->listeners[index].descriptor, EPOLLIN,
                          SOURCE_LISTENER, index);
     for (uint32_t index = 0; index < state->connection_limit; index++) {
@@ -96,6 +105,10 @@ static int perform_request(const struct request *request, struct message *output
         if (first > UINT32_MAX || second > 1000000) return ERANGE;
         state->dirty_kib_per_s = first;
         if (second) state->working_set_ppm = second;
+        return 0;
+    case READ_FLOW:
+        if (first >= state->flow_count) return ERANGE;
+        read_flow(first, output);
         return 0;
     case SET_SAMPLING:
         set_sampling(first);
@@ -160,8 +173,10 @@ static void accept_connections(struct listener *listener) {
 }
 
 void handle_listener(struct listener *listener) {
-    if (listener->type == SOCK_DGRAM) serve_datagrams(listener);
-    else accept_connections(listener);
+    bool is_bulk = listener->port >= BULK_PORT && listener->port < BULK_PORT + MAX_FLOW_COUNT;
+    if (listener->type == SOCK_STREAM) accept_connections(listener);
+    else if (is_bulk) serve_flow(listener);
+    else serve_datagrams(listener);
 }
 
 /* The range is in bytes from the start of connection->output. */
@@ -176,7 +191,8 @@ static void start_request(struct connection *connection) {
     struct reply *reply = &connection->output.reply;
     connection->received_size = 0;
     start_reply(request, reply, connection->port);
-    if (request->operation == WRITE_BLOCK || request->operation == READ_BLOCK) {
+    if (request->operation == WRITE_BLOCK || request->operation == READ_BLOCK ||
+        request->operation == WRITE_EXTENT || request->operation == READ_EXTENT) {
         connection->phase = WAITING_FOR_DISK;
         state->disk_waiting_count++;
     } else if (request->operation == CHECK_MEMORY) {
@@ -234,7 +250,16 @@ static ssize_t transfer_data(struct connection *connection) {
     return size;
 }
 
+/* A readable socket that moves nothing cannot be written to, and the reverse. */
+static void serve_bulk_connection(struct connection *connection) {
+    ssize_t size = echo_stream(connection->descriptor);
+    if (size > 0) set_events(connection, EPOLLIN);
+    else if (size == 0 || errno != EAGAIN) close_connection(connection);
+    else set_events(connection, connection->events ^ (EPOLLIN | EPOLLOUT));
+}
+
 void serve_connection(struct connection *connection) {
+    if (connection->port == BULK_PORT) return serve_bulk_connection(connection);
     for (int step = 0; step < MAX_STEPS_PER_EVENT; step++) {
         if (connection->phase != READING && connection->phase != WRITING) break;
         bool was_replying = connection->phase == WRITING && connection->port != RAW_ECHO_PORT;

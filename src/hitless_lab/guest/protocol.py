@@ -3,6 +3,9 @@
 `SERVICE_PORT` and `DENIED_PORT` answer the requests below, over TCP and UDP. A connection handles
 one request at a time, in order, so keep volume requests and checks off the connections that measure
 latency. `RAW_ECHO_PORT` returns the bytes that it receives, over TCP and UDP.
+
+With `Workload.bulk_flow_count`, `BULK_PORT` echoes TCP in large pieces, and as many UDP ports from
+there on each verify one flow of numbered datagrams.
 """
 
 import dataclasses
@@ -14,7 +17,11 @@ from typing import NamedTuple
 SERVICE_PORT = 7000
 DENIED_PORT = 7001  # No security rule should admit it.
 RAW_ECHO_PORT = 7007
+BULK_PORT = 7100
+EPHEMERAL_SERVICE_PORT = 40000  # Like SERVICE_PORT, but in the range that receives replies.
+MAX_FLOW_COUNT = 8
 PAGE_SIZE = 4096  # Also the size of a block.
+EXTENT_SIZE = 64 * PAGE_SIZE
 
 _REQUEST = struct.Struct("<4Q")
 _REPLY_HEADER = struct.Struct("<HHI5Q")
@@ -35,6 +42,9 @@ class Operation(enum.IntEnum):
     SET_SAMPLING = 9  # Interval of the clock samples in µs (each wake-up adds one); 0 stops them.
     PROBE_PEER = 10  # IPv4 address as an integer, interval of at least 2,000 µs (0 stops).
     STREAM = 11  # TCP only. Size, `StreamEnding` -> the reply, then `compute_stream(size)`.
+    READ_FLOW = 12  # Flow index -> payload for `decode_flow`.
+    WRITE_EXTENT = 13  # TCP only. Extent index, sequence above 0 -> sent after the sync.
+    READ_EXTENT = 14  # TCP only. Extent index -> its sequence; EBADMSG if any byte differs.
 
 
 class StreamEnding(enum.IntEnum):
@@ -71,6 +81,18 @@ class Status(NamedTuple):
     probe_max_round_trip_ns: int
 
 
+class FlowCounts(NamedTuple):
+    next_sequence: int = 0  # One above the highest that has arrived.
+    received_count: int = 0
+    reordered_count: int = 0  # Below `next_sequence`, so duplicates count too.
+    corrupt_count: int = 0
+    overflow_count: int = 0  # Dropped by the receiving socket, since its last migration.
+
+    @property
+    def missing_count(self) -> int:
+        return self.next_sequence - self.received_count
+
+
 _STATUS = struct.Struct(f"<{len(Status._fields)}Q")
 
 
@@ -87,6 +109,8 @@ class Workload:
     connection_limit: int = 16  # Further connections are closed. Each takes 4.2 KiB of the RAM.
     socket_buffer_kib: int = 128  # Of each TCP connection; 0 lets the kernel tune it.
     queues_connections: bool = False  # Those beyond the limit wait to be accepted instead.
+    bulk_flow_count: int = 0
+    serves_ephemeral_port: bool = False
 
 
 def encode_user_data(workload: Workload) -> str:
@@ -100,6 +124,8 @@ def encode_user_data(workload: Workload) -> str:
         "connection_limit": workload.connection_limit,
         "socket_buffer_kib": workload.socket_buffer_kib,
         "queues_connections": int(workload.queues_connections),
+        "bulk_flow_count": workload.bulk_flow_count,
+        "serves_ephemeral_port": int(workload.serves_ephemeral_port),
     }
     return ",".join(f"{name}={value}" for name, value in options.items())
 
@@ -126,6 +152,16 @@ def decode_status(payload: bytes) -> Status:
     return Status._make(_STATUS.unpack(payload))
 
 
+def decode_flow(payload: bytes) -> FlowCounts:
+    return FlowCounts._make(struct.unpack("<5Q", payload))
+
+
+def compute_datagram_bodies(seed: int, size: int, *, is_echoed: bool) -> list[bytes]:
+    """A datagram of `size` bytes is its 64-bit sequence, then the body of that modulo 256."""
+    pattern, flag = compute_stream(seed, PAGE_SIZE), is_echoed.to_bytes(8, "little")
+    return [flag + pattern[8 * index :][: size - 16] for index in range(256)]
+
+
 def compute_page(seed: int, index: int, sequence: int, generation: int) -> bytes:
     """Return page `index` after client write `sequence` (0: none) and `generation` other writes."""
     return _compute_content(seed, 0, index, generation << 32 | sequence)
@@ -142,6 +178,11 @@ def compute_block(seed: int, index: int, sequence: int) -> bytes:
     if sequence == 0:
         return bytes(PAGE_SIZE)
     return sequence.to_bytes(8, "little") + _compute_content(seed, 1, index, sequence)[8:]
+
+
+def compute_extent(seed: int, index: int, sequence: int) -> bytes:
+    count = EXTENT_SIZE // PAGE_SIZE
+    return b"".join(compute_block(seed, index * count + page, sequence) for page in range(count))
 
 
 def get_block_sequence(block: bytes) -> int:

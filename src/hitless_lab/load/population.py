@@ -9,7 +9,7 @@ from typing import Any
 from hitless.rpc.tasks import wait_for_event
 from hitless_lab.checker.history import Guest, History, format_rule
 from hitless_lab.description import LabDescription, LabGuest
-from hitless_lab.guests import build_rules
+from hitless_lab.guests import build_planned_rules
 from hitless_lab.load.traffic import ApiTraffic
 from hitless_lab.probes.shard import ProbeShard
 from hitless_lab.probes.worker import ObserverTasks, Worker
@@ -34,9 +34,10 @@ def _convert_guest(description: LabDescription, guest: LabGuest) -> Guest:
         plan.connection_count,
         plan.disk_writes_per_s,
         initial=True,
-        rules=tuple(format_rule(**rule) for rule in build_rules(plan.flow_rule_count)),
+        rules=tuple(format_rule(**rule) for rule in build_planned_rules(plan)),
         group=plan.group,
         group_scope=plan.group_scope,
+        coarse_probes=plan.coarse_probes,
     )
 
 
@@ -62,6 +63,7 @@ class Population:
         self._random = random.Random(f"churn-{self._scenario.seed}")
         self._deletable_ids = [g.guest_id for g in description.guests if not g.plan.named_guest]
         self._rule_changes: dict[str, asyncio.Task[None]] = {}
+        self._changed_ids: list[str] = []
         pools = [item.pool for item in self._scenario.fleet.host_classes]
         self._pool = DEFAULT_POOL if DEFAULT_POOL in pools else pools[0]
 
@@ -174,9 +176,12 @@ class Population:
         if not self._description.guests:
             return
         guest_id = self._random.choice(self._description.guests).guest_id
+        if self._changed_ids and self._random.random() < 0.5:  # Or few rules would be removed.
+            guest_id = self._random.choice(self._changed_ids)
         guest = self.guests.get(self._random.choice(preferred_ids or [guest_id]))
         if guest is None or not guest.initial or guest.guest_id in self._rule_changes:
             return
         change = self._spawn(self._traffic.call(ApiTraffic.change_rules, guest))
         self._rule_changes[guest.guest_id] = change
+        self._changed_ids.append(guest.guest_id)
         change.add_done_callback(lambda _: self._rule_changes.pop(guest.guest_id))

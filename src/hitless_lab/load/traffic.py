@@ -5,6 +5,7 @@ import bisect
 import itertools
 import random
 import secrets
+import socket
 import time
 from collections.abc import Coroutine
 from typing import Any, Generic, TypeVar
@@ -26,7 +27,7 @@ from hitless_lab.description import LabDescription
 from hitless_lab.guest.protocol import Workload, encode_user_data
 from hitless_lab.guests import SPARE_CONNECTION_COUNT, build_rules
 from hitless_lab.load.client import RecordingClient
-from hitless_lab.load.rules import toggle_raw_port
+from hitless_lab.load.rules import probe_flows, toggle_ports
 from hitless_lab.probes.worker import ObserverTasks
 
 T = TypeVar("T")
@@ -68,6 +69,7 @@ class ApiTraffic:
         self._cumulative_weights: list[float] = []
         self._last_written: tuple[str, str] | None = None
         self._deleted_ids: set[str] = set()
+        self._flows_by_guest: dict[str, dict[str, socket.socket]] = {}
         self._values = itertools.count(1)
         self._requests_per_s = self._scenario.api.requests_per_s
         self._rate_changed = asyncio.Event()
@@ -152,7 +154,10 @@ class ApiTraffic:
         asyncio.get_running_loop().call_later(DELETED_KEY_RETENTION_S, self._remove_key, key)
 
     async def change_rules(self, guest: Guest) -> None:
-        if change := await toggle_raw_port(self._client, guest):
+        if change := await toggle_ports(self._client, guest):
+            if not self._scenario.upgrade.released_commit:  # Its filter knows no direction.
+                flows = self._flows_by_guest.setdefault(guest.guest_id, {})
+                await probe_flows(change, guest.floating_address, flows)
             self._history.rule_changes.append(change)
 
     async def fetch_placements(self) -> list[Placement]:

@@ -28,6 +28,7 @@ FINE_SAMPLE_SIZE = 4
 # A new leader acts before the feed has reconnected, so the network sample is probed from a fault of
 # a control node until the first event that arrives this long after its end.
 FEED_RECOVERY_S = 5.0
+SPARE_SAMPLE_SIZE = 15  # For guests of the network sample that are being deleted, or under a fault.
 LINGER_S = 0.1  # Covers the end of a migration or of a network node's maintenance.
 
 
@@ -36,6 +37,7 @@ class ProbeSelector:
         self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self.feed_faults: dict[str, Fault] = {}  # That may delay the announcements, by ID.
+        self.coarse_ids: set[str] = set()  # Of the guests with `coarse_probes`.
         self._guests_by_host: dict[str, set[str]] = defaultdict(set)
         self._random = random.Random(f"aim-{seed}")
         self._imminent_setting = ProbeSetting(fast_interval_s, from_peer=True, disk_reads=True)
@@ -149,6 +151,9 @@ class ProbeSelector:
             if host in self._rebooting_nodes:
                 settings |= dict.fromkeys(guest_ids, steady_setting)
             else:
+                coarse_ids = self.coarse_ids.intersection(guest_ids)
+                settings = dict.fromkeys(coarse_ids, self._lookahead_setting) | settings
+                guest_ids = [item for item in guest_ids if item not in coarse_ids]
                 settings |= dict.fromkeys(guest_ids, steady_setting._replace(disk_reads=True))
                 settings |= dict.fromkeys(guest_ids[:FINE_SAMPLE_SIZE], self._imminent_setting)
         settings |= dict.fromkeys(self._migrating_guests.values(), self._imminent_setting)
@@ -194,13 +199,19 @@ class ProbeSelector:
         )
 
     def _get_network_sample(self) -> list[str]:
-        if len(self.hosts_by_guest) <= NETWORK_SAMPLE_SIZE:
+        size = NETWORK_SAMPLE_SIZE + SPARE_SAMPLE_SIZE
+        if len(self.hosts_by_guest) <= size:
             return list(self.hosts_by_guest)
-        if not self._network_sample:
+        sample = self._network_sample = [
+            x for x in self._network_sample if x in self.hosts_by_guest
+        ]
+        if len(sample) < size:
             # Whole hosts: a network node treats all guests alike, and waking a hundred hypervisors
             # for single packets can saturate the machine (journal/speed.md).
             hosts = sorted(self._guests_by_host)
             self._random.shuffle(hosts)
             guest_ids = (item for host in hosts for item in sorted(self._guests_by_host[host]))
-            self._network_sample = list(itertools.islice(guest_ids, NETWORK_SAMPLE_SIZE))
-        return self._network_sample
+            sample += itertools.islice(
+                (x for x in guest_ids if x not in sample), size - len(sample)
+            )
+        return sample
