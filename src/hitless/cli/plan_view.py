@@ -51,6 +51,10 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
     if plan.services and plan.direction == "upgrade":
         lines += _format_section("Services", _format_services(plan))
     lines += _format_section("Limits", _format_limits(plan))
+    if plan.excused_signals and plan.direction == "upgrade":
+        lines += _format_section(
+            "Failing signals, excused until activation", list(plan.excused_signals)
+        )
     if plan.features:
         features = [
             f"+ {item.name} (starts at {item.gate})"

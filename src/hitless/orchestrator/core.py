@@ -9,7 +9,7 @@ import msgspec
 
 from hitless.orchestrator import records
 from hitless.orchestrator.bundles import BundleCatalog, BundleStore
-from hitless.orchestrator.calls import flatten_blockers
+from hitless.orchestrator.calls import flatten_blockers, run_concurrently
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.decisions.pauses import list_findings, merge_failures
@@ -28,6 +28,7 @@ from hitless.orchestrator.recorder import Recorder, Subscriber
 from hitless.orchestrator.recovery import UpgradeRecovery
 from hitless.orchestrator.replacement import find_replacement_problems, has_same_platform
 from hitless.orchestrator.reporting import LiveProgress, build_status, find_rollback_boundary
+from hitless.orchestrator.signals import MIXED_FLEET_GATES, Signals
 from hitless.orchestrator.state import Operation, carry_platforms, carry_reboots
 from hitless.orchestrator.status import Status
 from hitless.orchestrator.survey import (
@@ -62,6 +63,7 @@ class Orchestrator:
         bundles: Mapping[str, Bundle],
         create_drain_planner: DrainPlannerFactory,
         hooks: Hooks | None = None,
+        signals: Signals | None = None,
         bundle_store: BundleStore | None = None,
         server_checks: ServerChecks | None = None,
         create_self_environment: Callable[[Environment], Environment] | None = None,
@@ -77,6 +79,7 @@ class Orchestrator:
             create_drain_planner,
             hooks,
             server_checks,
+            signals=signals,
         )
         if create_self_environment:
             self.environment = dataclasses.replace(
@@ -381,5 +384,16 @@ class Orchestrator:
         if transition.direction == "upgrade":
             window_end = policy.get_window_end(environment.clock.get_time())
             blockers += await find_unmet_preconditions(environment, transition, survey, window_end)
+        excused_signals = operation.plan.excused_signals if operation else ()
+        if transition.direction == "upgrade":
+            if operation and operation.newer_release != new.release:
+                checks = (environment.check_signals(g, new.release) for g in MIXED_FLEET_GATES)
+                results = await run_concurrently(*checks)
+                excused_signals = tuple(sorted({b.subject for items in results for b in items}))
+            else:
+                failures = await environment.check_signals("preflight", new.release)
+                blockers += (item for item in failures if item.subject not in excused_signals)
         plan = build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
-        return msgspec.structs.replace(plan, reboot_nodes=reboot_nodes)
+        return msgspec.structs.replace(
+            plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals
+        )

@@ -28,6 +28,7 @@ PauseReason = Literal[
     "operator_hold",
     "precondition_failed",
     "journal_restored",
+    "signal_failed",
 ]
 
 

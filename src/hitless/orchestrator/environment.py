@@ -11,6 +11,7 @@ from hitless.orchestrator.driver import Blocker, Driver, Node
 from hitless.orchestrator.hooks import HookKind, Hooks
 from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.recorder import Recorder
+from hitless.orchestrator.signals import SignalGate, Signals
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import is_hitless_release
@@ -63,6 +64,7 @@ class Environment:
     server_checks: ServerChecks | None
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+    signals: Signals | None = None
     self_environment: "Environment | None" = None  # Its fleet is the daemons of hitless itself.
 
     def select_for_release(self, release: str) -> "Environment":
@@ -86,6 +88,9 @@ class Environment:
             )
         replaced = tuple(map(self.get_bundle, plan.replaced_releases))
         return Transition(plan.direction, old, new, replaced)
+
+    async def check_signals(self, gate: SignalGate, release: str) -> list[Blocker]:
+        return await self.signals.check_gate(gate, release) if self.signals else []
 
     async def run_hooks(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
         return await self.hooks.run(kind, host, release) if self.hooks else []

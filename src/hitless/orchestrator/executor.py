@@ -154,6 +154,7 @@ class _PassRunner:
             manifest = environment.get_transition(operation.plan).new.manifest
         started_s = asyncio.get_running_loop().time()
         self.observed = PassObservations(operation, state.replan_sequence, started_s, manifest)
+        self.observed.has_signals = environment.signals is not None
         self._environment = environment
         self._recorder = environment.recorder
         self._effects = OperationEffects(environment, operation, self, jobs)

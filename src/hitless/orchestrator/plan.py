@@ -87,6 +87,7 @@ class Plan(msgspec.Struct, frozen=True):
     expected_durations_s: dict[str, float] = {}  # As in the manifest.
     # Earlier targets of this upgrade, oldest first. Nodes may still run them.
     replaced_releases: tuple[str, ...] = ()
+    excused_signals: tuple[str, ...] = ()  # They failed before the replacement.
     keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.
     reboot_nodes: tuple[str, ...] = ()  # Of a replacement: all that need its platform, or have it.
 

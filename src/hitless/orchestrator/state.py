@@ -382,6 +382,10 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             if entry.actor:
                 operation.automatic_resume_count = 0
                 operation.baselines.clear()  # The operator accepts the guests as they are.
+                if operation.pause and any(
+                    b.reason == "signal_failed" for b in operation.pause.blockers
+                ):
+                    operation.soak_started_at = None  # The signals must pass for a whole soak.
                 operation.rollback_requested_by = None
                 operation.known_blockers.clear()
                 operation.accepted_blockers.update(

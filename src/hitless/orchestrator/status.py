@@ -33,13 +33,14 @@ REMEDIES: dict[PauseReason, str] = {
     "api_unhealthy": "Restore the API and its database.",
     "guest_probe_failed": "Check the guests, then run `hitless resume`.",
     "window_closing": "Run `hitless resume --window DURATION` in the next window.",
+    "signal_failed": "Correct the cause. If the signal failed in a soak, run `hitless resume`.",
     "operator_hold": "Run `hitless resume`.",
     "precondition_failed": "Correct what the detail names. A renewed certificate needs no restart.",
     "journal_restored": "Run `hitless resume` to finish the upgrade. It needs the bundles of both"
     " releases.",
 }
 _ROLLBACK_REMEDIES = dict.fromkeys(
-    ("step_failed", "api_unhealthy", "guest_probe_failed"),
+    ("signal_failed", "step_failed", "api_unhealthy", "guest_probe_failed"),
     " If the release is at fault, run `hitless rollback`.",
 ) | {"journal_restored": " To undo the upgrade, run `hitless rollback`."}
 

@@ -9,6 +9,7 @@ from hitless.orchestrator.hooks import HookKind
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig
+from hitless.server.signal_config import PrometheusConfig, SignalConfig
 
 HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://[^\s/]+/?$")]
 
@@ -35,7 +36,7 @@ class Webhook(Strict, frozen=True):
     authority: str = ""  # PEM file that verifies the receiver; by default, the system's.
 
 
-class ServerConfig(Strict, frozen=True):
+class ServerConfig(Strict, frozen=True, omit_defaults=True):
     name: Name
     listen: str  # HOST:PORT, HTTPS.
     url: HttpsUrl  # How clients reach this server.
@@ -47,6 +48,16 @@ class ServerConfig(Strict, frozen=True):
     driver: dict[str, Any]  # `kind` selects the driver, which validates the other keys.
     hooks: tuple[Hook, ...] = ()
     webhooks: tuple[Webhook, ...] = ()
+    prometheus: PrometheusConfig | None = None
+    signals: tuple[SignalConfig, ...] = ()
+
+    def __post_init__(self) -> None:
+        names = [signal.name for signal in self.signals]
+        for signal in self.signals:
+            if names.count(signal.name) > 1:
+                raise ValueError(f"signal {signal.name} is declared twice")
+            if not (signal.command or self.prometheus):
+                raise ValueError(f"signal {signal.name} needs the table [server.prometheus]")
 
 
 class ClientConfig(Strict, frozen=True):

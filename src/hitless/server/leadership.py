@@ -37,6 +37,7 @@ from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
 from hitless.server.server_checks import DirectoryServerChecks
+from hitless.server.signals import ConfiguredSignals
 from hitless.server.store import JournalStore, PostgresJournal
 
 T = TypeVar("T")
@@ -69,6 +70,9 @@ class Term:
             bundles=leadership.bundles,
             create_drain_planner=create_planner,
             hooks=CommandHooks(config.hooks) if config.hooks else None,
+            signals=ConfiguredSignals(config.signals, config.prometheus)
+            if config.signals
+            else None,
             bundle_store=leadership.bundle_store,
             server_checks=DirectoryServerChecks(config, leadership.database),
             create_self_environment=functools.partial(self_upgrade.create_environment, self.nodes),

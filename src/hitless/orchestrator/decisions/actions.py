@@ -13,6 +13,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.plan import NodePlan, PlanStep, Strategy
+from hitless.orchestrator.signals import SignalGate
 from hitless.orchestrator.survey import Survey
 from hitless.protocol.manifest import Role
 
@@ -49,6 +50,11 @@ class Health:
 @dataclasses.dataclass(frozen=True)
 class CheckHealth(Action[Health]):
     """The subject is "health monitor", or a step that needs a check of its own."""
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckSignals(Action[tuple[Blocker, ...]]):
+    gate: SignalGate
 
 
 @dataclasses.dataclass(frozen=True)

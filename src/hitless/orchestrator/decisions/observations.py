@@ -97,6 +97,7 @@ class PassObservations:
     replan_sequence: int  # Of the journal's state, when the pass started.
     started_s: float
     manifest: Manifest | None  # Of the newer release; None if its bundle is missing.
+    has_signals: bool = False
     is_outdated: bool = False  # A command has changed the fleet after its last record.
     running: set[Action[Any]] = dataclasses.field(default_factory=set)
     outcomes: dict[Action[Any], Outcome[Any]] = dataclasses.field(default_factory=dict)

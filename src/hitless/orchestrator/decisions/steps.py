@@ -8,6 +8,7 @@ from hitless.orchestrator.decisions.admission import admit_next_node
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker
 from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S
+from hitless.orchestrator.decisions.signals import require_step_signals
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import PlanStep, StepKind
@@ -59,7 +60,8 @@ def _advance_step(draft: Draft, step: PlanStep) -> _Progress:
         return ()
     commit = actions.CommitStart(name)
     if (outcome := draft.get_outcome(commit)) is None:
-        if draft.may_start and not draft.is_running(commit):
+        has_passed = is_recorded or require_step_signals(draft, step)
+        if has_passed and draft.may_start and not draft.is_running(commit):
             _start_step(draft, step, commit)
         return None
     result = _STEP_FUNCTIONS[step.kind](draft, step) if outcome.value else None

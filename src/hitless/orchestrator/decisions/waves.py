@@ -5,6 +5,7 @@ import math
 from hitless.orchestrator import records
 from hitless.orchestrator.decisions import actions
 from hitless.orchestrator.decisions.draft import Draft
+from hitless.orchestrator.decisions.signals import monitor_soak_signals
 from hitless.orchestrator.state import Operation
 
 _MAX_CREATE_WAIT_S = 15.0
@@ -41,7 +42,8 @@ def advance_soak(draft: Draft) -> None:
     # Only the part before this pass is measured by the wall clock, which can jump.
     earlier_s = max(outcome.started.unix_s - soak_started_at, 0)
     end_s = outcome.started.monotonic_s - earlier_s + operation.policy.soak_s
-    if draft.is_due(end_s) and draft.require(actions.CheckWave("soak", index)):
+    has_passed = monitor_soak_signals(draft, f"soak {index}", end_s)
+    if draft.is_due(end_s) and has_passed and draft.require(actions.CheckWave("soak", index)):
         draft.propose(records.SoakFinished(index))
 
 

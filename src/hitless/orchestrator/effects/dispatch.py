@@ -12,6 +12,7 @@ from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.effects import preparation, soaks
 from hitless.orchestrator.effects.health import check_health
+from hitless.orchestrator.effects.signals import check_signals
 from hitless.orchestrator.effects.steps import StepEffects
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.maintenance import CORDON_OWNER, NodeMaintenance, Reporter
@@ -65,6 +66,10 @@ class OperationEffects:
                 return await self._select_drain(action)
             case actions.FollowMigrations():
                 await self._drains.planner.run()
+            case actions.CheckSignals(gate=gate):
+                return await check_signals(
+                    environment, operation, gate, self._reporter.report_failure
+                )
             case actions.CommitStart():
                 await environment.recorder.commit()
             case actions.RunPreflight():

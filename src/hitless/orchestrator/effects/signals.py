@@ -1,0 +1,25 @@
+"""Evaluates the operator's signals for an upgrade."""
+
+from collections.abc import Callable
+
+from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.signals import MIXED_FLEET_GATES, SignalGate
+from hitless.orchestrator.state import Operation
+
+
+async def check_signals(
+    environment: Environment,
+    operation: Operation,
+    gate: SignalGate,
+    report_failure: Callable[[Failure], None],
+) -> tuple[Blocker, ...]:
+    plan = operation.plan
+    is_mixed = gate in MIXED_FLEET_GATES and not operation.is_activated
+    excused = plan.excused_signals if is_mixed else ()
+    failures = await environment.check_signals(gate, plan.target_release)
+    blockers = tuple(item for item in failures if item.subject not in excused)
+    if blockers and gate == "soak":  # An intermittent defect must not pass by repetition.
+        report_failure(Failure(blockers, needs_operator=True))
+    return blockers

@@ -1,0 +1,78 @@
+"""The operator's signals gate each phase of an upgrade, and never a rollback."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from hitless.orchestrator.driver import BlockedError, Blocker
+from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.orchestrator.test_replacement import FIX, create_cloud
+
+ALL_GATES = {"preflight", "role", "soak", "activate", "finalize"}
+
+
+def install_signal(cloud):
+    failing_gates = set()
+
+    class Signals:
+        async def check_gate(self, gate, release):
+            return [Blocker("signal_failed", "errors", "is 7")] * (gate in failing_gates)
+
+    leader = cloud.orchestrator
+    environment = dataclasses.replace(leader.environment, signals=Signals())
+    leader.environment = leader.executor.environment = environment
+    return failing_gates
+
+
+@pytest.mark.parametrize(
+    ("gate", "step"),
+    [("role", "role:control"), ("activate", "activate"), ("finalize", "commit_contract")],
+)
+@on_virtual_loop
+async def test_step_waits_until_its_signals_pass(gate, step):
+    async with Cloud() as cloud:
+        failing_gates = install_signal(cloud)
+        failing_gates.update((gate, "preflight"))
+        with pytest.raises(BlockedError, match="errors: is 7"):
+            await cloud.apply()
+        failing_gates.remove("preflight")
+        await cloud.apply(finalize=True)
+        await asyncio.sleep(600)
+        assert [item.subject for item in cloud.get_status().blockers] == ["errors"]
+        assert step not in cloud.orchestrator.state.operation.started_steps
+        failing_gates.clear()
+        await cloud.wait_for_state("finalized")
+
+
+@on_virtual_loop
+async def test_brief_failure_needs_a_resume_and_a_whole_soak():
+    async with Cloud() as cloud:
+        failing_gates = install_signal(cloud)
+        await cloud.apply(soak_s=300)
+        await asyncio.sleep(100)
+        failing_gates.add("soak")
+        await asyncio.sleep(6)
+        failing_gates.clear()
+        changed_nodes = [node for node in cloud.world.nodes.values() if node.release == "2"]
+        await asyncio.sleep(600)
+        assert cloud.get_status().needs_resume
+        await cloud.resume()
+        await asyncio.sleep(290)
+        assert [node for node in cloud.world.nodes.values() if node.release == "2"] == changed_nodes
+        await cloud.wait_for_state("ready_to_finalize")
+
+
+@on_virtual_loop
+async def test_failing_signal_blocks_a_correction_only_at_activation_and_no_rollback():
+    async with create_cloud() as cloud:
+        failing_gates = install_signal(cloud)
+        await cloud.apply(soak_s=60)
+        await asyncio.sleep(30)
+        failing_gates.update(ALL_GATES)
+        await cloud.wait_for_state("paused")
+        await cloud.apply(FIX, soak_s=60)
+        await cloud.wait_for_state("paused")
+        assert (cloud.list_changed_hosts(FIX), cloud.world.version.cap) == (cloud.hosts, "1")
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")
