@@ -7,6 +7,12 @@ from msgspec import Meta
 from hitless.protocol.configuration import Strict
 
 COMPUTE_ROLE = "compute"
+UNPIN_COMMAND = "unpin"
+_UNPINNING_HOST_RATIO = 0.05
+
+
+def get_preflight_command(role: str) -> str:
+    return f"preflight-{role}"
 
 
 class OpenStackNode(Strict, frozen=True):
@@ -24,4 +30,8 @@ class OpenStackConfig(Strict, frozen=True):
     nodes: tuple[OpenStackNode, ...]
     migration_mib_per_s: float = 1100
     # Computes that are disabled and restarted together to lift the pin. Their guests keep running.
-    max_unpinning_hosts: Annotated[int, Meta(ge=1)] = 1
+    max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
+
+    def get_unpin_limit(self) -> int:
+        host_count = sum(node.role == COMPUTE_ROLE for node in self.nodes)
+        return self.max_unpinning_hosts or max(int(host_count * _UNPINNING_HOST_RATIO), 1)

@@ -1,11 +1,10 @@
-"""OpenStack Nova behind the driver protocol, following Nova's rolling upgrade guide.
+"""OpenStack behind the driver protocol.
 
 A release starts pinned to its predecessor's compute RPC version. Its manifest's `unpin` command
 lifts the pin on one node and restarts the services there, since Nova reads the pin only at start.
 """
 
 import asyncio
-import collections
 import contextlib
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -30,18 +29,19 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError
-from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.client import Client
+from hitless_openstack.config import UNPIN_COMMAND, OpenStackConfig
 from hitless_openstack.cordons import Cordons
 from hitless_openstack.guest_checks import GuestChecks
 from hitless_openstack.hosts import Hosts
 from hitless_openstack.migrations import Migrations
 from hitless_openstack.nova import COMPUTE_BINARY, Nova, Service
 from hitless_openstack.occupancy import Occupancies
+from hitless_openstack.preflight import find_setting_problems
 from hitless_openstack.providers import Providers
 from hitless_openstack.reservations import Reservations
 from hitless_openstack.state import State, StateStore
 
-UNPIN_COMMAND = "unpin"
 _UNPIN_OWNER = "unpin"
 # A restarted service answers RPCs 5 s before its first heartbeat.
 _HEARTBEAT_TIMEOUT_S = 20.0
@@ -58,7 +58,8 @@ class OpenStackDriver:
         release = config.initial_release
         initial_state = State(1, CloudVersion(release, release, release))
         self._store = StateStore(self._database, "openstack_state", initial_state)
-        self._nova = Nova(config)
+        self._client = Client(config.clouds_file, config.cloud)
+        self._nova = Nova(self._client)
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
         self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
@@ -101,25 +102,31 @@ class OpenStackDriver:
     async def get_version(self) -> CloudVersion:
         return (await self._store.get_confirmed_state()).version
 
-    async def set_cap(self, release: str) -> None:
+    async def set_cap(self, release: str) -> bool:
+        """Unpin one control node or one group of hosts, so that a pause can stop the rest."""
         version = await self.get_version()
         if release == version.contracted:
             if version.cap != release:
                 detail = f"Nova cannot return to {release} once {version.cap} is unpinned"
                 raise BlockedError(Blocker("step_failed", "cap", detail))
-            return
-        if blockers := _find_pin_holders(await self.list_members(), release):
-            raise BlockedError(*blockers)
-        async with self._store.edit() as state:
-            state.version = CloudVersion(release, release, version.contracted)
+            return True
+        if version.cap != release:
+            if blockers := _find_pin_holders(await self.list_members(), release):
+                raise BlockedError(*blockers)
+            async with self._store.edit() as state:
+                state.version = CloudVersion(release, release, version.contracted)
         names = [node.name for node in await self.list_nodes()]
         pinned = [name for name in names if self._store.state.unpinned.get(name) != release]
-        hosts = [name for name in pinned if self._hosts.is_host(name)]
-        await self._unpin_nodes([name for name in pinned if name not in hosts], release, 1)
-        await self._unpin_nodes(hosts, release, self._config.max_unpinning_hosts)
+        others = [name for name in pinned if not self._hosts.is_host(name)]
+        group = others[:1] or pinned[: self._config.get_unpin_limit()]
+        unpins = (self._unpin_node(name, release) for name in group)
+        for error in await asyncio.gather(*unpins, return_exceptions=True):
+            if error is not None:
+                raise error
+        return len(group) == len(pinned)
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
-        return []  # Nova's code is installed beside the bundle.
+        return await find_setting_problems(self._nodes, await self.list_nodes(), bundle)
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
@@ -184,7 +191,7 @@ class OpenStackDriver:
             for service in services
             if service.state != "up"
         ]
-        if not services:
+        if not services and self._hosts.is_host(node):
             blockers.append(Blocker("step_failed", node, "Nova has no service on this node"))
         if server_ids := msgspec.json.decode(baseline or b"[]", type=list[str]):
             blockers += await self._guest_checks.check_guests(node, server_ids, is_up=not blockers)
@@ -274,22 +281,6 @@ class OpenStackDriver:
         )
         is_up = service.state == "up"
         return Member(service.host, service.binary, service.id, release, is_up, acknowledged)
-
-    async def _unpin_nodes(self, nodes: list[str], release: str, concurrency: int) -> None:
-        """After a failure no node starts, and those that have started run to their end."""
-        pending = collections.deque(nodes)
-
-        async def unpin_pending() -> None:
-            try:
-                while pending:
-                    await self._unpin_node(pending.popleft(), release)
-            finally:
-                pending.clear()
-
-        workers = (unpin_pending() for _ in range(concurrency))
-        for error in await asyncio.gather(*workers, return_exceptions=True):
-            if error is not None:
-                raise error
 
     async def _unpin_node(self, node: str, release: str) -> None:
         await self.cordon(node, _UNPIN_OWNER)

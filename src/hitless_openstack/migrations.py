@@ -13,7 +13,8 @@ from typing import Any
 import msgspec
 
 from hitless.orchestrator.driver import Migration, Move
-from hitless_openstack.nova import Nova, RequestRefusedError, Server
+from hitless_openstack.client import RequestRefusedError
+from hitless_openstack.nova import Nova, Server
 from hitless_openstack.occupancy import CLEANUP_TIMEOUT_S, get_reservation_id
 from hitless_openstack.state import StateStore
 

@@ -1,35 +1,21 @@
-"""The Nova and Placement requests that the driver makes, through openstacksdk."""
+"""The Nova and Placement requests that the driver makes."""
 
-import asyncio
+import functools
 from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Any, TypeVar
 
-import keystoneauth1.exceptions
 import msgspec
-import openstack.config
-import openstack.connection
-import openstack.exceptions
 
-from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.client import Client, RequestRefusedError
 
 T = TypeVar("T")
 Resources = dict[str, int]  # Amounts, by Placement's resource class.
 COMPUTE_BINARY = "nova-compute"
-_MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
 # From 2.69 on, the list of services marks the hosts of a failing cell. But a request for a server
 # there then succeeds with a partial record, so other requests keep 2.68.
 _SERVICES_MICROVERSION = "2.69"
 _EVENT_DETAILS_MICROVERSION = "2.84"
-_REQUEST_TIMEOUT_S = 30
-_RETRYABLE_STATUSES = (401, 408, 429)
-
-
-class RequestRefusedError(BlockedError):
-    def __init__(self, request: str, status_code: int, text: str) -> None:
-        super().__init__(Blocker("step_failed", request, f"HTTP {status_code}: {text[:300]}"))
-        self.status_code = status_code
 
 
 class Service(msgspec.Struct):
@@ -97,12 +83,9 @@ class Hypervisor(msgspec.Struct):
 
 
 class Nova:
-    """Raises ConnectionError if a request may be repeated, and otherwise RequestRefusedError."""
-
-    def __init__(self, config: OpenStackConfig) -> None:
-        loader = openstack.config.OpenStackConfig(config_files=[config.clouds_file])
-        region = loader.get_one(config.cloud, api_timeout=_REQUEST_TIMEOUT_S)
-        self._connection = openstack.connection.Connection(config=region)
+    def __init__(self, client: Client) -> None:
+        self._request = client.request
+        self._find = functools.partial(client.find, "compute")
 
     async def list_services(self, host: str = "") -> list[Service]:
         options = {"params": {"host": host} if host else {}, "microversion": _SERVICES_MICROVERSION}
@@ -223,15 +206,6 @@ class Nova:
     async def probe_api(self) -> None:
         await self._request("compute", "GET", "/flavors", params={"limit": "1"})
 
-    async def _find(self, path: str, **options: Any) -> Any:
-        """Return None for HTTP 404."""
-        try:
-            return await self._request("compute", "GET", path, **options)
-        except RequestRefusedError as error:
-            if error.status_code != HTTPStatus.NOT_FOUND:
-                raise
-            return None
-
     async def _list(
         self, path: str, key: str, item_type: type[T], parameters: dict[str, str]
     ) -> list[T]:
@@ -243,22 +217,3 @@ class Nova:
                 return items
             last = page[key][-1]
             parameters = parameters | {"marker": last.get("uuid", last["id"])}
-
-    async def _request(self, service: str, method: str, path: str, **options: Any) -> Any:
-        options.setdefault("microversion", _MICROVERSIONS[service])
-
-        def send() -> Any:
-            return getattr(self._connection, service).request(path, method, **options)
-
-        try:
-            response = await asyncio.to_thread(send)
-        except (
-            keystoneauth1.exceptions.ClientException,
-            openstack.exceptions.SDKException,
-        ) as error:
-            raise ConnectionError(f"{method} {path}: {error}") from None
-        if response.status_code >= 500 or response.status_code in _RETRYABLE_STATUSES:
-            raise ConnectionError(f"{method} {path}: HTTP {response.status_code}")
-        if not response.ok:
-            raise RequestRefusedError(f"{method} {path}", response.status_code, response.text)
-        return response.json() if response.content else None

@@ -5,7 +5,8 @@ import dataclasses
 from collections.abc import Mapping, Set
 from http import HTTPStatus
 
-from hitless_openstack.nova import Nova, RequestRefusedError
+from hitless_openstack.client import RequestRefusedError
+from hitless_openstack.nova import Nova
 
 
 @dataclasses.dataclass(frozen=True)

@@ -12,8 +12,9 @@ from hitless.orchestrator.driver import (
     Move,
     ReservationRefusedError,
 )
+from hitless_openstack.client import RequestRefusedError
 from hitless_openstack.hosts import Hosts
-from hitless_openstack.nova import Nova, RequestRefusedError, Resources
+from hitless_openstack.nova import Nova, Resources
 from hitless_openstack.occupancy import get_reservation_id
 from hitless_openstack.providers import Providers
 from hitless_openstack.state import StateStore

@@ -284,7 +284,9 @@ class NodeAgent:
             Path(self._config.runtime_directory, "command.json"),
         )
         if command.restart and outcome.state == "succeeded":
-            return await self._services.switch(release, release.components)
+            restart = release.components if command.restart is True else command.restart
+            names = [name for name in release.components if name in restart]
+            return await self._services.switch(release, names)
         return outcome
 
     async def _reboot(self, request: NodeRequest) -> StepOutcome:

@@ -83,11 +83,11 @@ class SchemaStep(Strict, frozen=True):
 
 
 class NamedCommand(Strict, frozen=True):
-    """Run on a node when the driver asks. With `restart`, the node's components then restart."""
+    """Run on a node when the driver asks."""
 
     name: Name
     command: Command
-    restart: bool = False
+    restart: bool | tuple[Name, ...] = False  # Afterwards: all components, or these.
     timeout_s: Seconds = 600
 
 

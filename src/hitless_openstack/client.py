@@ -1,0 +1,84 @@
+"""Sends requests to OpenStack's APIs, through openstacksdk."""
+
+import asyncio
+import concurrent.futures
+from collections.abc import Callable
+from http import HTTPStatus
+from typing import Any
+
+import keystoneauth1.exceptions
+import openstack.config
+import openstack.connection
+import openstack.exceptions
+
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.protocol.configuration import ConfigurationError
+
+_MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
+_REQUEST_TIMEOUT_S = 30
+_RETRYABLE_STATUSES = (401, 408, 429)
+_MAX_CONCURRENT_REQUEST_COUNT = 10  # The size of the SDK's connection pool.
+
+
+class RequestRefusedError(BlockedError):
+    def __init__(self, request: str, status_code: int, text: str) -> None:
+        super().__init__(Blocker("step_failed", request, f"HTTP {status_code}: {text[:300]}"))
+        self.status_code = status_code
+
+
+class Client:
+    """Raises ConnectionError if a request may be repeated, and otherwise RequestRefusedError."""
+
+    def __init__(self, clouds_file: str, cloud: str) -> None:
+        try:
+            loader = openstack.config.OpenStackConfig(config_files=[clouds_file])
+            region = loader.get_one(cloud, api_timeout=_REQUEST_TIMEOUT_S)
+        except openstack.exceptions.ConfigException as error:
+            raise ConfigurationError(f"clouds_file={clouds_file!r}: {error}") from None
+        self._connection = openstack.connection.Connection(config=region)
+        self._executor = concurrent.futures.ThreadPoolExecutor(_MAX_CONCURRENT_REQUEST_COUNT)
+
+    async def has_service(self, service: str) -> bool:
+        def search_catalog() -> bool:
+            region, service_type = self._connection.config, service.replace("_", "-")
+            try:
+                return bool(
+                    region.get_endpoint(service_type)
+                    or self._connection.session.get_endpoint(
+                        service_type=service_type, interface=region.get_interface(service_type)
+                    )
+                )
+            except keystoneauth1.exceptions.EndpointNotFound:
+                return False
+
+        return bool(await self._call(f"the catalog's entry for {service}", search_catalog))
+
+    async def find(self, service: str, path: str, method: str = "GET", **options: Any) -> Any:
+        """Return None for HTTP 404."""
+        try:
+            return await self.request(service, method, path, **options)
+        except RequestRefusedError as error:
+            if error.status_code != HTTPStatus.NOT_FOUND:
+                raise
+            return None
+
+    async def request(self, service: str, method: str, path: str, **options: Any) -> Any:
+        options.setdefault("microversion", _MICROVERSIONS.get(service))
+        response = await self._call(
+            f"{method} {path}",
+            lambda: getattr(self._connection, service).request(path, method, **options),
+        )
+        if response.status_code >= 500 or response.status_code in _RETRYABLE_STATUSES:
+            raise ConnectionError(f"{method} {path}: HTTP {response.status_code}")
+        if not response.ok:
+            raise RequestRefusedError(f"{method} {path}", response.status_code, response.text)
+        return response.json() if response.content else None
+
+    async def _call(self, description: str, function: Callable[[], Any]) -> Any:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+        except (
+            keystoneauth1.exceptions.ClientException,
+            openstack.exceptions.SDKException,
+        ) as error:
+            raise ConnectionError(f"{description}: {error}") from None

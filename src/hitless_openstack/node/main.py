@@ -1,0 +1,27 @@
+"""Usage: FUNCTION ARGUMENTS, where ARGUMENTS is a JSON object."""
+
+import json
+import sys
+from collections.abc import Callable
+
+from hitless_openstack.node import containers, ovn, platform, preflight, proxy
+from hitless_openstack.node.programs import CommandError
+
+PROBLEM_PREFIX = "problem: "
+_FUNCTIONS: list[Callable[..., None]] = [
+    containers.replace_container,
+    ovn.stop_controller,
+    ovn.wait_for_controller,
+    platform.verify_platform,
+    preflight.check_node,
+    proxy.drain_replica,
+    proxy.enable_replica,
+]
+
+
+def main() -> None:
+    name, arguments = sys.argv[1:]
+    try:
+        {function.__name__: function for function in _FUNCTIONS}[name](**json.loads(arguments))
+    except (CommandError, OSError) as error:
+        sys.exit("".join(f"\n{PROBLEM_PREFIX}{line}" for line in str(error).splitlines()))

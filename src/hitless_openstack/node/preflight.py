@@ -1,0 +1,164 @@
+"""Names each setting of this node that would turn an upgrade into an outage."""
+
+import functools
+import re
+import urllib.parse
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import TypedDict
+
+from hitless_openstack.node import proxy
+from hitless_openstack.node.options import Options, is_enabled, load_options
+from hitless_openstack.node.ovn import get_external_id
+from hitless_openstack.node.platform import Prefixes
+from hitless_openstack.node.programs import CommandError, run_program
+
+_CELL0_ID = "00000000-0000-0000-0000-000000000000"
+
+
+class ComponentFacts(TypedDict):
+    project: str
+    unit: str
+    backend: str  # Empty without a proxy.
+    is_rpc_server: bool
+    has_warm_up: bool
+    config_files: Sequence[str]
+
+
+class NodeFacts(TypedDict):
+    """What the manifest assumes about a node."""
+
+    node: str
+    unit_directory: str  # Of the environment files.
+    components: Mapping[str, ComponentFacts]
+    prefixes: Prefixes
+    proxy_sockets: Sequence[str]
+    cell_config_files: Sequence[Sequence[str]]
+    is_ovn_central_first: bool
+
+
+def check_node(facts: NodeFacts) -> None:
+    checks: list[Callable[[], Iterator[str]]] = [
+        functools.partial(check, facts, name, component)
+        for name, component in facts["components"].items()
+        for check in (_check_unit, _check_proxies, _check_options)
+    ]
+    for node_check in (_check_other_units, _check_cells, _check_ovn_pin):
+        checks.append(functools.partial(node_check, facts))
+    problems: list[str] = []
+    for run_check in checks:
+        try:
+            problems += run_check()
+        except CommandError as error:
+            problems.append(str(error))
+    if problems:
+        raise CommandError("\n".join(dict.fromkeys(problems)))
+
+
+def _check_unit(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
+    unit = component["unit"]
+    names = "LoadState,EnvironmentFiles,ExecStart,ExecStartPre,Restart,KillMode"
+    properties = run_program("systemctl", "show", f"--property={names}", "--", unit)
+    if "LoadState=loaded" not in properties:
+        yield f"{unit} does not exist: set components.{name}.unit, or the node's components"
+        return
+    for stem in (name, "unpinned") if component["project"] == "nova" else (name,):
+        if f"{facts['unit_directory']}/{stem}.env" not in properties:
+            yield f"{unit} lacks EnvironmentFile=-{facts['unit_directory']}/{stem}.env"
+    is_container = "$HITLESS_CREATE_CONTAINER" in properties
+    if "$HITLESS_RUN" not in properties and not is_container:
+        yield f"{unit} uses neither $HITLESS_RUN nor $HITLESS_CREATE_CONTAINER, so it stays old"
+    if name == "libvirtd" and "KillMode=process" not in properties and not is_container:
+        yield f"{unit} needs KillMode=process, or its restart can kill the guests"
+    if name == "ovn-controller" and re.search("Restart=(always|on-success)", properties):
+        yield f"{unit} needs Restart=on-failure, or a second stop deletes its flows"
+
+
+def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
+    backend, node = component["backend"], facts["node"]
+    for address in facts["proxy_sockets"] if backend else ():
+        if proxy.send_command(address, "show cli level") != "admin":
+            yield f"the HAProxy socket {address} needs `level admin`, or no replica can be drained"
+        elif not set(proxy.list_serving(proxy.list_servers(address, backend, node))) - {node}:
+            yield f"the backend {backend} in {address} has no other server that is UP"
+
+
+def _check_options(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
+    options = load_options(component["config_files"])
+    for problem in _list_option_problems(name, component, options):
+        yield f"{component['project']} needs {problem}"
+
+
+def _list_option_problems(name: str, component: ComponentFacts, options: Options) -> Iterator[str]:
+    if component["is_rpc_server"]:
+        if not is_enabled(options, "DEFAULT", "rpc_ping_enabled"):
+            yield "[DEFAULT] rpc_ping_enabled = true, or no restart is seen to end"
+        if not is_enabled(options, "oslo_messaging_rabbit", "use_queue_manager"):
+            yield "[oslo_messaging_rabbit] use_queue_manager = true, or a stop drops requests"
+    if component["has_warm_up"] and not options.get(("keystone_authtoken", "password")):
+        yield "[keystone_authtoken] password, for the warm-up of a replica"
+    if component["project"] == "nova" and options.get(("upgrade_levels", "compute")):
+        yield "[upgrade_levels] compute unset, since the manifest sets and lifts the pin"
+    if name == "neutron-api" and ("ovn", "ovn_nb_connection") in options:
+        if options.get(("ovn", "live_migration_activation_strategy"), "rarp"):
+            yield "an empty [ovn] live_migration_activation_strategy, or migrations lose packets"
+        worker_count = _count_workers(component["unit"])
+        if int(options.get(("DEFAULT", "api_workers")) or 0) <= worker_count:
+            yield (
+                f"[DEFAULT] api_workers above its {worker_count} processes, or replicas cache the"
+                " OVN hash ring and drop the port events of a stopped one"
+            )
+
+
+def _count_workers(unit: str) -> int:
+    pid = run_program("systemctl", "show", "--property=MainPID", "--value", "--", unit)
+    try:
+        return max(len(Path(f"/proc/{pid}/task/{pid}/children").read_text().split()), 1)
+    except OSError:
+        return 1
+
+
+def _check_other_units(facts: NodeFacts) -> Iterator[str]:
+    options = ("--type=service", "--state=running", "--plain", "--no-legend")
+    managed = {component["unit"] for component in facts["components"].values()}
+    projects = facts["prefixes"].keys() - {"libvirt"}
+    for line in run_program("systemctl", "list-units", *options).splitlines():
+        unit = line.split()[0]
+        project, name, *_ = re.split("[-_.@]", unit.removeprefix("kolla-"))
+        if project in projects and name != "ssh" and unit not in managed:
+            yield f"{unit} is no component of this node, so it would stay on the old release"
+
+
+def _check_cells(facts: NodeFacts) -> Iterator[str]:
+    """`db sync` exits with 0 after upgrading only cell0 and the configuration's own database."""
+    if (conductor := facts["components"].get("nova-conductor")) is None:
+        return
+    covered = {
+        _get_database_name(load_options(paths).get(("database", "connection"), ""))
+        for paths in (conductor["config_files"], *facts["cell_config_files"])
+    }
+    files = (f"--config-file={path}" for path in conductor["config_files"])
+    table = run_program(*facts["prefixes"]["nova"], "nova-manage", *files, "cell_v2", "list_cells")
+    rows = [line.split("|") for line in table.splitlines() if line.startswith("|")]
+    for _, name, cell_id, _, url, *_ in ([field.strip() for field in row] for row in rows[1:]):
+        if cell_id != _CELL0_ID and _get_database_name(url) not in covered:
+            yield (
+                f"the database {_get_database_name(url)} of the cell {name} would keep its old"
+                " schema: add its configuration to cell_config_files"
+            )
+
+
+def _get_database_name(url: str) -> str:
+    parts = urllib.parse.urlsplit(f"//{url.rpartition('@')[2].rpartition('://')[2]}")
+    return parts.netloc + parts.path
+
+
+def _check_ovn_pin(facts: NodeFacts) -> Iterator[str]:
+    if "ovn-controller" not in facts["components"]:
+        return
+    key = "ovn-match-northd-version"
+    is_pinned = get_external_id(facts["prefixes"]["ovn"], key) == "true"
+    if facts["is_ovn_central_first"] and not is_pinned:
+        yield f"ovn_central_first needs external_ids:{key}=true, or new connections fail"
+    elif is_pinned and not facts["is_ovn_central_first"]:
+        yield f"external_ids:{key}=true would keep a new ovn-controller from binding ports"

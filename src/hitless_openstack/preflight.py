@@ -1,0 +1,55 @@
+"""Runs a release's preflight command on every node."""
+
+import collections
+import secrets
+from collections.abc import Sequence
+
+from hitless.orchestrator.calls import call_with_retry, map_concurrently
+from hitless.orchestrator.driver import Node
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.node_api import NodeApi, NodeStatus
+from hitless_openstack.config import get_preflight_command
+from hitless_openstack.node.main import PROBLEM_PREFIX
+
+_MAX_NAME_COUNT = 3
+
+
+async def find_setting_problems(api: NodeApi, nodes: Sequence[Node], bundle: Bundle) -> list[str]:
+    """Stages `bundle`. The orchestrator's own preflight reports the nodes where that fails."""
+    release = bundle.manifest.release
+    declared = {command.name for command in bundle.manifest.commands}
+    commands = {
+        node.name: name for node in nodes if (name := get_preflight_command(node.role)) in declared
+    }
+
+    async def get_status(node: str) -> NodeStatus:
+        return await call_with_retry(lambda: api.get_status(node), node, node_retry_s=0)
+
+    async def list_problems(node: str) -> list[str]:
+        if statuses[node].staged.get(release) != bundle.digest:
+            await call_with_retry(lambda: api.stage(node, bundle), node)
+        step_id = f"preflight-{secrets.token_hex(8)}"
+        outcome = await call_with_retry(
+            lambda: api.run_command(node, step_id, release, commands[node]), node
+        )
+        if outcome.state == "succeeded":
+            return []
+        problems = outcome.detail.strip().split(f"\n{PROBLEM_PREFIX}")
+        problems[0] = problems[0].partition(PROBLEM_PREFIX)[2]
+        return list(filter(None, problems)) or [f"preflight {outcome.state}: {outcome.detail}"]
+
+    statuses, _ = await map_concurrently(get_status, list(commands))
+    if any(release in status.selected.values() for status in statuses.values()):
+        return []  # The upgrade has begun, so a replica may be out of its proxy on purpose.
+    names_by_problem = collections.defaultdict(list)
+    for node, problems in (await map_concurrently(list_problems, list(statuses)))[0].items():
+        for problem in problems:
+            names_by_problem[problem].append(node)
+    return sorted(f"on {_format_names(names)}, {text}" for text, names in names_by_problem.items())
+
+
+def _format_names(names: list[str]) -> str:
+    other_count = len(names) - _MAX_NAME_COUNT
+    return ", ".join(sorted(names)[:_MAX_NAME_COUNT]) + f" and {other_count} more" * (
+        other_count > 0
+    )

@@ -1,0 +1,1 @@
+"""Generates the inventory and the manifests of a running cloud."""

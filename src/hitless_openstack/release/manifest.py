@@ -1,0 +1,208 @@
+"""Builds the manifest of one OpenStack release."""
+
+from collections.abc import Collection, Iterator, Mapping
+
+from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.manifest import Manifest, NamedCommand, Reboot, Role, SchemaStep, Service
+from hitless_openstack.config import COMPUTE_ROLE, UNPIN_COMMAND, get_preflight_command
+from hitless_openstack.node import platform, preflight
+from hitless_openstack.release.components import (
+    UNPINNED_VARIABLE,
+    ComponentBuilder,
+    build_tool_command,
+)
+from hitless_openstack.release.projects import (
+    COMPONENT_TYPES,
+    PROJECTS,
+    ComponentType,
+    ProjectName,
+    SchemaCommand,
+)
+from hitless_openstack.release.site import Site
+
+_UNIT_DIRECTORY = "{state_directory}/units"
+_UNPIN_SCRIPT = 'echo "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync -f "$0"'
+_PLATFORM_START_TIMEOUT_S = 180
+
+
+class ManifestBuilder:
+    """`roles` has the components of each role."""
+
+    def __init__(self, site: Site, roles: Mapping[str, Collection[str]], release_name: str) -> None:
+        self._site = site
+        self._name = release_name
+        self._release = site.releases[release_name]
+        names = list(site.releases)
+        self._previous_names = tuple(names[: names.index(release_name)][-1:])
+        self._builder = ComponentBuilder(site, release_name)
+        self._role_names = sorted(roles, key=lambda role: (role == COMPUTE_ROLE, role))
+        self._component_roles = {
+            name: found
+            for name, (project, _) in COMPONENT_TYPES.items()
+            if project in self._release.projects
+            and (found := tuple(role for role in self._role_names if name in roles[role]))
+        }
+        self._schema_steps: list[SchemaStep] = []
+        self._durations_s: dict[str, float] = {}
+
+    def build_manifest(self, unpin_round_count: int) -> Manifest:
+        """The unpin restarts `unpin_round_count` groups of nodes, one after another."""
+        self._check_release()
+        projects = dict.fromkeys(COMPONENT_TYPES[name][0] for name in self._component_roles)
+        services = tuple(self._build_service(project, projects) for project in projects)
+        components = tuple(
+            self._builder.build_component(
+                name,
+                roles,
+                tuple(filter(self._component_roles.__contains__, COMPONENT_TYPES[name][1].after)),
+            )
+            for name, roles in self._component_roles.items()
+        )
+        return Manifest(
+            2,
+            self._name,
+            tuple(Role(name, runs_guests=name == COMPUTE_ROLE) for name in self._role_names),
+            components,
+            self._previous_names,
+            tuple(self._schema_steps),
+            (self._build_unpin_command(), *map(self._build_preflight_command, self._role_names)),
+            reboot=self._build_reboot(),
+            services=services,
+            expected_durations_s=self._durations_s
+            | {"activate": unpin_round_count * self._get_duration_s("nova-compute")},
+        )
+
+    def _check_release(self) -> None:
+        release, prefix = self._release, f'releases."{self._name}"'
+        for name in self._previous_names:
+            previous = self._site.releases[name]
+            if difference := sorted(release.projects.keys() ^ previous.projects.keys()):
+                raise ConfigurationError(f"only one of {prefix} and {name} has {difference}")
+            if "nova" in release.projects and not release.compute_rpc_pin:
+                raise ConfigurationError(f"{prefix} needs compute_rpc_pin, the version of {name}")
+            is_changed = release.platform.versions != previous.platform.versions
+            if is_changed and not release.platform.nodes:
+                raise ConfigurationError(
+                    f"{prefix}.platform changes the versions of {name}, so it needs nodes to drain"
+                )
+
+    def _get_duration_s(self, name: str) -> float:
+        default_s = COMPONENT_TYPES[name][1].expected_duration_s
+        return self._builder.get_settings(name).expected_duration_s or default_s
+
+    def _list_role_steps(self, name: str) -> list[str]:
+        return [
+            f"role:{role}" if role == COMPUTE_ROLE else f"role:{role}/{name}"
+            for role in self._component_roles.get(name, ())
+        ]
+
+    def _build_service(self, project: ProjectName, projects: Collection[str]) -> Service:
+        items = list(PROJECTS[project].steps)
+        if project == "ovn" and self._release.ovn_central_first:
+            items.sort(key=lambda item: item.name == "ovn-controller")
+        steps = []
+        for item in items:
+            if isinstance(item, ComponentType):
+                for name in self._list_role_steps(item.name):
+                    steps.append(name)
+                    duration_s = self._durations_s.get(name, 0) + self._get_duration_s(item.name)
+                    self._durations_s[name] = duration_s
+                continue
+            for step in self._build_schema_steps(project, item):
+                steps.append(f"{step.phase}:{step.name}")
+                self._schema_steps.append(step)
+                self._durations_s[steps[-1]] = item.expected_duration_s
+        after = tuple(name for name in PROJECTS[project].after if name in projects)
+        boundary = self._find_boundary(project, steps)
+        return Service(project, tuple(dict.fromkeys(steps)), after, boundary)
+
+    def _find_boundary(self, project: ProjectName, steps: list[str]) -> str:
+        # Such a service refuses to start if it is older than all others of its kind.
+        checked = {"nova": "nova-conductor"}
+        if self._release.cinder_versions_change:
+            checked["cinder"] = "cinder-scheduler"
+        if role_steps := self._list_role_steps(checked.get(project, "")):
+            return role_steps[-1].replace("role:", "last_node:", 1)
+        if PROJECTS[project].is_pinned:
+            return "activate"
+        # An older ovn-controller recreates the tunnels, which loses packets. An older libvirtd may
+        # not read a running domain's state, and the southbound schema cannot be converted back.
+        irreversible = {"expand:ovn_convert_sb"}
+        if project in ("ovn", "libvirt"):
+            irreversible.update(*map(self._list_role_steps, ("ovn-controller", "libvirtd")))
+        found = (step for step in steps if step in irreversible or step.startswith("contract:"))
+        return next(found, "commit_contract")
+
+    def _build_schema_steps(
+        self, project: ProjectName, item: SchemaCommand
+    ) -> Iterator[SchemaStep]:
+        names = [name for name in self._component_roles if COMPONENT_TYPES[name][0] == project]
+        if not (roles := self._component_roles.get(item.component or names[0])):
+            return
+        program, *arguments = item.command.split()
+        variants = {item.name: (self._builder.get_config_files(project), arguments)}
+        if (project, item.name) == ("nova", "sync"):
+            for index, paths in enumerate(self._site.cell_config_files, 1):
+                variants[f"sync_cell_{index}"] = (paths, [*arguments, "--local_cell"])
+        prefix = self._builder.build_user_prefix(project)
+        if item.max_exit_code:
+            prefix = (*prefix, "sh", "-c", f'"$@"; [ $? -le {item.max_exit_code} ]', "-")
+        for name, (paths, arguments) in variants.items():
+            command = (*prefix, program, *(f"--config-file={path}" for path in paths), *arguments)
+            yield SchemaStep(f"{project}_{name}", item.phase, command=command, role=roles[0])
+
+    def _build_unpin_command(self) -> NamedCommand:
+        arguments = (f"{_UNIT_DIRECTORY}/unpinned.env", f"{UNPINNED_VARIABLE}={self._name}")
+        pinned = (n for n in self._component_roles if PROJECTS[COMPONENT_TYPES[n][0]].is_pinned)
+        return NamedCommand(UNPIN_COMMAND, ("sh", "-c", _UNPIN_SCRIPT, *arguments), tuple(pinned))
+
+    def _build_preflight_command(self, role: str) -> NamedCommand:
+        builder, site = self._builder, self._site
+        components = {
+            name: preflight.ComponentFacts(
+                project=project,
+                unit=builder.get_unit(name),
+                backend=builder.get_backend(name),
+                is_rpc_server=bool(component.topic),
+                has_warm_up=bool(component.warm_up_path),
+                config_files=builder.get_config_files(project),
+            )
+            for name, (project, component) in COMPONENT_TYPES.items()
+            if role in self._component_roles.get(name, ())
+        }
+        facts = preflight.NodeFacts(
+            node="{node}",
+            unit_directory=_UNIT_DIRECTORY,
+            components=components,
+            prefixes={name: builder.build_user_prefix(name) for name in self._release.projects},
+            proxy_sockets=site.proxy_sockets,
+            cell_config_files=site.cell_config_files,
+            is_ovn_central_first=self._release.ovn_central_first,
+        )
+        command = build_tool_command(preflight.check_node, facts=facts)
+        return NamedCommand(get_preflight_command(role), command)
+
+    def _build_reboot(self) -> Reboot | None:
+        settings = self._release.platform
+        if not (settings.nodes and self._previous_names):
+            return None
+        verify, verify_undo = map(self._build_verify_command, (self._name, *self._previous_names))
+        return Reboot(
+            settings.nodes,
+            settings.install,
+            settings.reboot,
+            verify,
+            settings.undo,
+            verify_undo,
+            settings.expected_duration_s,
+        )
+
+    def _build_verify_command(self, release_name: str) -> tuple[str, ...]:
+        release = self._site.releases[release_name]
+        builder = ComponentBuilder(self._site, release_name)
+        return build_tool_command(
+            platform.verify_platform,
+            versions=release.platform.versions,
+            prefixes={name: builder.build_prefix(name) for name in release.projects},
+            timeout_s=_PLATFORM_START_TIMEOUT_S,
+        )

@@ -1,0 +1,139 @@
+"""Each project's components and upgrade procedure, from its own guide."""
+
+from typing import Literal, NamedTuple
+
+ProjectName = Literal[
+    "keystone", "placement", "glance", "cinder", "neutron", "nova", "libvirt", "ovn"
+]
+
+
+class ComponentType(NamedTuple):
+    name: str
+    expected_duration_s: float = 15
+    is_proxied: bool = False
+    warm_up_path: str = ""  # Of an authenticated request.
+    topic: str = ""  # Of its RPC server.
+    after: tuple[str, ...] = ()  # On the same node.
+
+
+class SchemaCommand(NamedTuple):
+    name: str
+    phase: Literal["expand", "contract"]
+    command: str  # The configuration files follow its first word.
+    max_exit_code: int = 0
+    component: str = ""  # Beside which it runs; by default the project's first.
+    expected_duration_s: float = 10
+
+
+class Project(NamedTuple):
+    steps: tuple[ComponentType | SchemaCommand, ...]
+    after: tuple[ProjectName, ...] = ()
+    config_files: tuple[str, ...] = ()  # Only OpenStack's own projects have any.
+    is_pinned: bool = False  # Its components restart at activation, to use the new RPC version.
+    privsep_sections: tuple[str, ...] = ()
+
+
+_WARNING_EXIT_CODE = 1  # Of `PROJECT-status upgrade check`.
+PROJECTS: dict[ProjectName, Project] = {
+    "keystone": Project(
+        (
+            SchemaCommand("expand", "expand", "keystone-manage db_sync --expand"),
+            ComponentType("keystone", is_proxied=True),
+            SchemaCommand("contract", "contract", "keystone-manage db_sync --contract"),
+        ),
+        config_files=("/etc/keystone/keystone.conf",),
+    ),
+    "placement": Project(
+        (
+            SchemaCommand("sync", "expand", "placement-manage db sync"),
+            SchemaCommand("check", "expand", "placement-status upgrade check", _WARNING_EXIT_CODE),
+            ComponentType("placement-api", is_proxied=True),
+            SchemaCommand("migrate", "contract", "placement-manage db online_data_migrations"),
+        ),
+        ("keystone",),
+        ("/etc/placement/placement.conf",),
+    ),
+    "glance": Project(
+        (
+            SchemaCommand("expand", "expand", "glance-manage db expand"),
+            SchemaCommand("migrate", "expand", "glance-manage db migrate"),
+            ComponentType("glance-api", is_proxied=True, warm_up_path="/v2/images?limit=1"),
+            SchemaCommand("contract", "contract", "glance-manage db contract"),
+        ),
+        ("keystone",),
+        ("/etc/glance/glance-api.conf",),
+    ),
+    "cinder": Project(
+        (
+            SchemaCommand("sync", "expand", "cinder-manage db sync"),
+            ComponentType("cinder-scheduler", topic="cinder-scheduler"),
+            ComponentType("cinder-volume", topic="cinder-volume"),
+            ComponentType("cinder-backup", topic="cinder-backup"),
+            ComponentType("cinder-api", is_proxied=True, warm_up_path="/v3/types?limit=1"),
+            SchemaCommand("migrate", "contract", "cinder-manage db online_data_migrations"),
+        ),
+        ("keystone",),
+        ("/etc/cinder/cinder.conf",),
+        is_pinned=True,
+        privsep_sections=("cinder_sys_admin", "privsep_osbrick"),
+    ),
+    "neutron": Project(
+        (
+            SchemaCommand("expand", "expand", "neutron-db-manage upgrade --expand"),
+            # Fails if a contract script is pending, which would need every server stopped.
+            SchemaCommand("check", "expand", "neutron-db-manage has_offline_migrations"),
+            ComponentType("neutron-rpc-server"),
+            ComponentType("neutron-api", is_proxied=True, warm_up_path="/v2.0/ports?limit=1"),
+            ComponentType("neutron-periodic-workers"),
+            ComponentType("neutron-ovn-maintenance-worker"),
+            ComponentType("neutron-ovn-metadata-agent"),
+        ),
+        ("keystone",),
+        ("/etc/neutron/neutron.conf", "/etc/neutron/plugins/ml2/ml2_conf.ini"),
+        privsep_sections=("privsep", "privsep_namespace", "privsep_link", "privsep_ovs_vsctl"),
+    ),
+    "nova": Project(
+        (
+            SchemaCommand("api_sync", "expand", "nova-manage api_db sync"),
+            SchemaCommand("sync", "expand", "nova-manage db sync"),
+            SchemaCommand("check", "expand", "nova-status upgrade check", _WARNING_EXIT_CODE),
+            # No pin covers the RPCs to conductors and schedulers, and any may get a request.
+            ComponentType("nova-conductor", topic="conductor"),
+            ComponentType("nova-scheduler", topic="scheduler"),
+            ComponentType("nova-api", is_proxied=True, warm_up_path="/v2.1/flavors?limit=1"),
+            ComponentType("nova-metadata", is_proxied=True),
+            ComponentType("nova-novncproxy"),  # A console session never drains.
+            ComponentType("nova-compute", 30, topic="compute", after=("libvirtd",)),
+            SchemaCommand("migrate", "contract", "nova-manage db online_data_migrations"),
+        ),
+        ("keystone", "placement"),
+        ("/etc/nova/nova.conf",),
+        is_pinned=True,
+        privsep_sections=("nova_sys_admin", "vif_plug_ovs_privileged", "privsep_osbrick"),
+    ),
+    "libvirt": Project((ComponentType("libvirtd", 2),)),
+    "ovn": Project(
+        (
+            ComponentType("ovn-controller", 1),  # Its wait overlaps the restart of nova-compute.
+            ComponentType("ovn-nb", 2),
+            ComponentType("ovn-sb", 2),
+            *(
+                SchemaCommand(
+                    f"convert_{name}",
+                    "expand",
+                    f"ovsdb-client --no-leader-only convert unix:/var/run/ovn/ovn{name}_db.sock"
+                    f" /usr/share/ovn/ovn-{name}.ovsschema",
+                    component=f"ovn-{name}",
+                )
+                for name in ("sb", "nb")
+            ),
+            ComponentType("ovn-northd", 2),
+        )
+    ),
+}
+COMPONENT_TYPES = {
+    step.name: (name, step)
+    for name, project in PROJECTS.items()
+    for step in project.steps
+    if isinstance(step, ComponentType)
+}

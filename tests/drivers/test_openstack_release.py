@@ -1,0 +1,101 @@
+"""`hitless openstack generate` with the example site file, on a mock of Nova."""
+
+import json
+import shlex
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from hitless.orchestrator.planner import build_upgrade_steps
+from hitless.protocol.configuration import load_toml
+from hitless.protocol.manifest import Manifest
+from hitless_openstack.driver import OpenStackDriver
+from hitless_openstack.plugin import create_factory
+from hitless_openstack.release.cli import openstack
+from tests.drivers.nova_mock import NovaMock
+
+pytestmark = pytest.mark.filterwarnings("ignore:::openstack.*")
+SITE = (Path(__file__).parents[2] / "deploy/openstack/site.toml").read_text()
+
+
+@pytest.fixture
+def nova():
+    mock = NovaMock(["compute-0", "compute-1"])
+    for host in ("control-0", "control-1"):
+        for binary in ("nova-conductor", "nova-scheduler"):
+            service = mock.services["compute-0"] | {"host": host, "binary": binary}
+            mock.services[f"{host}/{binary}"] = service
+    return mock
+
+
+def generate_files(nova, directory, site=SITE):
+    with nova.serve() as cloud:
+        (directory / "clouds.yaml").write_text(json.dumps({"clouds": {"production": cloud}}))
+        (directory / "site.toml").write_text(site.replace("/etc/hitless/server", str(directory)))
+        options = ["--from", "2025.2", "--to", "2026.1", "--output", str(directory)]
+        arguments = ["generate", str(directory / "site.toml"), *options]
+        return CliRunner().invoke(openstack, arguments, catch_exceptions=False)
+
+
+@pytest.fixture
+def manifest(nova, tmp_path):
+    result = generate_files(nova, tmp_path)
+    assert result.exit_code == 0, result.output
+    return load_toml(tmp_path / "2026.1/manifest.toml", Manifest)
+
+
+def test_inventory_is_a_driver_configuration(manifest, tmp_path):
+    table = tomllib.loads((tmp_path / "driver.toml").read_text())["server"]["driver"]
+    create_factory(table)
+    assert [(node["role"], node["agent_address"]) for node in table["nodes"]] == [
+        ("compute", "10.1.2.10:7000"),
+        ("compute", "compute-1:7000"),
+        ("control", "control-0:7000"),
+        ("control", "control-1:7000"),
+    ]
+
+
+def test_only_nova_the_hosts_and_ovn_follow_the_hold(manifest):
+    names = [step.name for step in build_upgrade_steps(manifest, OpenStackDriver.guarantees)]
+    assert names[names.index("hold") + 1 : names.index("activate")] == [
+        "last_node:control/nova-conductor",
+        "role:control/nova-scheduler",
+        "role:control/nova-api",
+        "role:compute",
+        "role:control/ovn-nb",
+        "role:control/ovn-sb",
+        "expand:ovn_convert_sb",
+        "expand:ovn_convert_nb",
+        "role:control/ovn-northd",
+        "role:control",
+    ]
+
+
+@pytest.mark.parametrize(("unpinned", "expected"), [("", "6.4"), ("2025.2", "6.4"), ("2026.1", "")])
+def test_nova_is_pinned_until_its_own_release_is_unpinned(manifest, unpinned, expected):
+    [component] = (item for item in manifest.components if item.name == "nova-compute")
+    prefix = shlex.split(component.environment["HITLESS_RUN"])
+    command = [*prefix, "sh", "-c", "echo $OS_UPGRADE_LEVELS__COMPUTE"]
+    output = subprocess.check_output(command, env={"HITLESS_UNPINNED": unpinned}, text=True)
+    assert output.strip() == expected
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_message"),
+    [
+        ('compute_rpc_pin = "6.4"', "", "needs compute_rpc_pin"),
+        ('nodes = ["compute-*"]', "", "needs nodes to drain"),
+        ("libvirt = {}", "", "has ['libvirt']"),
+        ("components.nova-api", "components.nova-apx", "['nova-apx'] are not among"),
+        ('rack = "a"', 'components = ["nova-compute"]', "compute-1 differs"),
+        ('"2026.1"', '"2026.2"', "--to 2026.1 must follow"),
+        ('cloud = "production"', 'cloud = "staging"', "staging"),
+    ],
+)
+def test_bad_site_file_names_the_cause(nova, tmp_path, old, new, expected_message):
+    result = generate_files(nova, tmp_path, SITE.replace(old, new))
+    assert result.exit_code == 1
+    assert expected_message in result.output
