@@ -20,6 +20,18 @@ class OpenStackNode(Strict, frozen=True):
     role: str
     agent_address: str
     rack: str = ""
+    # Servers move only within it. By default, it stands for the host's zone and aggregates.
+    pool: str = ""
+
+
+class CanaryConfig(Strict, frozen=True):
+    image: str  # Its ID. The guest must accept TCP connections on `port`.
+    flavor: str  # Its ID.
+    network: str  # Its ID. `hitless server` must reach its addresses.
+    port: Annotated[int, Meta(ge=1, le=65535)] = 22
+    security_group: str = "default"
+    volume_gib: Annotated[int, Meta(ge=0)] = 1  # 0 for a cloud without Cinder.
+    timeout_s: Annotated[float, Meta(gt=0)] = 180  # For a boot, an attachment or a deletion.
 
 
 class OpenStackConfig(Strict, frozen=True):
@@ -29,6 +41,11 @@ class OpenStackConfig(Strict, frozen=True):
     initial_release: str  # What the cloud runs when hitless first manages it.
     nodes: tuple[OpenStackNode, ...]
     migration_mib_per_s: float = 1100
+    # For the forecast: what each server adds to its host's drain, besides the copy of its memory.
+    migration_overhead_s: Annotated[float, Meta(ge=0)] = 10
+    # A migration that has copied this multiple of its server's memory is aborted.
+    max_copy_ratio: Annotated[float, Meta(gt=1)] = 4
+    canary: CanaryConfig | None = None
     # Computes that are disabled and restarted together to lift the pin. Their guests keep running.
     max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
 

@@ -66,7 +66,7 @@ class OpenStackDriver:
         self._cordons = Cordons(self._nova, self._store, self._occupancies)
         self._guest_checks = GuestChecks(self._nova, self._occupancies)
         self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
-        self._migrations = Migrations(self._nova, self._store)
+        self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
 

@@ -1,15 +1,15 @@
 """Compute hosts, as the drain planner sees them."""
 
-import asyncio
+import collections
 import itertools
-from collections.abc import Mapping
+from collections.abc import Iterable
 
 import msgspec
 
 from hitless.placement.model import Guest, Host
 from hitless_openstack.config import COMPUTE_ROLE, OpenStackConfig
 from hitless_openstack.cordons import DISABLED_REASON
-from hitless_openstack.nova import Nova, Server, ServerGroup, Service
+from hitless_openstack.nova import Aggregate, Nova, Server, ServerGroup, Service
 from hitless_openstack.occupancy import Occupancies, Occupancy
 from hitless_openstack.state import StateStore
 
@@ -20,28 +20,37 @@ class Hosts:
     ) -> None:
         self.latest: dict[str, Host] = {}
         self.latest_groups: dict[str, ServerGroup] = {}  # By server ID.
-        self._racks = {node.name: node.rack for node in config.nodes if node.role == COMPUTE_ROLE}
-        self._link_mib_per_s = config.migration_mib_per_s
+        self.latest_traits: dict[str, tuple[str, ...]] = {}  # By server ID.
+        self._pools: dict[str, str] | None = None  # By host.
+        self._nodes = {node.name: node for node in config.nodes if node.role == COMPUTE_ROLE}
+        self._config = config
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
         self._revisions = itertools.count(1)
 
     def is_host(self, node: str) -> bool:
-        return node in self._racks and node not in self._store.state.removed
+        return node in self._nodes and node not in self._store.state.removed
 
     async def load_hosts(self, only: str = "") -> dict[str, Host]:
         revision = next(self._revisions)
         listed = await self._nova.list_compute_services(only)
         if not (services := {item.host: item for item in listed if self.is_host(item.host)}):
             return {}
-        occupancies, server_groups = await asyncio.gather(
-            self._occupancies.load_occupancies(services), self._nova.list_server_groups()
-        )
-        groups = {server_id: group for group in server_groups for server_id in group.members}
-        self.latest_groups = groups
+        occupancies = await self._occupancies.load_occupancies(services)
+        servers = [s for item in occupancies.values() for s in item.resident + item.arriving]
+        # A server joins a group only at its creation.
+        if any(server.id not in self.latest_traits for server in servers):
+            groups = await self._nova.list_server_groups()
+            self.latest_groups = {key: group for group in groups for key in group.members}
+        traits = {server.id: server.flavor.list_traits() for server in servers}
+        self.latest_traits = self.latest_traits | traits if only else traits
+        if self._pools is None or not only:
+            self._pools = _build_pools(await self._nova.list_aggregates())
         hosts = {
-            name: self._build_host(service, occupancies[name], groups, revision)
+            name: self._build_host(
+                service, occupancies[name], self._pools.get(name, "general"), revision
+            )
             for name, service in services.items()
         }
         return {name: self._merge_host(host) for name, host in hosts.items()}
@@ -58,19 +67,22 @@ class Hosts:
         self,
         service: Service,
         occupancy: Occupancy,
-        groups: Mapping[str, ServerGroup],
+        default_pool: str,
         revision: int,
     ) -> Host:
         name, state = service.host, self._store.state
+        pool, groups = self._nodes[name].pool or default_pool, self.latest_groups
         resident = (
             # A restart would interrupt the source's cleanup, so it keeps the guest until then.
             *(
-                Guest(key, 0, handoff=False, running=False)
+                Guest(key, 0, pool, handoff=False, running=False)
                 for key in sorted(occupancy.departing_ids)
             ),
-            *(_build_guest(server, groups.get(server.id)) for server in occupancy.resident),
+            *(_build_guest(server, pool, groups.get(server.id)) for server in occupancy.resident),
         )
-        incoming = tuple(_build_guest(item, groups.get(item.id)) for item in occupancy.arriving)
+        incoming = tuple(
+            _build_guest(item, pool, groups.get(item.id)) for item in occupancy.arriving
+        )
         cordons = list(state.cordons.get(name, ()))
         if service.state != "up" or (
             service.status != "enabled" and service.disabled_reason != DISABLED_REASON
@@ -78,28 +90,40 @@ class Hosts:
             cordons.append("nova")
         return Host(
             name,
-            self._racks[name],
-            "general",
+            self._nodes[name].rack,
+            pool,
             occupancy.memory_mib,
             sum(guest.memory_mib for guest in resident + incoming),
             tuple(cordons),
             name in state.preferred,
-            self._link_mib_per_s,
+            self._config.migration_mib_per_s,
             revision=revision,
             guests=resident,
             incoming=incoming,
+            migration_overhead_s=self._config.migration_overhead_s,
         )
 
 
-def _build_guest(server: Server, group: ServerGroup | None) -> Guest:
+def _build_pools(aggregates: Iterable[Aggregate]) -> dict[str, str]:
+    """Nova's filters treat hosts alike if their aggregates have the same metadata."""
+    metadata: dict[str, set[str]] = collections.defaultdict(set)
+    for aggregate in aggregates:
+        for host in aggregate.hosts:
+            metadata[host].update(f"{key}={value}" for key, value in aggregate.metadata.items())
+    return {host: ",".join(sorted(items)) for host, items in metadata.items() if items}
+
+
+def _build_guest(server: Server, pool: str, group: ServerGroup | None) -> Guest:
     policy = group.policy if group else ""
     is_transient = server.status == "BUILD" or server.is_deleted
-    is_live = server.status in ("ACTIVE", "PAUSED", "MIGRATING")
+    can_move = server.status in ("ACTIVE", "PAUSED", "MIGRATING", "SHUTOFF")
+    has_affinity = group is not None and policy == "affinity" and len(group.members) > 1
     return Guest(
         server.id,
         server.flavor.ram,
+        pool,
         group_id=group.id if group and policy == "anti-affinity" else "",
-        migratable=is_transient or (is_live and policy != "affinity"),
+        migratable=is_transient or (can_move and not has_affinity),
         # A restart of its source breaks a migration, whoever has started it.
         handoff=server.status != "MIGRATING",
         running=not is_transient,

@@ -1,4 +1,4 @@
-"""Live migrations to reserved destinations.
+"""Migrations to reserved destinations: cold for a stopped server, and otherwise live.
 
 A reservation is a Placement allocation of its own. Nova's scheduler cannot take one over, so it is
 released just before the request; a create that wins that gap makes the migration abort safely.
@@ -28,7 +28,9 @@ def _is_unfinished(migration: Migration) -> bool:
 
 
 class Migrations:
-    def __init__(self, nova: Nova, store: StateStore) -> None:
+    def __init__(self, nova: Nova, store: StateStore, max_copy_ratio: float) -> None:
+        self._max_copy_ratio = max_copy_ratio
+        self._diverging_ids: set[str] = set()  # Of migrations that have exceeded that ratio.
         self._nova = nova
         self._store = store
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
@@ -44,10 +46,14 @@ class Migrations:
             if migration is None or migration.state != "reserved":
                 return
             move = migration.move
+            server = await self._nova.find_server(move.guest_id)
             await self._nova.delete_allocations(get_reservation_id(move))
+            if server is None:
+                await self._update(migration, state="aborted", reason="cancelled")
+                return
             await self._update(migration, state="running", link_mib_per_s=link_mib_per_s)
             try:
-                await self._nova.migrate_server(move.guest_id, move.destination)
+                await self._nova.migrate_server(server, move.destination)
             except RequestRefusedError as error:
                 server = await self._nova.find_server(move.guest_id)
                 reason = "cancelled" if server is None or server.is_deleted else "failed"
@@ -65,9 +71,10 @@ class Migrations:
 
     async def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         async with self._lock:
-            for migration in self._store.state.migrations.values():
-                if migration.state == "running":
-                    await self._observe(migration)
+            running = [m for m in self._store.state.migrations.values() if m.state == "running"]
+            for error in await asyncio.gather(*map(self._observe, running), return_exceptions=True):
+                if error is not None:
+                    raise error
         migrations = (self._store.state.migrations | self._progress).items()
         return [item for key, item in migrations if _is_unfinished(item) or key in migration_ids]
 
@@ -77,7 +84,9 @@ class Migrations:
             if await self._has_cleanup_ended(migration.move, is_deleted=True):
                 await self._update(migration, state="aborted", reason="cancelled")
         elif server.task_state is not None:
-            await self._follow_copy(migration)
+            await self._follow_copy(migration, server)
+        elif server.host == migration.move.destination and server.status == "VERIFY_RESIZE":
+            await self._confirm_cold_move(migration.move)
         elif server.host == migration.move.destination and server.status != "ERROR":
             if await self._has_cleanup_ended(migration.move, is_deleted=False):
                 await self._update(migration, state="completed", copied_mib=server.flavor.ram)
@@ -85,23 +94,45 @@ class Migrations:
             detail = await self._describe_failure(server)
             is_cancelled = self._cancellations.get(migration.move.migration_id)
             reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
+            if reason == "cancelled" and migration.move.migration_id in self._diverging_ids:
+                reason = "not_converging"
+                detail = (
+                    f"it copied more than max_copy_ratio={self._max_copy_ratio:g} of its memory"
+                )
             await self._update(migration, state="aborted", reason=reason, detail=detail)
+
+    async def _confirm_cold_move(self, move: Move) -> None:
+        """A tenant's own resize has another type, and stays the tenant's to confirm."""
+        filters = {"migration_type": "migration", "status": "finished"}
+        if await self._nova.list_migrations(instance_uuid=move.guest_id, **filters):
+            try:
+                await self._nova.run_action(move.guest_id, {"confirmResize": None})
+            except RequestRefusedError as error:
+                if error.status_code not in _ENDED_STATUSES:
+                    raise
 
     async def _describe_failure(self, server: Server) -> str:
         """Nova accepts the request first, so its scheduler's refusal is only in the action log."""
-        action = await self._nova.find_last_action(server.id, "live-migration")
+        name = "migrate" if server.status == "SHUTOFF" else "live-migration"
+        action = await self._nova.find_last_action(server.id, name)
         errors = await self._nova.list_action_errors(server.id, action) if action else []
         return ": ".join([f"the server is {server.status} on {server.host}", *errors[:1]])
 
-    async def _follow_copy(self, migration: Migration) -> None:
+    async def _follow_copy(self, migration: Migration, server: Server) -> None:
         """Record the progress, and send a pending abort as soon as Nova can accept one."""
         key, server_id = migration.move.migration_id, migration.move.guest_id
         record = await self._nova.find_live_migration(server_id)
         self._progress[key] = msgspec.structs.replace(
             migration,
             copied_mib=record.copied_mib if record else 0,
-            is_waiting=record is not None and record.status in ("queued", "preparing"),
+            is_waiting=server.status == "RESIZE"
+            or bool(record and record.status in ("queued", "preparing")),
         )
+        max_bytes = self._max_copy_ratio * server.flavor.ram * 2**20
+        is_diverging = record is not None and (record.memory_processed_bytes or 0) > max_bytes
+        if is_diverging and key not in self._diverging_ids:
+            self._diverging_ids.add(key)
+            self._cancellations.setdefault(key, False)
         if record is not None and self._cancellations.get(key) is False:
             try:
                 await self._nova.abort_live_migration(server_id, record)
@@ -137,5 +168,6 @@ class Migrations:
             finished = [key for key, item in state.migrations.items() if not _is_unfinished(item)]
             for expired_key in finished[:-_RETAINED_COUNT]:
                 del state.migrations[expired_key]
+        self._diverging_ids.discard(key)
         for by_migration_id in (self._cleanups, self._progress, self._cancellations):
             by_migration_id.pop(key, None)

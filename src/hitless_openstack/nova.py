@@ -1,5 +1,6 @@
 """The Nova and Placement requests that the driver makes."""
 
+import datetime
 import functools
 from collections.abc import Mapping
 from http import HTTPStatus
@@ -29,6 +30,15 @@ class Service(msgspec.Struct):
 
 class Flavor(msgspec.Struct):
     ram: int
+    extra_specs: dict[str, str] = {}
+
+    def list_traits(self) -> tuple[str, ...]:
+        """Return the traits that a host must have, and with "!" those that it must lack."""
+        return tuple(
+            "!" * (value == "forbidden") + key.removeprefix("trait:")
+            for key, value in sorted(self.extra_specs.items())
+            if key.startswith("trait:")
+        )
 
 
 class Server(msgspec.Struct):
@@ -49,6 +59,11 @@ class ServerGroup(msgspec.Struct):
     id: str
     policy: str
     members: list[str]
+
+
+class Aggregate(msgspec.Struct):
+    hosts: list[str]
+    metadata: dict[str, str]  # Includes its availability_zone.
 
 
 class ServerAction(msgspec.Struct):
@@ -110,6 +125,13 @@ class Nova:
             "/servers/detail", "servers", Server, {"all_tenants": "1"} | filters
         )
 
+    async def find_last_change(self) -> datetime.datetime | None:
+        order = {"all_tenants": "1", "sort_key": "updated_at", "sort_dir": "desc", "limit": "1"}
+        servers = (await self._request("compute", "GET", "/servers/detail", params=order))[
+            "servers"
+        ]
+        return msgspec.convert(servers[0]["updated"], datetime.datetime) if servers else None
+
     async def find_server(self, server_id: str) -> Server | None:
         document = await self._find(f"/servers/{server_id}")
         return msgspec.convert(document["server"], Server) if document else None
@@ -146,12 +168,21 @@ class Nova:
             groups += page
         return groups
 
+    async def list_aggregates(self) -> list[Aggregate]:
+        return await self._list("/os-aggregates", "aggregates", Aggregate, {})
+
     async def list_hypervisors(self) -> list[Hypervisor]:
         return await self._list("/os-hypervisors/detail", "hypervisors", Hypervisor, {})
 
-    async def migrate_server(self, server_id: str, host: str) -> None:
+    async def migrate_server(self, server: Server, host: str) -> None:
         """Nova's scheduler checks `host` with its own filters, and may refuse it."""
-        action = {"os-migrateLive": {"host": host, "block_migration": "auto"}}
+        if server.status == "SHUTOFF":
+            await self.run_action(server.id, {"migrate": {"host": host}})
+        else:
+            options = {"host": host, "block_migration": "auto"}
+            await self.run_action(server.id, {"os-migrateLive": options})
+
+    async def run_action(self, server_id: str, action: Mapping[str, object]) -> None:
         await self._request("compute", "POST", f"/servers/{server_id}/action", json=action)
 
     async def find_live_migration(self, server_id: str) -> LiveMigration | None:
@@ -166,13 +197,16 @@ class Nova:
     async def list_migrations(self, **filters: str) -> list[MigrationRecord]:
         return await self._list("/os-migrations", "migrations", MigrationRecord, filters)
 
-    async def list_provider_generations(self, **filters: str) -> dict[str, int]:
-        page = await self._request("placement", "GET", "/resource_providers", params=filters)
+    async def list_provider_generations(self) -> dict[str, int]:
+        page = await self._request("placement", "GET", "/resource_providers")
         return {item["uuid"]: item["generation"] for item in page["resource_providers"]}
 
-    async def list_providers_with_capacity(self, resources: Resources) -> set[str]:
+    async def list_candidates(self, resources: Resources, traits: tuple[str, ...]) -> set[str]:
+        """Return the IDs of the providers that Placement offers for such an allocation."""
         amounts = ",".join(f"{name}:{count}" for name, count in resources.items())
-        return set(await self.list_provider_generations(resources=amounts))
+        parameters = {"resources": amounts} | ({"required": ",".join(traits)} if traits else {})
+        page = await self._request("placement", "GET", "/allocation_candidates", params=parameters)
+        return set(page["provider_summaries"])
 
     async def list_consumers(self, provider_id: str) -> tuple[int, frozenset[str]]:
         """Return the provider's generation, and the consumers that have allocations on it."""

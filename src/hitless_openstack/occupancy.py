@@ -6,6 +6,7 @@ and has an allocation on the destination from the start of a move, so each of a 
 compared with the listing.
 """
 
+import asyncio
 import dataclasses
 import time
 import uuid
@@ -14,11 +15,13 @@ from collections.abc import Collection
 from hitless.orchestrator.driver import Move
 from hitless_openstack.nova import Nova, Server
 from hitless_openstack.providers import Providers
+from hitless_openstack.servers import ServerCache
 from hitless_openstack.state import StateStore
 
 CLEANUP_TIMEOUT_S = 60.0  # A source that crashed never releases its allocation.
 # Servers that arrive during a listing are fetched one by one. More mean that a cell was omitted.
 _MAX_UNLISTED_COUNT = 100
+_FETCH_BATCH_SIZE = 10
 
 
 def get_reservation_id(move: Move) -> str:
@@ -42,21 +45,24 @@ class Occupancies:
         self._nova = nova
         self._store = store
         self._providers = providers
+        self._cache = ServerCache(nova)
         self._cleanup_deadlines: dict[str, float] = {}  # By the UUID of Nova's migration.
 
     async def load_occupancy(self, host: str) -> Occupancy:
         return (await self.load_occupancies([host]))[host]
 
     async def load_occupancies(self, hosts: Collection[str]) -> dict[str, Occupancy]:
-        filters = {"host": next(iter(hosts))} if len(hosts) == 1 else {}
-        servers = {server.id: server for server in await self._nova.list_servers(**filters)}
+        if len(hosts) == 1:
+            servers = await self._cache.list_host_servers(*hosts)
+        else:
+            servers = await self._cache.list_all_servers()
         listed_ids: dict[str, set[str]] = {host: set() for host in hosts}
         for server in servers.values():
             if server.host in listed_ids:
                 listed_ids[server.host].add(server.id)
-        providers = await self._providers.load_providers(listed_ids)
         reserved = self._store.state.list_moves("reserved")
         reservation_ids = {get_reservation_id(move) for move in reserved}
+        providers = await self._providers.load_providers(listed_ids, reservation_ids)
         unlisted_ids = {
             host: provider.consumer_ids - listed_ids[host] - reservation_ids
             for host, provider in providers.items()
@@ -79,18 +85,24 @@ class Occupancies:
 
     async def _fetch_servers(self, server_ids: set[str], servers: dict[str, Server]) -> None:
         """Update `servers`. Unlike a listing, a request for one server fails with its cell."""
-        unlisted_count = 0
-        for server_id in server_ids:
-            if (server := await self._nova.find_server(server_id)) is None:
-                servers.pop(server_id, None)
-                continue
-            unlisted_count += server_id not in servers and server.status != "SOFT_DELETED"
-            if unlisted_count > _MAX_UNLISTED_COUNT:
+        pending, unlisted_ids = sorted(server_ids), []
+        for start in range(0, len(pending), _FETCH_BATCH_SIZE):
+            batch = pending[start : start + _FETCH_BATCH_SIZE]
+            results = await asyncio.gather(*map(self._nova.find_server, batch))
+            for server_id, server in zip(batch, results, strict=True):
+                if server is None:
+                    servers.pop(server_id, None)
+                    continue
+                if server_id not in servers and server.status != "SOFT_DELETED":
+                    unlisted_ids.append(server_id)
+                servers[server_id] = server
+                self._cache.add_server(server)
+            if len(unlisted_ids) > _MAX_UNLISTED_COUNT:
+                self._cache.invalidate()
                 raise ConnectionError(
                     f"Nova's listing lacks more than {_MAX_UNLISTED_COUNT} servers that have"
-                    f" allocations, such as {server_id}: a cell's database is failing"
+                    f" allocations, such as {unlisted_ids[0]}: a cell's database is failing"
                 )
-            servers[server_id] = server
 
     async def _add_departures(self, occupancy: Occupancy, host: str) -> None:
         moves = self._store.state.list_moves("running")

@@ -32,11 +32,13 @@ class Providers:
     def find_other_hosts(self, provider_ids: Set[str]) -> frozenset[str]:
         return frozenset(host for host, key in self._ids.items() if key not in provider_ids)
 
-    async def load_providers(self, server_ids: Mapping[str, Set[str]]) -> dict[str, Provider]:
+    async def load_providers(
+        self, server_ids: Mapping[str, Set[str]], reservation_ids: Set[str]
+    ) -> dict[str, Provider]:
         """Return the provider of each host in `server_ids`, which has its listed servers.
 
         A new allocation raises the provider's generation, and a deleted one does not. So a cached
-        provider is current if it has the same generation, and each of its consumers is listed.
+        provider is current if it has the same generation, and each of its consumers is known.
         """
         ids = {host: await self.get_id(host) for host in server_ids}
         generations = await self._nova.list_provider_generations() if len(ids) > 1 else {}
@@ -46,7 +48,7 @@ class Providers:
             if (
                 cached
                 and cached.generation == generations.get(ids[host])
-                and cached.consumer_ids <= server_ids[host]
+                and cached.consumer_ids - reservation_ids <= server_ids[host]
             ):
                 return cached
             return await self._fetch_provider(host, ids[host])

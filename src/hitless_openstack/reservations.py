@@ -34,7 +34,8 @@ class Reservations:
             if (resources := await self._find_resources(move)) is None:
                 return False
             demands[move] = resources
-        if refusals := await self._check_soft_anti_affinity(demands):
+        refusals = await self._check_traits(demands)
+        if refusals := refusals or await self._check_soft_anti_affinity(demands):
             raise ReservationRefusedError(*refusals)
         claims = {
             get_reservation_id(move): await self._build_claim(move, resources)
@@ -83,15 +84,28 @@ class Reservations:
             "consumer_generation": previous.get("consumer_generation"),
         }
 
-    async def _find_full_hosts(self, resources: Resources) -> frozenset[str]:
-        provider_ids = await self._nova.list_providers_with_capacity(resources)
-        return self._providers.find_other_hosts(provider_ids)
+    async def _find_unsuitable_hosts(self, move: Move, resources: Resources) -> frozenset[str]:
+        traits = self._hosts.latest_traits.get(move.guest_id, ())
+        return self._providers.find_other_hosts(await self._nova.list_candidates(resources, traits))
+
+    async def _check_traits(self, demands: Mapping[Move, Resources]) -> list[DestinationRefusal]:
+        """Placement checks only the amounts of a claim."""
+        refusals = []
+        for move, resources in demands.items():
+            if traits := self._hosts.latest_traits.get(move.guest_id):
+                hosts = await self._find_unsuitable_hosts(move, resources)
+                if move.destination in hosts:
+                    detail = f"{move.destination} is no allocation candidate for {','.join(traits)}"
+                    refusals.append(DestinationRefusal(move.guest_id, hosts, detail))
+        return refusals
 
     async def _check_capacity(self, demands: Mapping[Move, Resources]) -> list[DestinationRefusal]:
         """Placement refuses all claims together, so find those that do not fit."""
         refusals = []
         free: dict[str, collections.Counter[str]] = {}  # By destination.
-        full_hosts = {move: await self._find_full_hosts(item) for move, item in demands.items()}
+        full_hosts = {
+            move: await self._find_unsuitable_hosts(move, item) for move, item in demands.items()
+        }
         # The guests with the fewest other hosts keep their destination.
         for move in sorted(demands, key=lambda item: -len(full_hosts[item])):
             host, resources = move.destination, demands[move]
@@ -138,7 +152,7 @@ class Reservations:
         promised: set[str] = set()  # Each alternative justifies one refusal.
         open_hosts = {n for n, host in hosts.items() if self._hosts.is_host(n) and not host.cordons}
         for move, group_id in conflicts:
-            full_hosts = await self._find_full_hosts(demands[move])
+            full_hosts = await self._find_unsuitable_hosts(move, demands[move])
             if alternatives := open_hosts - full_hosts - occupied[group_id] - promised:
                 promised.add(min(alternatives))
                 detail = f"{move.destination} has a member of soft-anti-affinity group {group_id}"

@@ -7,7 +7,9 @@ As in Nova, the listings of a cell whose database fails are empty and have HTTP 
 import collections
 import contextlib
 import dataclasses
+import datetime
 import http.server
+import itertools
 import json
 import re
 import threading
@@ -20,7 +22,9 @@ _VERSION = {"status": "CURRENT", "links": [{"rel": "self", "href": ""}]}
 _VERSIONS = {
     "compute": _VERSION | {"id": "v2.1", "min_version": "2.1", "version": "2.103"},
     "placement": _VERSION | {"id": "v1.0", "min_version": "1.0", "max_version": "1.39"},
+    "network": _VERSION | {"id": "v2.0"},
 }
+_MINUTES = itertools.count()  # Each change of a server takes one.
 
 
 class StatusError(Exception):
@@ -37,12 +41,18 @@ class Server:
     power_state: int = RUNNING
     is_guest_running: bool = True  # What the hypervisor would answer.
     actions: list = dataclasses.field(default_factory=list)  # The newest first.
+    extra_specs: dict = dataclasses.field(default_factory=dict)
+
+    def __setattr__(self, name, value):
+        time = datetime.datetime.fromtimestamp(60 * next(_MINUTES), datetime.UTC)
+        vars(self).update({name: value, "updated": time.isoformat()})
 
     def describe(self):
         return {
             "id": self.id,
             "status": self.status,
-            "flavor": {"ram": self.resources["MEMORY_MB"]},
+            "flavor": {"ram": self.resources["MEMORY_MB"], "extra_specs": self.extra_specs},
+            "updated": self.updated,
             "OS-EXT-SRV-ATTR:host": self.host,
             "OS-EXT-STS:task_state": self.task_state,
             "OS-EXT-STS:power_state": self.power_state,
@@ -62,6 +72,10 @@ class NovaMock:
         self.servers = {}
         self.migrations = []
         self.groups = []
+        self.aggregates = []
+        self.agents = []  # Of Neutron.
+        self.traits = collections.defaultdict(set)  # By host.
+        self.listed_server_count = 0
         self.is_cell_down = False
         self.failing_listings = set()  # Paths whose query alone fails.
         self.statuses = {}  # Replace the reply, by method and path.
@@ -134,6 +148,8 @@ class NovaMock:
             self.requests.append(request)
             if request in self.statuses:
                 raise StatusError(self.statuses[request])
+            if service == "network":
+                return {"agents": [a for a in self.agents if query.items() <= a.items()]}
             if service == "placement":
                 return self._respond_placement(method, path.split("/"), query, body)
             is_omitted = self.is_cell_down or f"/{path}" in self.failing_listings
@@ -155,6 +171,8 @@ class NovaMock:
                 return {"servers": [] if is_omitted else self._list_servers(query)}
             case "GET", "os-migrations":
                 return {"migrations": [] if is_omitted else self._list_migration_records(**query)}
+            case "GET", "os-aggregates":
+                return {"aggregates": self.aggregates}
             case "GET", "os-server-groups":
                 return {"server_groups": self.groups[int(query["offset"]) :]}
         if self.is_cell_down:
@@ -190,31 +208,58 @@ class NovaMock:
             case "GET", "migrations":
                 records = self._list_migration_records(instance_uuid=server.id, status="running")
                 return {"migrations": records}
+            case "DELETE", "migrations", _:
+                self.allocate(server.id, server.host, server.resources)
+                self.arrive(server)
+                self.clean_up_source(server)
+                return {}
+            case "POST", "action" if "migrate" in body:
+                self.start_move(server, body["migrate"]["host"], "VERIFY_RESIZE", None)
+                self.migrations[-1] |= {"migration_type": "migration", "status": "finished"}
+                server.host = body["migrate"]["host"]
+                return {}
+            case "POST", "action" if "confirmResize" in body:
+                [record] = self._list_migration_records(instance_uuid=server.id)
+                record["status"], server.status = "confirmed", "SHUTOFF"
+                del self.allocations[record["uuid"]]
+                return {}
+            case "POST", "action" if server.status == "SHUTOFF":
+                raise StatusError(409)
             case "POST", "action":
                 self.start_move(server, body["os-migrateLive"]["host"])
                 return {}
         raise StatusError(404)
 
     def _list_servers(self, query):
-        return [
+        servers = [
             server.describe()
             for server in self.servers.values()
             if server.status != "SOFT_DELETED"
             and query.get("host", server.host) == server.host
             and query.get("status", server.status) == server.status
             and query.get("uuid", server.id) == server.id
+            and query.get("changes-since", "") <= server.updated
         ]
+        if "sort_key" in query:
+            servers = sorted(servers, key=lambda server: server["updated"])[-1:]
+        self.listed_server_count += len(servers)
+        return servers
 
     def _list_migration_records(self, **filters):
         return [record for record in self.migrations if filters.items() <= record.items()]
 
     def _respond_placement(self, method, parts, query, body):
         match method, *parts:
-            case "GET", "resource_providers":
+            case "GET", "allocation_candidates":
                 amounts = re.findall(r"(\w+):(\d+)", query.get("resources", ""))
                 resources = {name: int(count) for name, count in amounts}
                 hosts = [host for host in self.inventories if self._has_capacity(host, resources)]
-                providers = [{"uuid": host, "generation": self.generations[host]} for host in hosts]
+                traits = set(re.findall(r"\w+", query.get("required", "")))
+                return {"provider_summaries": {h: {} for h in hosts if traits <= self.traits[h]}}
+            case "GET", "resource_providers":
+                providers = [
+                    {"uuid": h, "generation": self.generations[h]} for h in self.inventories
+                ]
                 return {"resource_providers": providers}
             case "GET", "resource_providers", host, *rest if host in self.inventories:
                 return self._describe_provider(host, rest)

@@ -66,6 +66,11 @@ async def driver(new_driver):
     return new_driver
 
 
+async def unpin_all(driver):
+    while not await driver.set_cap("33"):
+        pass
+
+
 def get_ids(guests):
     return {guest.guest_id for guest in guests}
 
@@ -106,7 +111,7 @@ async def start_blocked_task(coroutine):
         lambda driver: driver.cordon("a", "test"),
         lambda driver: driver.uncordon("a", "test"),
         lambda driver: driver.record_baseline("a"),
-        lambda driver: driver.set_cap("33"),
+        lambda driver: unpin_all(driver),
         lambda driver: driver.remove_host("a", powered_off=True),
     ],
 )
@@ -150,7 +155,8 @@ async def test_unchanged_hosts_cost_no_request_of_their_own(nova, driver):
     revisions = {name: host.revision for name, host in (await driver.list_hosts({})).items()}
     nova.requests.clear()
     assert await driver.list_hosts(revisions) == {}
-    assert len(nova.requests) == 4
+    listings = ["os-services", *["servers/detail"] * 2, "resource_providers", "os-aggregates"]
+    assert nova.requests == [f"GET /{path}" for path in listings]
 
 
 @pytest.mark.parametrize("path", ["/servers/detail", "/os-migrations"])
@@ -208,7 +214,7 @@ async def test_source_of_an_operators_migration_keeps_the_guest_until_its_cleanu
 async def test_unpin_waits_for_a_migration_from_the_host(nova, agents, driver):
     server = nova.add_server("a")
     nova.start_move(server, "d")
-    unpin = await start_blocked_task(driver.set_cap("33"))
+    unpin = await start_blocked_task(unpin_all(driver))
     assert agents.unpinned == []
     nova.arrive(server)
     nova.clean_up_source(server)
@@ -220,7 +226,7 @@ async def test_unpin_stops_at_the_first_host_whose_guests_it_kills(nova, agents,
     server = nova.add_server("a")
     agents.on_unpin = lambda node: setattr(server, "is_guest_running", False)
     with pytest.raises(BlockedError, match=server.id):
-        await driver.set_cap("33")
+        await unpin_all(driver)
     assert agents.unpinned == ["a"]
 
 
@@ -417,3 +423,63 @@ async def test_unmanaged_service_fails_the_preflight_and_no_host_load(nova, new_
 async def test_host_reports_memory_that_was_added(nova, driver):
     nova.set_inventory("a", CAPACITY | {"MEMORY_MB": 16384})
     assert (await driver.list_hosts({}))["a"].memory_mib == 16384
+
+
+async def test_unpin_returns_after_each_group_of_hosts(agents, driver):
+    assert [await driver.set_cap("33") for _ in HOSTS] == [False, False, False, True]
+    assert agents.unpinned == list(HOSTS)
+
+
+async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver):
+    servers = [nova.add_server(host) for host in HOSTS * 5]
+    await new_driver.list_hosts({})
+    nova.listed_server_count, nova.requests = 0, []
+    servers[0].status = "SUSPENDED"
+    guests = (await new_driver.list_hosts({}))["a"].guests
+    assert [guest.guest_id for guest in guests if not guest.migratable] == [servers[0].id]
+    assert nova.listed_server_count == 3  # The latest change twice, and the one before it.
+    assert "GET /os-server-groups" not in nova.requests
+
+
+async def test_stopped_server_moves_cold_and_stays_stopped(nova, driver):
+    server = nova.add_server("a", status="SHUTOFF", power_state=SHUTDOWN)
+    assert (await driver.get_host("a")).guests[0].migratable
+    await reserve_moves(driver, (server, "b"))
+    await driver.start_migration(key := f"{server.id}>b", 100, 0)
+    states = [(await driver.list_migrations([key]))[0].state for _ in range(2)]
+    assert (states, server.host, server.status) == (["running", "completed"], "b", "SHUTOFF")
+    await driver.prepare_reboot("a")
+
+
+async def test_migration_that_does_not_converge_is_aborted(nova, driver):
+    server = nova.add_server("a")
+    await reserve_moves(driver, (server, "b"))
+    await driver.start_migration(key := f"{server.id}>b", 100, 0)
+    for copied_mib, expected_status in ((4 * 512, "MIGRATING"), (4 * 512 + 1, "ACTIVE")):
+        nova.migrations[0]["memory_processed_bytes"] = copied_mib << 20
+        await driver.list_migrations()
+        assert server.status == expected_status
+    assert (await driver.list_migrations([key]))[0].reason == "not_converging"
+
+
+async def test_zones_and_aggregates_become_pools(nova, driver):
+    nova.aggregates += [
+        {"hosts": ["a", "b", "c"], "metadata": {"availability_zone": "east"}},
+        {"hosts": ["c"], "metadata": {"ssd": "true"}},
+        {"hosts": ["a", "d"], "metadata": {}},
+    ]
+    nova.add_server("a")
+    hosts = await driver.list_hosts({})
+    zone = "availability_zone=east"
+    assert [hosts[name].pool for name in HOSTS] == [zone, zone, f"{zone},ssd=true", "general"]
+    assert hosts["a"].guests[0].pool == zone
+
+
+async def test_destination_without_a_required_trait_is_refused(nova, driver):
+    server = nova.add_server("a", extra_specs={"trait:CUSTOM_FAST": "required"})
+    nova.traits["a"] = nova.traits["d"] = {"CUSTOM_FAST"}
+    await driver.list_hosts({})
+    with pytest.raises(ReservationRefusedError, match="CUSTOM_FAST") as caught:
+        await reserve_moves(driver, (server, "b"))
+    assert caught.value.refusals[0].hosts == {"b", "c"}
+    await reserve_moves(driver, (server, "d"))

@@ -24,6 +24,7 @@ SITE = (Path(__file__).parents[2] / "deploy/openstack/site.toml").read_text()
 @pytest.fixture
 def nova():
     mock = NovaMock(["compute-0", "compute-1"])
+    mock.agents += ({"host": h, "binary": "ovn-controller", "alive": True} for h in mock.services)
     for host in ("control-0", "control-1"):
         for binary in ("nova-conductor", "nova-scheduler"):
             service = mock.services["compute-0"] | {"host": host, "binary": binary}

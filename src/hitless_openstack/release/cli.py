@@ -45,7 +45,9 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
         with report_errors(RequestRefusedError):
             discovery = discover_inventory(site, client, site.releases[target].projects)
             inventory = asyncio.run(discovery)
-        config = OpenStackConfig("openstack", site.clouds_file, site.cloud, source, inventory.nodes)
+        config = OpenStackConfig(
+            "openstack", site.clouds_file, site.cloud, source, inventory.nodes, canary=site.canary
+        )
         manifests = [
             ManifestBuilder(site, inventory.roles, name).build_manifest(count_unpin_rounds(config))
             for name in (source, target)

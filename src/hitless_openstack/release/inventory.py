@@ -54,7 +54,7 @@ async def discover_inventory(site: Site, client: Client, projects: Collection[st
                 f" set nodes.{name}.role or nodes.{name}.components"
             )
         address = f"{settings.address or name}:{site.agent_port}"
-        nodes.append(OpenStackNode(name, role, address, settings.rack))
+        nodes.append(OpenStackNode(name, role, address, settings.rack, settings.pool))
     return Inventory(tuple(nodes), roles)
 
 

@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Seconds
+from hitless_openstack.config import CanaryConfig
 from hitless_openstack.release.projects import COMPONENT_TYPES, ProjectName
 
 ProxySocket = Annotated[str, Meta(pattern=r"^(/.+|.+:[0-9]+)$")]
@@ -14,6 +15,7 @@ ProxySocket = Annotated[str, Meta(pattern=r"^(/.+|.+:[0-9]+)$")]
 class NodeSettings(Strict, frozen=True):
     address: str = ""
     rack: str = ""
+    pool: str = ""
     role: Name | None = None
     components: tuple[str, ...] | None = None
 
@@ -71,6 +73,7 @@ class Site(Strict, frozen=True):
     container_engine_socket: str = "/run/docker.sock"
     ovn_flow_wait_s: Seconds = 5  # For a new ovn-controller to compute its flows.
     cell_config_files: tuple[tuple[str, ...], ...] = ()  # Of each further Nova cell.
+    canary: CanaryConfig | None = None
     nodes: dict[str, NodeSettings] = {}
     components: dict[str, ComponentSettings] = {}
     projects: dict[ProjectName, ProjectSettings] = {}
