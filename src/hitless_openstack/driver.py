@@ -19,19 +19,23 @@ from hitless.orchestrator.driver import (
     CloudVersion,
     Guarantees,
     Member,
+    Metric,
     Migration,
     Move,
     Node,
     RemovedNode,
+    Sample,
     SchemaProgress,
 )
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.client import Client
 from hitless_openstack.config import UNPIN_COMMAND, OpenStackConfig
 from hitless_openstack.cordons import Cordons
+from hitless_openstack.evidence import Evidence, build_metrics
 from hitless_openstack.guest_checks import GuestChecks
 from hitless_openstack.hosts import Hosts
 from hitless_openstack.migrations import Migrations
@@ -60,6 +64,9 @@ class OpenStackDriver:
         self._store = StateStore(self._database, "openstack_state", initial_state)
         self._client = Client(config.clouds_file, config.cloud)
         self._nova = Nova(self._client)
+        self._evidence = config.canary and Evidence(
+            self._nova, CanaryServers(self._client, config.canary)
+        )
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
         self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
@@ -74,6 +81,8 @@ class OpenStackDriver:
         await self._database.refresh_connections()
 
     async def close(self) -> None:
+        if self._evidence:
+            await self._evidence.cancel_probes()
         await self._database.close()
 
     async def fence(self, epoch: int) -> None:
@@ -185,6 +194,8 @@ class OpenStackDriver:
         return msgspec.json.encode(await self._guest_checks.list_running_ids(node, is_up=is_up))
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
+        if self._evidence:
+            self._evidence.last_changed_node = node
         services = await self._wait_for_heartbeats(node)
         blockers = [
             Blocker("member_unreachable", f"{node}/{service.binary}", "Nova reports it down")
@@ -219,6 +230,18 @@ class OpenStackDriver:
         except (ConnectionError, BlockedError):
             return None
         return time.monotonic() - started_at
+
+    async def list_metrics(self) -> list[Metric]:
+        roles = tuple(sorted({node.role for node in self._config.nodes}))
+        return build_metrics(roles) if self._evidence else []
+
+    async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        open_hosts = [name for name, host in self._hosts.latest.items() if not host.cordons]
+        return self._evidence.collect_samples(nodes, open_hosts[:1]) if self._evidence else []
+
+    async def stop_evidence(self) -> None:
+        if self._evidence:
+            await self._evidence.remove_probes()
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         hosts = await self._hosts.load_hosts()

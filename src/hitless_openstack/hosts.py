@@ -13,6 +13,8 @@ from hitless_openstack.nova import Aggregate, Nova, Server, ServerGroup, Service
 from hitless_openstack.occupancy import Occupancies, Occupancy
 from hitless_openstack.state import StateStore
 
+_MAX_MIGRATION_COUNT = 4  # That the drain planner starts together on one link.
+
 
 class Hosts:
     def __init__(
@@ -100,7 +102,8 @@ class Hosts:
             revision=revision,
             guests=resident,
             incoming=incoming,
-            migration_overhead_s=self._config.migration_overhead_s,
+            migration_overhead_s=self._config.migration_overhead_s
+            / min(self._config.max_concurrent_live_migrations, _MAX_MIGRATION_COUNT),
         )
 
 

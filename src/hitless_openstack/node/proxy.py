@@ -45,11 +45,7 @@ def enable_replica(
     """A new Neutron replica answers its first concurrent requests with 404, hence the warm-up."""
     url = f"{scheme}://{list_servers(sockets[0], backend, server)[server]['addr']}"
     options = load_options(config_files)
-    try:
-        _send_request(options, f"{url}/", {})
-    except urllib.error.HTTPError as error:  # Version discovery has the status 300.
-        if error.code >= HTTPStatus.INTERNAL_SERVER_ERROR:
-            raise
+    _send_request(options, f"{url}/", {})
     if warm_up_path:
         headers = {"X-Auth-Token": _create_token(options)}
         for _ in range(_WARM_UP_REQUEST_COUNT):
@@ -132,6 +128,12 @@ def _send_request(
         context = ssl.create_default_context(cafile=cafile)
         handlers.append(urllib.request.HTTPSHandler(context=context))
     request = urllib.request.Request(url, content, headers)
-    with urllib.request.build_opener(*handlers).open(request, timeout=_REQUEST_TIMEOUT_S) as reply:
+    try:
+        reply = urllib.request.build_opener(*handlers).open(request, timeout=_REQUEST_TIMEOUT_S)
+    except urllib.error.HTTPError as error:  # Also for version discovery's status 300.
+        reply = error
+    with reply:
         reply.read()
+        if reply.status >= HTTPStatus.BAD_REQUEST:
+            raise CommandError(f"{url}: HTTP {reply.status}")
         return reply.headers

@@ -1,0 +1,204 @@
+"""Times the OpenStack driver against real Nova and Placement, and forecasts Morrow's upgrade.
+
+    scripts/setup-openstack.sh
+    unshare --net --pid --fork --mount-proc .venv/bin/python -m benchmarks.openstack.scale
+
+The computes are fake and the node agents answer at once, so the times are those of the driver, Nova
+and Placement. The forecast uses the generated manifest's durations for the restarts and reboots.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import tempfile
+import time
+import types
+import uuid
+from pathlib import Path
+
+from benchmarks.openstack.cloud import copy_server, run_sql, start_cloud, wait_until
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.plan import NodePlan
+from hitless.orchestrator.planner import build_plan
+from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.records import MigrationFinished, MigrationStarted
+from hitless.protocol.configuration import load_toml
+from hitless.protocol.node_api import StepOutcome
+from hitless_openstack.client import Client
+from hitless_openstack.config import OpenStackConfig, OpenStackNode
+from hitless_openstack.driver import OpenStackDriver
+from hitless_openstack.release.cli import count_unpin_rounds
+from hitless_openstack.release.manifest import ManifestBuilder
+from hitless_openstack.release.projects import COMPONENT_TYPES
+from hitless_openstack.release.site import Site
+from tests.support.postgres import PostgresServer
+
+OLD_RELEASE, NEW_RELEASE = "2025.2", "2026.1"
+DRAIN_LIMIT = 12
+RESTART_SAMPLE_COUNT = 5
+HOST_COMPONENTS = {"nova-compute", "libvirtd", "ovn-controller"}
+ROLES = {
+    "control": COMPONENT_TYPES.keys() - HOST_COMPONENTS,
+    "network": {"ovn-controller"},
+    "compute": HOST_COMPONENTS,
+}
+
+
+class NodeAgents:
+    async def get_status(self, node):
+        return types.SimpleNamespace(selected=dict.fromkeys(COMPONENT_TYPES, NEW_RELEASE))
+
+    async def run_command(self, *arguments):
+        return StepOutcome("succeeded")
+
+
+@contextlib.contextmanager
+def print_duration(description, divisor=1):
+    started_at = time.monotonic()
+    yield
+    print(f"{description}: {(time.monotonic() - started_at) / divisor:.1f} s", flush=True)
+
+
+async def create_servers(client, server_count, host_count):
+    flavor = {"id": "1", "name": "16g", "ram": 16384, "vcpus": 2, "disk": 1}
+    await client.request("compute", "POST", "/flavors", json={"flavor": flavor})
+    body = {"name": "guest", "flavorRef": "1", "imageRef": str(uuid.uuid4()), "networks": "none"}
+    reply = await client.request("compute", "POST", "/servers", json={"server": body})
+    wait_until(lambda: run_sql("SELECT vm_state FROM nova.instances") == ["active"])
+    copy_server(reply["server"]["id"], server_count - 1, host_count)
+
+
+async def restart_in_place(driver, host):
+    baseline = await driver.record_baseline(host)
+    await driver.cordon(host, "upgrade")
+    await driver.get_host(host)
+    if blockers := await driver.check_node(host, baseline) + await driver.check_cloud():
+        raise RuntimeError(blockers)
+    await driver.uncordon(host, "upgrade")
+
+
+async def drain_hosts(driver, names):
+    """Drain `DRAIN_LIMIT` hosts at once, admitting each as the orchestrator does."""
+    outcomes = []
+
+    async def record(entry):
+        if isinstance(entry, MigrationStarted):
+            context.unfinished_migrations[entry.move.migration_id] = entry
+        elif isinstance(entry, MigrationFinished):
+            del context.unfinished_migrations[entry.move.migration_id]
+            outcomes.append(entry.state)
+
+    async def drain_host(host):
+        if not await planner.drain(host, "all_guests"):
+            raise RuntimeError(f"{host} was not drained")
+        await driver.prepare_reboot(host)
+
+    context = types.SimpleNamespace(
+        driver=driver,
+        policy=Policy(max_hosts_in_maintenance=DRAIN_LIMIT),
+        owner="upgrade",
+        hosts_in_maintenance=set(),
+        unfinished_migrations={},
+        reboot_duration_s=300,
+        wave_remaining_count=len(names),
+        create_migration_id=lambda: str(uuid.uuid4()),
+        wait_until_running=lambda: asyncio.sleep(0),
+        record=record,
+    )
+    planner = create_planner(context)
+    follower = asyncio.create_task(planner.run())
+    candidates = dict.fromkeys(names, "all_guests")
+    async with asyncio.TaskGroup() as drains:
+        with print_duration("selection and reservation, for each host", DRAIN_LIMIT):
+            while len(context.hosts_in_maintenance) < DRAIN_LIMIT:
+                host = await planner.select_host(candidates, ())
+                if host and await planner.reserve(host, "all_guests"):
+                    del candidates[host]
+                    context.hosts_in_maintenance.add(host)
+                    drains.create_task(drain_host(host))
+    follower.cancel()
+    print(
+        f"{outcomes.count('completed')} migrations completed, {outcomes.count('aborted')} aborted"
+    )
+
+
+def print_forecasts(config, hosts):
+    site = load_toml(Path(__file__).parents[2] / "deploy/openstack/site.toml", Site)
+    others = [
+        NodePlan(f"{role}-{index}", role, "switch", False)
+        for role, count in (("control", 3), ("network", 6))
+        for index in range(count)
+    ]
+    round_count = count_unpin_rounds(config) + len(others)
+    bundles = (
+        types.SimpleNamespace(
+            manifest=ManifestBuilder(site, ROLES, name).build_manifest(round_count), digest=name
+        )
+        for name in (OLD_RELEASE, NEW_RELEASE)
+    )
+    transition = Transition("upgrade", *bundles)
+    for strategy, limit in (("switch", 1), ("reboot", DRAIN_LIMIT)):
+        nodes = others + [NodePlan(name, "compute", strategy, True) for name in hosts]
+        policy = Policy(max_hosts_in_maintenance=limit)
+        plan = build_plan(transition, nodes, policy, OpenStackDriver.guarantees)
+        forecast = compute_forecast(plan, hosts)
+        print(
+            f"forecast of {strategy} at a limit of {limit}: {forecast.duration_s / 3600:.2f} h,"
+            f" with {forecast.soak_s / 3600:.2f} h of soak and {len(forecast.blockers)} blockers",
+            flush=True,
+        )
+
+
+async def run_benchmark(clouds_file, database, host_count, server_count):
+    await create_servers(Client(clouds_file, "benchmark"), server_count, host_count)
+    names = [f"compute-{index}" for index in range(host_count)]
+    [control] = run_sql("SELECT host FROM nova.services WHERE topic = 'conductor'")
+    nodes = (
+        OpenStackNode(control, "control", ""),
+        *(OpenStackNode(n, "compute", "") for n in names),
+    )
+    config = OpenStackConfig(
+        "openstack", clouds_file, "benchmark", OLD_RELEASE, nodes, max_concurrent_live_migrations=4
+    )
+    driver = OpenStackDriver(config, NodeAgents(), database)
+    await driver.fence(1)
+    for description in ("first listing", "later listing"):
+        with print_duration(description):
+            hosts = await driver.list_hosts({})
+        if (count := sum(len(host.guests) for host in hosts.values())) != server_count:
+            raise RuntimeError(f"the driver lists {count} servers, expected {server_count}")
+    print_forecasts(config, hosts)
+    with print_duration("baseline, cordon and gate, for each host", RESTART_SAMPLE_COUNT):
+        for name in names[:RESTART_SAMPLE_COUNT]:
+            await restart_in_place(driver, name)
+    await driver.set_cap(NEW_RELEASE)  # The control node.
+    with print_duration(f"unpin of {config.get_unpin_limit()} hosts at once"):
+        await driver.set_cap(NEW_RELEASE)
+    with print_duration(f"drain of {DRAIN_LIMIT} hosts at once"):
+        await drain_hosts(driver, names)
+    await driver.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", type=int, default=400)
+    parser.add_argument("--servers", type=int, default=9000)
+    arguments = parser.parse_args()
+    directory = Path(tempfile.mkdtemp(prefix="hitless-nova-"))
+    print(f"Logs are in {directory}.", flush=True)
+    with print_duration("start of the cloud"):
+        clouds_file = str(start_cloud(directory, arguments.hosts))
+    postgres = PostgresServer()
+    try:
+        postgres.initialize()
+        postgres.start()
+        database = postgres.create_database()
+        asyncio.run(run_benchmark(clouds_file, database, arguments.hosts, arguments.servers))
+    finally:
+        postgres.remove()
+
+
+if __name__ == "__main__":
+    main()

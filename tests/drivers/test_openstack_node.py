@@ -1,0 +1,168 @@
+"""The commands that a generated OpenStack manifest runs on nodes, with a real HAProxy."""
+
+import concurrent.futures
+import http.server
+import socket
+import subprocess
+import threading
+import time
+import types
+
+import pytest
+
+from hitless_openstack.node import ovn, preflight, proxy
+from hitless_openstack.node.programs import CommandError
+
+pytestmark = pytest.mark.timeout(60)
+OPTIONS = """\ufeff[DEFAULT]
+rpc_ping_enabled = True
+api_workers = 8
+[database]
+connection = mysql+pymysql://nova:p%40ss@db/nova
+[oslo_messaging_rabbit]
+use_queue_manager = "true"
+[ovn]
+ovn_nb_connection = tcp:db:6641
+live_migration_activation_strategy =
+[keystone_authtoken]
+password = secret
+"""
+UNIT = """LoadState=loaded
+Restart=on-failure
+KillMode=process
+ExecStart=/usr/bin/env $HITLESS_RUN program
+EnvironmentFiles=/units/NAME.env
+EnvironmentFiles=/units/unpinned.env
+"""
+CELLS = """| Name | UUID | Transport URL | Database Connection | Disabled |
+| cell0 | 00000000-0000-0000-0000-000000000000 | none:/ | mysql://nova:****@db/nova_cell0 | False |
+| cell1 | 5d0c1c0e-6a53-4f0b-9d57-0c3f6b1e7a11 | rabbit:/ | mysql://nova:****@db/nova | False |
+"""
+
+
+class ApiHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append((self.path, self.headers["X-Auth-Token"]))
+        if self.path == "/slow":
+            self.server.may_reply.wait()
+        self.send_response(404 if self.path == "/missing" else 200)
+        self.send_header("X-Subject-Token", "token")
+        self.end_headers()
+
+    do_POST = do_GET
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture
+def lab(tmp_path):
+    """One HAProxy, whose servers a and b are the same API."""
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ApiHandler) as api:
+        api.requests, api.may_reply = [], threading.Event()
+        threading.Thread(target=api.serve_forever, args=(0.01,)).start()
+        address = f"127.0.0.1:{api.server_port}"
+        (tmp_path / "haproxy.cfg").write_text(
+            f"global\nmaxconn 10\nnbthread 1\nstats socket {tmp_path}/admin level admin\n"
+            f"listen api\nmode http\nbalance first\nbind {tmp_path}/front\n"
+            f"server a {address}\nserver b {address}\n"
+        )
+        (tmp_path / "api.conf").write_text(f"{OPTIONS}auth_url = http://{address}\n")
+        command = ["haproxy", "-q", "-f", tmp_path / "haproxy.cfg"]
+        with subprocess.Popen(command) as haproxy:
+            while not ((tmp_path / "admin").exists() and (tmp_path / "front").exists()):
+                time.sleep(0.05)
+            yield types.SimpleNamespace(api=api, sockets=[str(tmp_path / "admin")])
+            api.may_reply.set()
+            haproxy.kill()
+        api.shutdown()
+
+
+def list_serving(lab):
+    return proxy.list_serving(proxy.list_servers(lab.sockets[0], "api", "a"))
+
+
+def test_drain_waits_for_requests_and_keeps_the_last_replica(lab, tmp_path):
+    with socket.socket(socket.AF_UNIX) as client, concurrent.futures.ThreadPoolExecutor() as pool:
+        client.connect(str(tmp_path / "front"))
+        client.sendall(b"GET /slow HTTP/1.0\r\n\r\n")
+        while not lab.api.requests:
+            time.sleep(0.01)
+        drain = pool.submit(proxy.drain_replica, lab.sockets, "api", "a")
+        finished = concurrent.futures.wait([drain], timeout=0.5).done
+        lab.api.may_reply.set()
+        drain.result()
+        assert not finished
+        assert b" 200 " in client.recv(100)
+    with pytest.raises(CommandError, match="b is the only server of api"):
+        proxy.drain_replica(lab.sockets, "api", "b")
+    assert list_serving(lab) == ["b"]
+
+
+def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
+    files = [tmp_path / "api.conf"]
+    proxy.drain_replica(lab.sockets, "api", "a")
+    with pytest.raises(CommandError, match="/missing: HTTP 404"):
+        proxy.enable_replica(lab.sockets, "api", "a", "http", "/missing", files)
+    assert list_serving(lab) == ["b"]
+    proxy.enable_replica(lab.sockets, "api", "a", "http", "/ports", files)
+    assert ("/ports", "token") in lab.api.requests
+    assert list_serving(lab) == ["a", "b"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("enabled = True", "enabled = no", "rpc_ping_enabled"),
+        ('"true"', "false", "use_queue_manager"),
+        ("api_workers = 8", "", "api_workers"),
+        ("strategy =", "strategy = rarp", "live_migration_activation_strategy"),
+        ("[ovn]", "[upgrade_levels]\ncompute = auto\n[ovn]", "[upgrade_levels]"),
+        ("password = secret", "", "[keystone_authtoken] password"),
+        ("password = secret", "secret", "is not an INI file"),
+        ("=loaded", "=not-found", "does not exist"),
+        ("on-failure", "always", "Restart=on-failure"),
+        ("=process", "=mixed", "KillMode=process"),
+        ("$HITLESS_RUN", "", "so it stays old"),
+        ("unpinned.env", "", "lacks EnvironmentFile=-/units/unpinned.env"),
+        ("****@db/nova ", "****@other/nova ", "other/nova of the cell cell1"),
+        ("cron.service", "nova-metadata.service", "nova-metadata.service is no component"),
+        ('"false"', '"true"', "ovn-match-northd-version=true would"),
+    ],
+)
+def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new, expected):
+    path, replacement = tmp_path / "project.conf", [old, old]
+
+    def run_program(*arguments):
+        unit = UNIT.replace("NAME", arguments[-1])
+        outputs = {
+            "show": unit,
+            "list-units": "cron.service",
+            "list_cells": CELLS,
+            "get": '"false"',
+        }
+        [verb] = outputs.keys() & arguments
+        return outputs[verb].replace(*replacement)
+
+    def check_node():
+        path.write_text(OPTIONS.replace(*replacement), newline="\r\n")
+        preflight.check_node(facts)
+
+    for module in (preflight, ovn):
+        monkeypatch.setattr(module, "run_program", run_program)
+    common = {"backend": "", "is_rpc_server": True, "has_warm_up": True, "config_files": [path]}
+    names = ("nova-conductor", "neutron-api", "libvirtd", "ovn-controller")
+    facts = {
+        "node": "a",
+        "unit_directory": "/units",
+        "components": {n: common | {"project": n.split("-")[0], "unit": n} for n in names},
+        "prefixes": {"nova": [], "ovn": []},
+        "cell_config_files": [],
+        "is_ovn_central_first": False,
+    }
+    check_node()
+    replacement[1] = new
+    with pytest.raises(CommandError) as caught:
+        check_node()
+    assert all(expected in line for line in str(caught.value).splitlines())
