@@ -1,7 +1,7 @@
 """Times the OpenStack driver against real Nova and Placement, and forecasts Morrow's upgrade.
 
     scripts/setup-openstack.sh
-    unshare --net --pid --fork --mount-proc .venv/bin/python -m benchmarks.openstack.scale
+    unshare --net --pid --fork --mount-proc .venv/bin/python -m benchmarks.openstack.scale drain
 
 The computes are fake and the node agents answer at once, so the times are those of the driver, Nova
 and Placement. The forecast uses the generated manifest's durations for the restarts and reboots.
@@ -16,6 +16,8 @@ import types
 import uuid
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.openstack.cloud import copy_server, run_sql, start_cloud, wait_until
 from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.environment import Transition
@@ -29,7 +31,6 @@ from hitless.protocol.node_api import StepOutcome
 from hitless_openstack.client import Client
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
-from hitless_openstack.release.cli import count_unpin_rounds
 from hitless_openstack.release.manifest import ManifestBuilder
 from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.release.site import Site
@@ -37,6 +38,7 @@ from tests.support.postgres import PostgresServer
 
 OLD_RELEASE, NEW_RELEASE = "2025.2", "2026.1"
 DRAIN_LIMIT = 12
+LINK_MIB_PER_S = 1192  # As in scenarios/morrow-drain.toml.
 RESTART_SAMPLE_COUNT = 5
 HOST_COMPONENTS = {"nova-compute", "libvirtd", "ovn-controller"}
 ROLES = {
@@ -131,10 +133,11 @@ def print_forecasts(config, hosts):
         for role, count in (("control", 3), ("network", 6))
         for index in range(count)
     ]
-    round_count = count_unpin_rounds(config) + len(others)
+    other_nodes = (OpenStackNode(node.name, node.role, "") for node in others)
+    config = msgspec.structs.replace(config, nodes=(*other_nodes, *config.nodes[1:]))
     bundles = (
         types.SimpleNamespace(
-            manifest=ManifestBuilder(site, ROLES, name).build_manifest(round_count), digest=name
+            manifest=ManifestBuilder(site, ROLES, name).build_manifest(config), digest=name
         )
         for name in (OLD_RELEASE, NEW_RELEASE)
     )
@@ -151,7 +154,7 @@ def print_forecasts(config, hosts):
         )
 
 
-async def run_benchmark(clouds_file, database, host_count, server_count):
+async def run_benchmark(clouds_file, database, strategy, host_count, server_count):
     await create_servers(Client(clouds_file, "benchmark"), server_count, host_count)
     names = [f"compute-{index}" for index in range(host_count)]
     [control] = run_sql("SELECT host FROM nova.services WHERE topic = 'conductor'")
@@ -160,7 +163,13 @@ async def run_benchmark(clouds_file, database, host_count, server_count):
         *(OpenStackNode(n, "compute", "") for n in names),
     )
     config = OpenStackConfig(
-        "openstack", clouds_file, "benchmark", OLD_RELEASE, nodes, max_concurrent_live_migrations=4
+        "openstack",
+        clouds_file,
+        "benchmark",
+        OLD_RELEASE,
+        nodes,
+        LINK_MIB_PER_S,
+        max_concurrent_live_migrations=4,
     )
     driver = OpenStackDriver(config, NodeAgents(), database)
     await driver.fence(1)
@@ -170,19 +179,22 @@ async def run_benchmark(clouds_file, database, host_count, server_count):
         if (count := sum(len(host.guests) for host in hosts.values())) != server_count:
             raise RuntimeError(f"the driver lists {count} servers, expected {server_count}")
     print_forecasts(config, hosts)
-    with print_duration("baseline, cordon and gate, for each host", RESTART_SAMPLE_COUNT):
-        for name in names[:RESTART_SAMPLE_COUNT]:
-            await restart_in_place(driver, name)
-    await driver.set_cap(NEW_RELEASE)  # The control node.
-    with print_duration(f"unpin of {config.get_unpin_limit()} hosts at once"):
-        await driver.set_cap(NEW_RELEASE)
-    with print_duration(f"drain of {DRAIN_LIMIT} hosts at once"):
-        await drain_hosts(driver, names)
+    if strategy == "drain":
+        with print_duration(f"drain of {DRAIN_LIMIT} hosts at once"):
+            await drain_hosts(driver, names)
+    else:
+        with print_duration("baseline, cordon and gate, for each host", RESTART_SAMPLE_COUNT):
+            for name in names[:RESTART_SAMPLE_COUNT]:
+                await restart_in_place(driver, name)
+        await driver.set_cap(NEW_RELEASE)  # The control node.
+        with print_duration(f"unpin of {config.get_unpin_limit()} hosts at once"):
+            await driver.set_cap(NEW_RELEASE)
     await driver.close()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("strategy", choices=("restart", "drain"))
     parser.add_argument("--hosts", type=int, default=400)
     parser.add_argument("--servers", type=int, default=9000)
     arguments = parser.parse_args()
@@ -195,7 +207,11 @@ def main():
         postgres.initialize()
         postgres.start()
         database = postgres.create_database()
-        asyncio.run(run_benchmark(clouds_file, database, arguments.hosts, arguments.servers))
+        asyncio.run(
+            run_benchmark(
+                clouds_file, database, arguments.strategy, arguments.hosts, arguments.servers
+            )
+        )
     finally:
         postgres.remove()
 

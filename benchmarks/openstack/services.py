@@ -89,7 +89,7 @@ def main():
         run_computes(directory, *map(int, arguments))
     os.environ["OS_NOVA_DISABLE_EVENTLET_PATCHING"] = "true"
     modules = {"nova-api": "nova.wsgi.osapi_compute", "placement-api": "placement.wsgi.api"}
-    serve_application(name, modules.get(name), 6 if name == "nova-api" else 3)
+    serve_application(name, modules.get(name), 10 if name == "nova-api" else 3)
 
 
 if __name__ == "__main__":

@@ -71,7 +71,7 @@ class OpenStackDriver:
         self._occupancies = Occupancies(self._nova, self._store, providers)
         self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
         self._cordons = Cordons(self._nova, self._store, self._occupancies)
-        self._guest_checks = GuestChecks(self._nova, self._occupancies)
+        self._guest_checks = GuestChecks(self._nova, self._occupancies, len(config.nodes))
         self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
         self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.

@@ -11,15 +11,18 @@ from hitless.orchestrator.driver import Blocker
 from hitless_openstack.nova import Nova, Server
 from hitless_openstack.occupancy import Occupancies
 
-_MAX_PROBE_COUNT = 2  # Concurrent ones. Each occupies a worker of Nova's API.
+# Concurrent probes. Each occupies a worker of Nova's API for 0.5 s, and larger clouds have more.
+_MIN_PROBE_COUNT, _MAX_PROBE_COUNT = 2, 8
+_HOSTS_PER_PROBE = 25
 _RUNNING_POWER_STATE = 1
 
 
 class GuestChecks:
-    def __init__(self, nova: Nova, occupancies: Occupancies) -> None:
+    def __init__(self, nova: Nova, occupancies: Occupancies, node_count: int) -> None:
         self._nova = nova
         self._occupancies = occupancies
-        self._probe_slots = asyncio.Semaphore(_MAX_PROBE_COUNT)
+        probe_count = min(max(node_count // _HOSTS_PER_PROBE, _MIN_PROBE_COUNT), _MAX_PROBE_COUNT)
+        self._probe_slots = asyncio.Semaphore(probe_count)
 
     async def list_running_ids(self, host: str, *, is_up: bool) -> list[str]:
         """A host whose service is down answers no probe, so without `is_up` none is sent."""

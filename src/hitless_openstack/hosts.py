@@ -2,7 +2,7 @@
 
 import collections
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -102,9 +102,22 @@ class Hosts:
             revision=revision,
             guests=resident,
             incoming=incoming,
-            migration_overhead_s=self._config.migration_overhead_s
-            / min(self._config.max_concurrent_live_migrations, _MAX_MIGRATION_COUNT),
+            migration_overhead_s=self._estimate_link_idle_s(resident),
         )
+
+    def _estimate_link_idle_s(self, guests: Sequence[Guest]) -> float:
+        """Return, for each guest, the time in which no migration of a drain is copying.
+
+        The concurrent migrations form a closed queueing network, which mean value analysis solves.
+        """
+        config = self._config
+        memory_mib = sum(guest.memory_mib for guest in guests) / max(len(guests), 1)
+        copy_s, queue_length, interval_s = memory_mib / config.migration_mib_per_s, 0.0, 0.0
+        for count in range(1, min(config.max_concurrent_live_migrations, _MAX_MIGRATION_COUNT) + 1):
+            shared_copy_s = copy_s * (1 + queue_length)
+            interval_s = (shared_copy_s + config.migration_overhead_s) / count
+            queue_length = shared_copy_s / interval_s
+        return interval_s - copy_s
 
 
 def _build_pools(aggregates: Iterable[Aggregate]) -> dict[str, str]:

@@ -1,7 +1,6 @@
 """`hitless openstack`."""
 
 import asyncio
-import math
 import shutil
 from pathlib import Path
 
@@ -12,7 +11,7 @@ import hitless_openstack.node
 from hitless.cli.options import report_errors
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.manifest import Manifest
-from hitless_openstack.config import COMPUTE_ROLE, OpenStackConfig
+from hitless_openstack.config import OpenStackConfig
 from hitless_openstack.plugin import require_sdk
 from hitless_openstack.release.components import TOOLS_DIRECTORY
 from hitless_openstack.release.manifest import ManifestBuilder
@@ -49,7 +48,7 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
             "openstack", site.clouds_file, site.cloud, source, inventory.nodes, canary=site.canary
         )
         manifests = [
-            ManifestBuilder(site, inventory.roles, name).build_manifest(count_unpin_rounds(config))
+            ManifestBuilder(site, inventory.roles, name).build_manifest(config)
             for name in (source, target)
         ]
         for manifest in manifests:
@@ -59,11 +58,6 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
         node_count = sum(node.role == role for node in inventory.nodes)
         click.echo(f"{role} ({node_count}): {', '.join(sorted(components))}")
     click.echo(f"Wrote driver.toml, {source} and {target} in {output}.")
-
-
-def count_unpin_rounds(config: OpenStackConfig) -> int:
-    host_count = sum(node.role == COMPUTE_ROLE for node in config.nodes)
-    return len(config.nodes) - host_count + math.ceil(host_count / config.get_unpin_limit())
 
 
 def write_release(manifest: Manifest, directory: Path) -> None:

@@ -1,10 +1,16 @@
 """Builds the manifest of one OpenStack release."""
 
+import math
 from collections.abc import Collection, Iterator, Mapping
 
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Manifest, NamedCommand, Reboot, Role, SchemaStep, Service
-from hitless_openstack.config import COMPUTE_ROLE, UNPIN_COMMAND, get_preflight_command
+from hitless_openstack.config import (
+    COMPUTE_ROLE,
+    UNPIN_COMMAND,
+    OpenStackConfig,
+    get_preflight_command,
+)
 from hitless_openstack.node import platform, preflight
 from hitless_openstack.release.components import (
     UNPINNED_VARIABLE,
@@ -23,6 +29,7 @@ from hitless_openstack.release.site import Site
 _UNIT_DIRECTORY = "{state_directory}/units"
 _UNPIN_SCRIPT = 'echo "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync -f "$0"'
 _PLATFORM_START_TIMEOUT_S = 180
+_GUEST_CHECKS_S = 4.0  # Of one host with 22 servers, before and after a restart.
 
 
 class ManifestBuilder:
@@ -45,8 +52,7 @@ class ManifestBuilder:
         self._schema_steps: list[SchemaStep] = []
         self._durations_s: dict[str, float] = {}
 
-    def build_manifest(self, unpin_round_count: int) -> Manifest:
-        """The unpin restarts `unpin_round_count` groups of nodes, one after another."""
+    def build_manifest(self, config: OpenStackConfig) -> Manifest:
         self._check_release()
         projects = dict.fromkeys(COMPONENT_TYPES[name][0] for name in self._component_roles)
         services = tuple(self._build_service(project, projects) for project in projects)
@@ -68,9 +74,14 @@ class ManifestBuilder:
             (self._build_unpin_command(), *map(self._build_preflight_command, self._role_names)),
             reboot=self._build_reboot(),
             services=services,
-            expected_durations_s=self._durations_s
-            | {"activate": unpin_round_count * self._get_duration_s("nova-compute")},
+            expected_durations_s=self._durations_s | {"activate": self._estimate_unpin_s(config)},
         )
+
+    def _estimate_unpin_s(self, config: OpenStackConfig) -> float:
+        host_count = sum(node.role == COMPUTE_ROLE for node in config.nodes)
+        group_count = math.ceil(host_count / config.get_unpin_limit())
+        restart_count = len(config.nodes) - host_count + group_count
+        return restart_count * self._get_duration_s("nova-compute") + host_count * _GUEST_CHECKS_S
 
     def _check_release(self) -> None:
         release, prefix = self._release, f'releases."{self._name}"'
@@ -105,8 +116,8 @@ class ManifestBuilder:
             if isinstance(item, ComponentType):
                 for name in self._list_role_steps(item.name):
                     steps.append(name)
-                    duration_s = self._durations_s.get(name, 0) + self._get_duration_s(item.name)
-                    self._durations_s[name] = duration_s
+                    duration_s = self._durations_s.get(name, _GUEST_CHECKS_S * ("/" not in name))
+                    self._durations_s[name] = duration_s + self._get_duration_s(item.name)
                 continue
             for step in self._build_schema_steps(project, item):
                 steps.append(f"{step.phase}:{step.name}")
