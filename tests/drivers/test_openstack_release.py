@@ -89,6 +89,7 @@ def test_nova_is_pinned_until_its_own_release_is_unpinned(manifest, unpinned, ex
     [
         ('compute_rpc_pin = "6.4"', "", "needs compute_rpc_pin"),
         ('nodes = ["compute-*"]', "", "needs nodes to drain"),
+        ('"compute-*"', '"*"', "matches control-0, which is no compute"),
         ("libvirt = {}", "", "has ['libvirt']"),
         ("components.nova-api", "components.nova-apx", "['nova-apx'] are not among"),
         ('rack = "a"', 'components = ["nova-compute"]', "compute-1 differs"),

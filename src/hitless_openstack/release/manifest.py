@@ -1,5 +1,6 @@
 """Builds the manifest of one OpenStack release."""
 
+import fnmatch
 import math
 from collections.abc import Collection, Iterator, Mapping
 
@@ -54,6 +55,7 @@ class ManifestBuilder:
 
     def build_manifest(self, config: OpenStackConfig) -> Manifest:
         self._check_release()
+        self._check_platform_nodes(config)
         projects = dict.fromkeys(COMPONENT_TYPES[name][0] for name in self._component_roles)
         services = tuple(self._build_service(project, projects) for project in projects)
         components = tuple(
@@ -95,6 +97,15 @@ class ManifestBuilder:
             if is_changed and not release.platform.nodes:
                 raise ConfigurationError(
                     f"{prefix}.platform changes the versions of {name}, so it needs nodes to drain"
+                )
+
+    def _check_platform_nodes(self, config: OpenStackConfig) -> None:
+        others = [node.name for node in config.nodes if node.role != COMPUTE_ROLE]
+        for pattern in self._release.platform.nodes:
+            if names := fnmatch.filter(others, pattern):
+                raise ConfigurationError(
+                    f"platform.nodes matches {names[0]}, which is no compute: nothing would move"
+                    " its gateway ports, virtual address or databases away before its reboot"
                 )
 
     def _get_duration_s(self, name: str) -> float:
