@@ -208,3 +208,18 @@ def test_destination_decides_on_segments_that_reach_the_source(overlay):
     packets = [capture.recv(100), capture.recv(100)]
     (packet,) = destination.call(udp_flows.filter_forwarded_packets, packets)
     assert packet.endswith(b"reply")
+
+
+def test_destination_knows_the_direction_of_a_forwarded_datagram(overlay):
+    guest, client = overlay.guests[0], overlay.client.open_socket()
+    set_rules(overlay, "udp")
+    server, capture = guest.open_socket(address=("", PORT)), guest.open_raw_socket("udp")
+    client.connect((guest.floating_address, PORT))
+    assert is_delivered(client, server)
+    overlay.hosts[0].execute("nft", f"flush set inet hitless exceptions_{guest.address}")
+    migrate_guest(overlay, "udp")
+    overlay.hosts[1].call(udp_flows.filter_forwarded_packets, [capture.recv(100)])
+    server.connect(client.getsockname())
+    assert is_delivered(server, client)
+    set_rules(overlay, host_index=1)
+    assert not is_delivered(client, server)

@@ -26,7 +26,8 @@ def build_marking_rules() -> Ruleset:
 
 def build_guard_commands(prefix: str, base: Ruleset) -> list[str]:
     """Create the table of the agent whose generation has `prefix`, with `base`'s isolation."""
-    table, isolation = f"inet hitless_{prefix}guard", base.chains["isolation"]
+    # hitless 0.1.0 lists the family inet as JSON, which libnftables 1.0.6 fails on with this flag.
+    table, isolation = f"ip hitless_{prefix}guard", base.chains["isolation"]
     return [
         f"add table {table} {{ flags owner; }}",
         declare_chain(table, "unfiltered", Hook("forward", 2, "accept")),

@@ -35,7 +35,7 @@ SHARED_SET, DEPARTED_SET, _UNTRACKED_SET = "udp_flows", "departed_guests", "untr
 UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
 UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.
 UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
-_FIRST_PORT, _LAST_PORT = map(int, EPHEMERAL_PORTS.split("-"))
+FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = map(int, EPHEMERAL_PORTS.split("-"))
 _GUEST_SETS = {  # Key type, default and longest timeout, size.
     UDP_FLOWS: ("ipv4_addr . inet_service . ipv4_addr . inet_service", "30s", 16384),
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
@@ -108,7 +108,7 @@ def build_guest_rules(prefix: str, port: Port) -> Ruleset:
     rules = [
         rule
         for rule in get_valid_rules(port)
-        if rule.port_min <= _LAST_PORT and rule.port_max >= _FIRST_PORT
+        if rule.port_min <= LAST_EPHEMERAL_PORT and rule.port_max >= FIRST_EPHEMERAL_PORT
     ]
     ruleset, address = Ruleset(), port.address
     for name, texts in (

@@ -6,10 +6,12 @@ Its filter marks each packet that could be one, and the destination's hypervisor
 """
 
 import contextlib
+import functools
 import logging
 import socket
 import sys
 import threading
+import time
 from collections.abc import Iterator, Sequence
 
 from hitless.linux.nftables_netlink import NftablesNetlink
@@ -18,6 +20,7 @@ from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.network.replies import (
     DEPARTED_SET,
     EXCEPTIONS,
+    FIRST_EPHEMERAL_PORT,
     SERVED_PORTS,
     SHARED_SET,
     UDP_FLOWS,
@@ -29,6 +32,7 @@ _KEY_SIZE = 16
 # An exported key starts with the guest's address, and its size identifies its set.
 _SETS_BY_EXPORTED_SIZE = {12: SERVED_PORTS, 20: EXCEPTIONS}
 _RESTORED_TTL = 64
+_RECORD_INTERVAL_S = 1
 _log = logging.getLogger(__name__)
 
 
@@ -90,6 +94,7 @@ def mark_departed(address: str) -> None:
 
 def filter_forwarded_packets(packets: list[bytes]) -> list[bytes]:
     """Return `packets` without their marks, and without the marked ones that are in no flow."""
+    _record_peer_flows(packets)
     if not any(map(_is_unverified, packets)):
         return packets
     with _open_netlink() as netlink:
@@ -100,15 +105,45 @@ def filter_forwarded_packets(packets: list[bytes]) -> list[bytes]:
         ]
 
 
+@functools.lru_cache(maxsize=1)
+def _get_recorded_flows(interval_index: float) -> set[bytes]:
+    return set()
+
+
+def _record_peer_flows(packets: list[bytes]) -> None:
+    """Only the source's filter has seen `packets`, so an answer would open a flow of the guest."""
+    recorded = _get_recorded_flows(time.monotonic() // _RECORD_INTERVAL_S)
+    datagrams = []
+    for packet in {packet[9:10] + packet[12:24]: packet for packet in reversed(packets)}.values():
+        if len(packet) >= 28 and packet[9] == socket.IPPROTO_UDP and not _is_unverified(packet):
+            key = packet[16:20] + _pack_flow(packet)
+            if int.from_bytes(key[4:6]) >= FIRST_EPHEMERAL_PORT and key not in recorded:
+                recorded.add(key)
+                datagrams.append(packet)
+    if datagrams:
+        # The set is missing under the network agent of hitless 0.1.0, and can be full.
+        with _open_netlink() as netlink, contextlib.suppress(OSError):
+            prefix = bytes((socket.IPPROTO_UDP, 0, 0, 0))
+            keys = [
+                (prefix + _pack_flow(x), 30_000) for x in datagrams if not _is_reply(netlink, x)
+            ]
+            netlink.add_keys(TABLE_ID, EXCEPTIONS + socket.inet_ntoa(datagrams[0][16:20]), keys)
+
+
+def _pack_flow(packet: bytes) -> bytes:
+    """Return the guest's port, and the peer's address and port, as the sets' keys end."""
+    header = b"" if packet[9] == socket.IPPROTO_ICMP else packet[(packet[0] & 0xF) * 4 :]
+    ports = header[:4].ljust(4, b"\0")
+    return ports[2:] + bytes(2) + packet[12:16] + ports[:2] + bytes(2)
+
+
 def _is_unverified(packet: bytes) -> bool:
     return len(packet) >= 20 and packet[8] == UNVERIFIED_TTL
 
 
 def _is_reply(netlink: NftablesNetlink, packet: bytes) -> bool:
     protocol, address = packet[9], socket.inet_ntoa(packet[16:20])
-    header = b"" if protocol == socket.IPPROTO_ICMP else packet[(packet[0] & 0xF) * 4 :]
-    ports = header[:4].ljust(4, b"\0")
-    flow = ports[2:] + bytes(2) + packet[12:16] + ports[:2] + bytes(2)
+    flow = _pack_flow(packet)
     if protocol == socket.IPPROTO_UDP:
         key = packet[16:20] + flow
         return any(netlink.has_element(TABLE_ID, name, key) for name in _list_set_names(address))
