@@ -179,6 +179,76 @@ async def test_accept_queue_survives_an_abort_and_then_a_crash_of_the_source(gue
                 assert not cluster.hosts[0].is_patch_armed()
 
 
+CRASH_PATCH = """
+from hitless.linux.accept_ring import AcceptRing
+from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
+calls = []
+def count_call():
+    calls.append(None)
+    die() if len(calls) == {call_count} else open(MARKER, "w").close()
+intercept({target}, count_call, after={after})
+"""
+
+
+@contextlib.asynccontextmanager
+async def run_crashing_cluster(guest_path, target, call_count, after):
+    patch = CRASH_PATCH.format(target=target, call_count=call_count, after=after)
+    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
+        with attach_distant_clients(cluster, 0.02) as clients:
+            yield cluster, clients
+
+
+async def crash_source(cluster, spec):
+    cluster.hosts[0].arm_patch()
+    assert (await cluster.migrate(spec)).detail == "the source's hypervisor restarted"
+
+
+@pytest.mark.parametrize(
+    "crash_point",
+    [
+        ("AcceptRing, 'accept_connection'", 5, True),
+        ("AcceptRing, 'discard_connection'", 4, False),
+        ("tcp_repair, 'build_peer_segment'", 3, False),
+        ("sockets, 'replay_handshake'", 3, False),
+        ("sockets, '_reserve_receive_buffer'", 3, False),  # After the SYN.
+        ("sockets, 'replay_handshake'", 5, True),
+    ],
+    ids=str,
+)
+async def test_accept_queue_survives_a_crash_while_it_is_rebuilt(guest_path, crash_point):
+    async with (
+        run_crashing_cluster(guest_path, *crash_point) as (cluster, clients),
+        fill_accept_queue(cluster, clients) as spec,
+    ):
+        await crash_source(cluster, spec)
+
+
+@pytest.mark.parametrize(
+    "crash_point",
+    [
+        ("RebuildLog, 'add_entry'", 4, False),  # Part of the data is acknowledged.
+        ("sockets, 'create_socket'", 1, False),
+        ("tcp_repair, '_fill_queue'", 3, False),  # Closing it now would truncate the stream.
+        ("sockets, 'create_socket'", 1, True),
+    ],
+    ids=str,
+)
+async def test_closed_connection_survives_a_crash_while_it_is_rebuilt(guest_path, crash_point):
+    async with run_crashing_cluster(guest_path, *crash_point) as (cluster, clients):
+        spec = await cluster.start_guest(8, Workload(SEED, socket_buffer_kib=512))
+        (await connect(spec.address)).writer.close()
+        client, size = clients.create_socket(), 400_000
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        await asyncio.get_running_loop().sock_connect(client, (spec.address, protocol.SERVICE_PORT))
+        client.send(protocol.encode_request(Operation.STREAM, 1, size, StreamEnding.CLOSE))
+        await wait_for_state(cluster, spec, TcpState.FIN_WAIT1)
+        await asyncio.sleep(0.2)  # The client's window closes.
+        await crash_source(cluster, spec)
+        clients.round_trip_s = 0
+        await check_stream(Connection(*await asyncio.open_connection(sock=client)), size)
+        assert clients.anomalies == set()
+
+
 async def test_more_orphans_than_the_descriptor_store_takes(cluster):
     spec, size = await start_guest(cluster), 20_000
     with attach_distant_clients(cluster, 0.02) as clients:

@@ -97,7 +97,7 @@ def get_accept_queue_length(listener: socket.socket) -> int:
 
 
 def close_without_reset(connection: socket.socket) -> None:
-    """Discard a connection that has no other descriptor, and send nothing to its peer."""
+    """Close `connection`. With its last reference it ends, and sends nothing to its peer."""
     _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
     connection.close()
 
@@ -167,11 +167,11 @@ def restore_connection(
     _fill_queue(connection, state.unsent)
     if state.local_fin == "unsent":
         connection.shutdown(socket.SHUT_WR)
-    if (segment := _build_peer_segment(state, local, peer)) is not None:
+    if (segment := build_peer_segment(state, local, peer)) is not None:
         inject(segment)
 
 
-def _build_peer_segment(state: Connection, local: Address, peer: Address) -> bytes | None:
+def build_peer_segment(state: Connection, local: Address, peer: Address) -> bytes | None:
     """Return a segment that repeats what the peer did and TCP_REPAIR cannot express."""
     sequence = state.receive_sequence + len(state.unread)
     flags = {"none": 0, "fin": packets.TCP_FIN, "reset": packets.TCP_RST}[state.peer_ending]

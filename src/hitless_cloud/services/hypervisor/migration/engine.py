@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -22,6 +22,7 @@ from hitless_cloud.services.hypervisor.migration.record import (
     save_record,
 )
 from hitless_cloud.services.hypervisor.migration.source import Source
+from hitless_cloud.services.hypervisor.migration.stream import finish_despite_cancellation
 from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH, QUEUE_LENGTH
 from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
 
@@ -69,8 +70,9 @@ class MigrationEngine:
         if record.role == "source":
             source = self._create_source(guest, record)
             source.spool.open()
-            if record.stage == "copying":
-                source.recover()
+            if record.stage == "copying" and (work := source.recover()) is not None:
+                task = self._tasks.spawn_isolated(self._finish_recovery(source, work))
+                self._copies[guest.spec.guest_id] = task
         elif record.stage == "running":
             self._method.resume_guest(guest)
 
@@ -229,8 +231,7 @@ class MigrationEngine:
             await self._receiver.disconnect(guest_id)
         if (source := self._sources.pop(guest_id, None)) is not None:
             await source.forwarder.stop(flush_timeout_s)
-            await asyncio.to_thread(source.spool.delete)
-            await asyncio.to_thread(source.decision.delete)
+            await asyncio.to_thread(source.delete_files)
 
     async def _copy(self, guest: Guest, source: Source, migration: MigrationSpec) -> None:
         try:
@@ -239,6 +240,13 @@ class MigrationEngine:
             del self._copies[guest.spec.guest_id]
             if guest.state == "departed":
                 self._tasks.spawn_isolated(self._stop_departed_process(guest, source))
+
+    async def _finish_recovery(self, source: Source, work: Awaitable[None]) -> None:
+        try:
+            await finish_despite_cancellation(work)
+        finally:
+            del self._copies[source.guest.spec.guest_id]
+            source.abort("failed", "the source's hypervisor restarted")
 
     async def _stop_departed_process(self, guest: Guest, source: Source) -> None:
         await source.forwarder.wait_until_delivered(0.1)  # This work would lengthen the pause.

@@ -12,18 +12,24 @@ To read a connection the hypervisor accepts it. It then replays it on the source
 abort needs no undo.
 """
 
+import contextlib
 import functools
+import logging
+import os
 import socket
 from collections.abc import Iterable, Sequence
 
 from hitless.linux import packets, tcp_repair
+from hitless.linux.accept_ring import AcceptRing
 from hitless.linux.packets import Address
 from hitless.linux.tcp_diag import TableEntry
 from hitless.linux.tcp_repair import Connection, TcpState
 from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import sockets
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
+from hitless_cloud.services.hypervisor.migration.rebuild_log import Rebuild, RebuildLog
 
 MAX_PENDING_COUNT = 256  # Each lengthens the pause.
 _PENDING_STATES = (TcpState.SYN_RECV, TcpState.ESTABLISHED, TcpState.CLOSE_WAIT)
@@ -32,6 +38,7 @@ _ABANDONED_HANDSHAKE_RETRIES = 2
 _TIME_WAIT_SEQUENCE_STEP = 65_537
 _MAX_SEGMENT_BYTES = 8 << 10
 _SEGMENTS_PER_BUFFER = 8  # So that the kernel advances its window before a replay exhausts it.
+_log = logging.getLogger(__name__)
 
 
 def select_pending(entries: Iterable[TableEntry]) -> list[TableEntry]:
@@ -44,50 +51,94 @@ def select_pending(entries: Iterable[TableEntry]) -> list[TableEntry]:
     return [item for item in pending if item.retry_count < _ABANDONED_HANDSHAKE_RETRIES]
 
 
-def read_pending(
-    guest: Guest,
-    interceptor: Interceptor,
-    listeners: Sequence[socket.socket],
-    entries: Sequence[TableEntry],
-) -> list[SocketState]:
-    """Describe `entries` of a parked guest whose inbound packets are held."""
-    half_open: list[SocketState] = []
-    established = _take_accept_queues(listeners, is_established=True)
-    try:
-        for entry in entries:
-            if entry.state is TcpState.SYN_RECV:
-                with interceptor.isolate(entry.local, entry.peer) as isolated:
-                    if (reply := isolated.probe()) is None:  # It has expired.
-                        continue
-                    isolated.send_segment(reply.ack, reply.sequence, packets.TCP_ACK)
-                if not (states := _take_accept_queues(listeners, is_established=False)):
-                    detail = f"a listener of port {entry.local[1]} defers a connection"
-                    raise sockets.NotTransferableError(detail)
-                half_open += states
-    finally:
-        states = half_open + established  # A full accept queue would drop a SYN.
-        for state in states:
-            with interceptor.isolate(state.local, state.peer or state.local):
-                sockets.create_socket(guest, state).close()
-                sockets.replay_handshake(guest, listeners, state)
-    return states
+class Handshakes:
+    """Of a parked guest whose inbound packets are held."""
 
+    def __init__(
+        self, table: GuestTable, guest: Guest, interceptor: Interceptor, log: RebuildLog
+    ) -> None:
+        self._table = table
+        self._guest = guest
+        self._interceptor = interceptor
+        self._log = log
+        self._ring: AcceptRing | None = None
 
-def _take_accept_queues(
-    listeners: Sequence[socket.socket], *, is_established: bool
-) -> list[SocketState]:
-    """Remove the waiting connections without a packet to their peers, and describe them."""
-    states = []
-    for listener in listeners:
-        buffer_size = listener.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-        segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, _MAX_SEGMENT_BYTES)
-        for _ in range(tcp_repair.get_accept_queue_length(listener)):
-            accepted, peer = listener.accept()
-            with accepted:
-                local, connection = accepted.getsockname(), tcp_repair.read_connection(accepted)
-                tcp_repair.close_without_reset(accepted)
-            if connection.peer_ending != "reset":
+    def read_pending(
+        self, listeners: Sequence[socket.socket], entries: Sequence[TableEntry]
+    ) -> list[SocketState]:
+        """Describe the accept queues and the half-open `entries`, and close `listeners`.
+
+        This also rebuilds the connections that a dead hypervisor had taken.
+        """
+        try:
+            self._open_ring()
+            self._take_accept_queues(listeners)
+            for entry in entries:
+                if entry.state is TcpState.SYN_RECV:
+                    self._take_half_open(listeners, entry)
+        finally:
+            with contextlib.ExitStack() as stack:
+                stack.callback(self._close_ring)
+                for listener in listeners:
+                    stack.enter_context(listener)
+                states = self._rebuild_connections(listeners)
+        return states
+
+    def _open_ring(self) -> None:
+        guest = self._guest
+        if (descriptor := find_accept_ring(guest)) is not None:
+            self._ring = AcceptRing(descriptor)
+            if (accepted := self._ring.open_connection()) is not None:
+                self._take_connection(accepted)
+            return
+        try:
+            self._ring = AcceptRing()
+            guest.migration_descriptors.append(self._ring.descriptor)
+            self._ring.open_connection()  # Fails on a kernel without that operation.
+        except OSError as error:
+            _log.warning("a crash can now reset an unaccepted connection: %s", error)
+            self._close_ring()
+        self._table.store(guest)
+
+    def _close_ring(self) -> None:
+        if self._ring is not None:
+            self._guest.migration_descriptors.remove(self._ring.descriptor)
+            self._table.store(self._guest)
+            os.close(self._ring.descriptor)
+            self._ring = None
+
+    def _take_half_open(self, listeners: Sequence[socket.socket], entry: TableEntry) -> None:
+        key = entry.local, entry.peer
+        with self._interceptor.isolate(*key) as isolated:
+            if (reply := isolated.probe()) is None:  # It has expired.
+                return
+            self._log.add_entry(key, Rebuild(is_half_open=True))
+            isolated.send_segment(reply.ack, reply.sequence, packets.TCP_ACK)
+        self._take_accept_queues(listeners)
+        if self._log.unfinished[key].state is None:
+            detail = f"a listener of port {entry.local[1]} defers a connection"
+            raise sockets.NotTransferableError(detail)
+
+    def _take_accept_queues(self, listeners: Sequence[socket.socket]) -> None:
+        for listener in listeners:
+            for _ in range(tcp_repair.get_accept_queue_length(listener)):
+                if self._ring is not None:
+                    self._ring.accept_connection(listener)
+                accepted = self._ring.open_connection() if self._ring else listener.accept()[0]
+                if accepted is not None:
+                    self._take_connection(accepted)
+
+    def _take_connection(self, accepted: socket.socket) -> None:
+        """Log the connection, and remove it without a packet to its peer."""
+        with accepted:
+            local, peer = accepted.getsockname(), sockets.read_peer(accepted)
+            connection = tcp_repair.read_connection(accepted)
+            if peer is not None and connection.peer_ending != "reset":
+                buffer_size = accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+                segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, _MAX_SEGMENT_BYTES)
                 replay = _build_replay(local, peer, connection, segment_size)
+                if self._log.unfinished.get((local, peer), Rebuild()).is_half_open:
+                    del replay[1:]
                 # The SYN must follow this socket's last received sequence number: that of its FIN.
                 time_wait = sockets.describe_finished_connection(
                     connection.send_sequence - 1 - _TIME_WAIT_SEQUENCE_STEP,
@@ -95,9 +146,37 @@ def _take_accept_queues(
                     "fin",
                     None,
                 )
-                replay = replay if is_established else replay[:1]
-                states.append(sockets.describe_orphan(local, peer, time_wait, replay))
-    return states
+                state = sockets.describe_orphan(local, peer, time_wait, replay)
+                self._log.add_entry((local, peer), Rebuild(state=state))
+            tcp_repair.close_without_reset(accepted)
+        if self._ring is not None:
+            self._ring.discard_connection()
+
+    def _rebuild_connections(self, listeners: Sequence[socket.socket]) -> list[SocketState]:
+        guest, states = self._guest, []
+        taken = {key: item for key, item in self._log.unfinished.items() if item.orphan is None}
+        # A full accept queue would drop a SYN.
+        for key in sorted(taken, key=lambda key: not taken[key].is_half_open):
+            if (state := taken[key].state) is not None and state.connection is not None:
+                with self._interceptor.isolate(*key):
+                    try:
+                        sockets.create_socket(guest, state).close()
+                    except OSError as error:
+                        if error.errno != errno.EADDRNOTAVAIL:
+                            raise
+                        # A dead hypervisor has created it, perhaps except for this last step.
+                        if segment := tcp_repair.build_peer_segment(state.connection, *key):
+                            guest.inbound.inject(segment)
+                    sockets.replay_handshake(guest, listeners, state)
+                states.append(state)
+            self._log.add_entry(key, None)
+        return states
+
+
+def find_accept_ring(guest: Guest) -> int | None:
+    """The other descriptors of a process guest's migration are sockets."""
+    descriptors = guest.migration_descriptors
+    return next((item for item in descriptors[-1:] if not sockets.is_socket(item)), None)
 
 
 def _build_replay(

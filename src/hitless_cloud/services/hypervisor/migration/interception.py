@@ -78,8 +78,12 @@ class Interceptor:
         return list(map(packets.parse_tcp_segment, self._logs.get((local, peer), ())))
 
     @contextlib.contextmanager
-    def isolate(self, local: Address, peer: Address) -> Iterator[IsolatedConnection]:
-        self._guest.outbound.drain()
+    def isolate(
+        self, local: Address, peer: Address, *, is_resumed: bool = False
+    ) -> Iterator[IsolatedConnection]:
+        """With `is_resumed`, the queued packets are from a dead hypervisor's isolation."""
+        if not is_resumed:
+            self._guest.outbound.drain()
         connection = self._isolated[local, peer] = IsolatedConnection(self._guest, local, peer)
         try:
             yield connection

@@ -1,5 +1,6 @@
 """The part of a migration that depends on the kind of guest."""
 
+from collections.abc import Awaitable
 from typing import TYPE_CHECKING, Protocol
 
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -23,8 +24,11 @@ class MigrationMethod(Protocol):
     def resume_guest(self, guest: Guest) -> None:
         """Start a guest that has arrived. Repeating this has no effect."""
 
-    def recover_source(self, guest: Guest) -> None:
-        """Make a guest run again whose hypervisor died in `send_guest`, before the decision."""
+    def recover_source(self, source: "Source") -> Awaitable[None]:
+        """Make a guest run again whose hypervisor died in `send_guest`, before the decision.
+
+        The part that must precede any packet is done on return. Await the result for the rest.
+        """
 
     async def monitor_activity(self) -> None:
         """Keep the dirty rates of the running guests up to date, until cancelled."""

@@ -6,6 +6,7 @@ and builds a socket in the same state. The peer sees none of this, and the guest
 """
 
 import asyncio
+import contextlib
 import socket
 import struct
 from collections.abc import Iterable
@@ -21,6 +22,7 @@ from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import sockets
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor, IsolatedConnection
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
+from hitless_cloud.services.hypervisor.migration.rebuild_log import Rebuild, RebuildLog
 
 _PROGRESS_TIMEOUT_S = 10.0  # A restored socket's first retransmission takes 3 s.
 _BACKOFF_INTERVAL_S = 0.02
@@ -37,7 +39,8 @@ class _Backlog:
         self.size = queue.size - 1
         self.sent_size = min(queue.size - queue.unsent_size, self.size)
         self._queue = queue
-        self._reply = reply
+        self.reply = reply
+        self.logged_size = 0
         self._options = tcp_repair.parse_options(queue.information)
         self._scale = (self._options.window_scales or (0, 0))[1]
         # The reply has the next sequence number, or the window's end if the peer has shrunk it.
@@ -72,7 +75,7 @@ class _Backlog:
             unacknowledged=bytes(self.content[: self.sent_size]),
             unsent=bytes(self.content[self.sent_size :]),
             local_fin="unsent" if queue.unsent_size else "sent",
-            receive_sequence=(self._reply.ack - peer_fin) % 2**32,
+            receive_sequence=(self.reply.ack - peer_fin) % 2**32,
             unread=b"",
             peer_ending="fin" if peer_fin else "none",
             ack_pending=False,
@@ -87,12 +90,29 @@ class _Backlog:
 
 
 class Orphans:
-    def __init__(self, table: GuestTable, guest: Guest, interceptor: Interceptor) -> None:
+    def __init__(
+        self, table: GuestTable, guest: Guest, interceptor: Interceptor, log: RebuildLog
+    ) -> None:
         self.replacements: list[socket.socket] = []
         self._table = table
         self._guest = guest
         self._interceptor = interceptor
+        self._log = log
         self._tasks: list[asyncio.Task[bool]] = []
+
+    def recover(self) -> None:
+        """Continue the replacements of a dead hypervisor. Call before any packet is relayed."""
+        self.replacements = [
+            socket.socket(fileno=descriptor)
+            for descriptor in filter(sockets.is_socket, self._guest.migration_descriptors)
+        ]
+        for key, rebuild in self._log.unfinished.items():
+            if rebuild.orphan is not None:
+                backlog, stack = _Backlog(*rebuild.orphan), contextlib.ExitStack()
+                backlog.content += rebuild.content
+                backlog.logged_size = len(rebuild.content)
+                isolated = stack.enter_context(self._interceptor.isolate(*key, is_resumed=True))
+                self._tasks.append(asyncio.create_task(self._resume(stack, isolated, backlog)))
 
     async def replace(self, entries: Iterable[TableEntry]) -> list[TableEntry]:
         """Return the orphans among `entries` whose data in flight is not known yet.
@@ -159,23 +179,46 @@ class Orphans:
             if backlog.sent_size and not backlog.content:
                 isolated.reduce_backoff(backlog.sequence)
                 return False
-            if len(backlog.content) < backlog.size:
-                await _receive_backlog(isolated, backlog, reply.ack)
-                reply = isolated.probe() or reply  # Its clock has advanced.
-            isolated.send_segment(reply.ack, 0, packets.TCP_RST)
-            connection = backlog.describe_connection(reply)
-            state = sockets.describe_orphan(entry.local, entry.peer, connection)
-            self.replacements.append(sockets.create_socket(self._guest, state))
+            self._log.add_entry((entry.local, entry.peer), Rebuild(orphan=(queue, reply)))
+            await self._rebuild_orphan(isolated, backlog)
         return True
 
+    async def _resume(
+        self, isolation: contextlib.ExitStack, isolated: IsolatedConnection, backlog: _Backlog
+    ) -> bool:
+        with isolation:
+            await self._rebuild_orphan(isolated, backlog)
+        return True
 
-async def _receive_backlog(isolated: IsolatedConnection, backlog: _Backlog, sequence: int) -> None:
+    async def _rebuild_orphan(self, isolated: IsolatedConnection, backlog: _Backlog) -> None:
+        key, reply = (isolated.local, isolated.peer), backlog.reply
+        try:
+            if (state := self._log.unfinished[key].state) is None:
+                if len(backlog.content) < backlog.size:
+                    await _receive_backlog(isolated, backlog, self._log)
+                    reply = isolated.probe() or reply  # Its clock has advanced.
+                state = sockets.describe_orphan(*key, backlog.describe_connection(reply))
+                self._log.add_entry(key, Rebuild(state=state))
+            else:  # A dead hypervisor's replacement may lack the peer's FIN.
+                isolated.send_segment(reply.ack - 1, 0, packets.TCP_RST)
+            isolated.send_segment(reply.ack, 0, packets.TCP_RST)
+            self.replacements.append(sockets.create_socket(self._guest, state))
+        finally:
+            self._log.add_entry(key, None)
+
+
+async def _receive_backlog(
+    isolated: IsolatedConnection, backlog: _Backlog, log: RebuildLog
+) -> None:
+    key, sequence = (isolated.local, isolated.peer), backlog.reply.ack
     received = asyncio.Event()
     isolated.on_segment = received.set
     try:
         async with asyncio.timeout(_PROGRESS_TIMEOUT_S) as timeout:
             while (size := len(backlog.content)) < backlog.size:
                 received.clear()
+                log.add_entry(key, Rebuild(content=bytes(backlog.content[backlog.logged_size :])))
+                backlog.logged_size = size
                 ack = backlog.sequence + size
                 isolated.send_segment(sequence, ack, packets.TCP_ACK, window=backlog.get_window())
                 await asyncio.sleep(0)  # The event loop also serves the other guests.

@@ -3,8 +3,8 @@
 import asyncio
 import functools
 import logging
-import signal
 import time
+from collections.abc import Awaitable
 
 from hitless.placement.convergence import MAX_THROTTLE_RATIO, predict_precopy
 from hitless.protocol.guest import INCOMING_VARIABLE
@@ -22,7 +22,7 @@ from hitless_cloud.services.hypervisor.migration.pages import receive_rounds
 from hitless_cloud.services.hypervisor.migration.precopy import Precopy
 from hitless_cloud.services.hypervisor.migration.source import Source
 from hitless_cloud.services.hypervisor.migration.stream import Stream, finish_despite_cancellation
-from hitless_cloud.services.hypervisor.migration.switchover import Switchover
+from hitless_cloud.services.hypervisor.migration.switchover import Switchover, recover_switchover
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec
 from hitless_cloud.services.retry import repeat_forever
 
@@ -86,13 +86,8 @@ class ProcessMethod:
     def resume_guest(self, guest: Guest) -> None:
         parking.resume_guest(guest)
 
-    def recover_source(self, guest: Guest) -> None:
-        try:
-            sockets.cancel_reading(guest)
-        except OSError as error:  # It has exited, or it is running and has closed a socket.
-            _log.warning("cannot list the sockets of %s: %s", guest.spec.guest_id, error)
-        guest.send_signal(signal.SIGCONT)
-        parking.resume_guest(guest)
+    def recover_source(self, source: Source) -> Awaitable[None]:
+        return recover_switchover(self._table, source.guest, source.spool, source.rebuild_log)
 
     async def monitor_activity(self) -> None:
         await repeat_forever(self._monitor.run)  # One guest's error must not end the sampling.
@@ -132,7 +127,9 @@ class ProcessMethod:
         max_throttle_ratio: float,
     ) -> str | None:
         """Return None once the guest has departed, or the reason to try again."""
-        switchover = Switchover(self._table, source.guest, tracker, stream, precopy, source.spool)
+        switchover = Switchover(
+            self._table, source.guest, tracker, stream, precopy, source.spool, source.rebuild_log
+        )
         try:
             if await switchover.settle():
                 await precopy.converge(max_throttle_ratio)

@@ -5,6 +5,7 @@ import functools
 import itertools
 import os
 import socket
+import stat
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
@@ -130,7 +131,11 @@ def create_socket(guest: Guest, state: SocketState) -> socket.socket:
         connection = socket.socket(
             type=_TYPES["tcp"] | socket.SOCK_NONBLOCK, proto=socket.IPPROTO_TCP
         )
-    restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+    try:
+        restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+    except OSError:
+        connection.close()
+        raise
     return connection
 
 
@@ -166,9 +171,13 @@ def _reserve_receive_buffer(listener: socket.socket, data_size: int) -> Iterator
         listener.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, clamp or _MAX_WINDOW_BYTES)
 
 
+def is_socket(descriptor: int) -> bool:
+    return stat.S_ISSOCK(os.fstat(descriptor).st_mode)
+
+
 def cancel_reading(guest: Guest) -> None:
     """Undo what a hypervisor that died inside `read_sockets` had changed."""
-    for orphan in guest.migration_descriptors:
+    for orphan in filter(is_socket, guest.migration_descriptors):
         with socket.socket(fileno=os.dup(orphan)) as connection:
             tcp_repair.cancel_repair(connection)
     for _, connection in _iterate_sockets(guest):
@@ -236,7 +245,7 @@ def _get_default_options(protocol: str) -> dict[str, bytes]:
         return _read_options(protocol, connection)
 
 
-def _read_peer(connection: socket.socket) -> Address | None:
+def read_peer(connection: socket.socket) -> Address | None:
     try:  # Unlike getpeername, this works while a connection is opening and after it has ended.
         address = connection.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, 16)
     except OSError:
@@ -247,7 +256,7 @@ def _read_peer(connection: socket.socket) -> Address | None:
 def read_socket(
     descriptor: int | None, protocol: Literal["tcp", "udp"], connection: socket.socket
 ) -> SocketState:
-    peer = _read_peer(connection)
+    peer = read_peer(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None
     connecting = state is TcpState.SYN_SENT
     connected = peer is not None and state is not None and not connecting

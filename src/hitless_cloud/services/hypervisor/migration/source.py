@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable
 
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -16,6 +17,7 @@ from hitless_cloud.services.hypervisor.migration.messages import (
     UdpFlows,
 )
 from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
+from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.migration.record import Decision, Record, save_stage
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
@@ -36,6 +38,7 @@ class Source:
         self.guest = guest
         self.link = link
         self.spool = PacketSpool(table.context.service.runtime_directory, record.migration_id)
+        self.rebuild_log = RebuildLog(table.context.service.runtime_directory, record.migration_id)
         self.forwarder = MigrationRelay(link, guest, record, self.spool)
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
@@ -77,14 +80,15 @@ class Source:
         save_stage(self._table, self.guest, "aborted")
         close_descriptors(orphans)
 
-    def recover(self) -> None:
-        """Settle a migration whose hypervisor died between its start and its saved outcome."""
+    def recover(self) -> Awaitable[None] | None:
+        """Settle a migration whose hypervisor died between its start and its saved outcome.
+
+        Unless the guest has departed, await the result and then call `abort`.
+        """
         if self.decision.is_switched():
             self._mark_departed()
-        else:
-            self._method.recover_source(self.guest)
-            self.guest.inbound.inject_spool(self.spool)
-            self.abort("failed", "the source's hypervisor restarted")
+            return None
+        return self._method.recover_source(self)
 
     async def connect(self, stream_count: int = 1) -> Stream:
         """Return the next of `stream_count` streams; all but the first carry only pages.
@@ -106,6 +110,7 @@ class Source:
         if hello.purpose == "copy":
             await stream.run(self.decision.create)
             await stream.run(self.spool.open)
+            await stream.run(self.rebuild_log.create)
         host_mib_per_s = self._table.context.config.node.migration_mib_per_s
         stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
         return stream
@@ -157,6 +162,11 @@ class Source:
         guest.migration_report = MigrationReport(migration_id, "switched", self.copied_mib)
         save_stage(self._table, guest, "switched")
         self._table.tasks.spawn_isolated(asyncio.to_thread(self.decision.persist_switch))
+
+    def delete_files(self) -> None:
+        self.spool.delete()
+        self.rebuild_log.delete()
+        self.decision.delete()
 
     def report_progress(self, copied_mib: float) -> None:
         self.copied_mib = copied_mib

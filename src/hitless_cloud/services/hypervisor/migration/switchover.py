@@ -1,7 +1,10 @@
 """The source's part of the pause, up to the point at which the destination is ready."""
 
 import asyncio
+import logging
+import signal
 import time
+from collections.abc import Awaitable
 
 import msgspec
 
@@ -15,6 +18,7 @@ from hitless_cloud.services.hypervisor.migration.messages import Checkpoint, Soc
 from hitless_cloud.services.hypervisor.migration.orphans import Orphans
 from hitless_cloud.services.hypervisor.migration.parking import park_guest, resume_guest
 from hitless_cloud.services.hypervisor.migration.precopy import Precopy
+from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.migration.sockets import NotTransferableError
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
@@ -28,6 +32,35 @@ _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without th
 _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
 _MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
+_log = logging.getLogger(__name__)
+
+
+def recover_switchover(
+    table: GuestTable, guest: Guest, spool: PacketSpool, log: RebuildLog
+) -> Awaitable[None]:
+    """Resume a guest whose hypervisor died before the decision. Await the result for the rest."""
+    log.load()
+    interceptor = Interceptor(guest, spool)
+    interceptor.connection_requests += spool.get_packets()
+    orphans = Orphans(table, guest, interceptor, log)
+    interceptor.start()
+    orphans.recover()
+    try:
+        sockets.cancel_reading(guest)
+        has_handshakes = any(item.orphan is None for item in log.unfinished.values())
+        if has_handshakes or handshakes.find_accept_ring(guest) is not None:
+            pending = handshakes.Handshakes(table, guest, interceptor, log)
+            pending.read_pending(sockets.open_listeners(guest), ())
+    except OSError as error:  # It has exited, or it is running and has closed a socket.
+        _log.warning("cannot list the sockets of %s: %s", guest.spec.guest_id, error)
+    guest.send_signal(signal.SIGCONT)
+    resume_guest(guest)
+
+    async def finish_recovery() -> None:
+        await orphans.close()
+        interceptor.stop()
+
+    return finish_recovery()
 
 
 class Switchover:
@@ -41,6 +74,7 @@ class Switchover:
         stream: Stream,
         precopy: Precopy,
         spool: PacketSpool,
+        log: RebuildLog,
     ):
         self.pause_start_time = 0.0
         self._guest = guest
@@ -48,7 +82,8 @@ class Switchover:
         self._stream = stream
         self._precopy = precopy
         self._interceptor = Interceptor(guest, spool)
-        self._orphans = Orphans(table, guest, self._interceptor)
+        self._orphans = Orphans(table, guest, self._interceptor, log)
+        self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
         self._queued_size = 0
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
@@ -148,13 +183,7 @@ class Switchover:
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
-            try:
-                states += handshakes.read_pending(
-                    self._guest, self._interceptor, listeners, pending
-                )
-            finally:
-                for listener in listeners:
-                    listener.close()
+            states += self._handshakes.read_pending(listeners, pending)
         if not self._stream.is_extended():
             self._forwarded_replay = [packet for state in states for _, packet in state.datagrams]
             states = [msgspec.structs.replace(state, datagrams=()) for state in states]

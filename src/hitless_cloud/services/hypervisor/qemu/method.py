@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from collections.abc import Awaitable
 
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.messages import Accepted, EndRound, MachineState
@@ -87,8 +88,9 @@ class QemuMethod:
         boost_process(guest.pid, guest.pidfd)
         get_machine(guest).monitor.post("cont")
 
-    def recover_source(self, guest: Guest) -> None:
-        self._table.continue_machine(get_machine(guest))
+    def recover_source(self, source: Source) -> Awaitable[None]:
+        self._table.continue_machine(get_machine(source.guest))
+        return asyncio.sleep(0)
 
     async def monitor_activity(self) -> None:
         """QEMU 7.2 measures dirty rates only with KVM or large guests, so none is reported."""

@@ -1,0 +1,67 @@
+"""The write-ahead log of the connections that a switchover destroys and builds again.
+
+Each entry precedes the step that makes the kernel forget its content, so the successor of a dead
+hypervisor can finish the work. The file is in the runtime directory, and is never synced.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+import msgspec
+
+from hitless.linux.packets import Address, Segment
+from hitless.linux.tcp_diag import SendQueue
+from hitless_cloud.services.hypervisor.migration.messages import SocketState
+
+ConnectionKey = tuple[Address, Address]  # The local and the peer's address.
+
+
+class Rebuild(msgspec.Struct, omit_defaults=True):
+    """What is known of one connection. An entry of the log adds to it."""
+
+    orphan: tuple[SendQueue, Segment] | None = None  # The arguments of its `Backlog`.
+    content: bytes = b""  # Of that backlog.
+    is_half_open: bool = False  # The hypervisor, and not the peer, completes its handshake.
+    state: SocketState | None = None
+
+
+_Entry = tuple[ConnectionKey, Rebuild | None]  # None once the connection is whole again.
+
+
+class RebuildLog:
+    def __init__(self, runtime_directory: str, migration_id: str) -> None:
+        self.unfinished: dict[ConnectionKey, Rebuild] = {}  # `content` is set only by `load`.
+        self._path = Path(runtime_directory, f"rebuilds-1-{migration_id.encode().hex()}")
+
+    def add_entry(self, key: ConnectionKey, entry: Rebuild | None) -> None:
+        self._apply_entry(key, entry and msgspec.structs.replace(entry, content=b""))
+        content = msgspec.msgpack.encode((key, entry))
+        # The caller is between two steps, where an error would lose the connection for certain.
+        try:
+            with open(os.open(self._path, os.O_WRONLY | os.O_APPEND), "wb") as file:
+                file.write(len(content).to_bytes(4) + content)
+        except OSError:
+            self.delete()
+
+    def create(self) -> None:
+        self._path.touch(0o600)
+
+    def delete(self) -> None:
+        self._path.unlink(missing_ok=True)
+
+    def load(self) -> None:
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            while size := int.from_bytes(file.read(4)):
+                if len(content := file.read(size)) == size:
+                    self._apply_entry(*msgspec.msgpack.decode(content, type=_Entry))
+
+    def _apply_entry(self, key: ConnectionKey, entry: Rebuild | None) -> None:
+        known = self.unfinished.pop(key, Rebuild())
+        if entry is not None:
+            self.unfinished[key] = Rebuild(
+                known.orphan or entry.orphan,
+                known.content + entry.content,
+                known.is_half_open or entry.is_half_open,
+                known.state or entry.state,  # A later one may be from an incomplete replay.
+            )
