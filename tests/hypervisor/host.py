@@ -108,7 +108,10 @@ class Host(NodeHarness):
 
     def replace_program(self, release, program):
         """Make `release` run the Python source `program`, if any, in place of its entry point."""
-        content = pack_bundle(collect_hypervisor_files(release, program), self.keys.private)
+        self.set_bundle(release, collect_hypervisor_files(release, program))
+
+    def set_bundle(self, release, files):
+        content = pack_bundle(files, self.keys.private)
         self._bundles[release] = open_bundle(content, self.keys.public)
 
     def start_storage(self, *filter_arguments):

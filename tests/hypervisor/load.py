@@ -2,12 +2,17 @@
 
 import asyncio
 import contextlib
+import os
+import signal
 import socket
 import struct
 import time
+from pathlib import Path
 
 from tests.hypervisor.host import GUEST_PORT
+from tests.support.waiting import wait_until
 
+CLOSED_PORT = 9
 PING = struct.Struct("=Qd")
 MAX_DURATION_S = 240
 SO_RCVBUFFORCE = 33
@@ -51,6 +56,20 @@ class Pinger:
                 sequence, sent_at = PING.unpack(self.socket.recv(PING.size))
                 self.duplicate_count += sequence in self.samples
                 self.samples[sequence] = (sent_at, time.monotonic() - sent_at)
+
+
+async def is_forwarded_by_kernel(host, address):
+    """Return whether the guest's kernel refuses a connection while its hypervisor is stopped."""
+    pid = await host.get_hypervisor_pid()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        await wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+        await asyncio.wait_for(asyncio.open_connection(address, CLOSED_PORT), 0.1)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    raise AssertionError(f"port {CLOSED_PORT} is open")
 
 
 async def collect_replies_across_crash(host, address, request):

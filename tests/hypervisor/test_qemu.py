@@ -103,7 +103,7 @@ async def test_handoff_replaces_qemu_and_migration_moves_the_machine(cluster, sp
 async def test_machine_survives_a_hypervisor_crash_during_its_replacement(cluster, spec, target):
     host = cluster.hosts[0]
     trigger = inject_signal(host, 2, f"qemu.{target}", "SIGKILL")
-    async with Load(spec.address, SEED, bulk=False, lossless=False):
+    async with Load(spec.address, SEED, bulk=False):
         trigger.touch()
         await host.switch_release(2)
         await wait_until(lambda: not trigger.exists())

@@ -62,7 +62,7 @@ async def test_failure_in_the_switchover(guest_path, name):
     patches[index] = f"intercept({arguments})"
     async with run_cluster(guest_path, patches=patches) as cluster:
         spec = await cluster.start_guest(4, Workload(0, 4, 0.5))
-        async with Load(spec.address, lossless="dies" not in name):
+        async with Load(spec.address):
             cluster.hosts[index].arm_patch()
             assert (await cluster.migrate(spec)).status == expected_status
             assert not cluster.hosts[index].is_patch_armed()
@@ -73,7 +73,7 @@ async def test_failure_in_the_switchover(guest_path, name):
 async def test_interrupted_copy_is_aborted(guest_path, fault):
     async with run_cluster(guest_path, link_mib_per_s=8) as cluster:
         spec = await cluster.start_guest(32)
-        async with Load(spec.address, bulk=False, lossless=fault != "kill source"):
+        async with Load(spec.address, bulk=False):
             migration = await cluster.start_migration(spec)
             await wait_for_copy(migration)
             if fault == "cancel":

@@ -1,4 +1,4 @@
-"""Connections without a descriptor move to a hypervisor of the released commit."""
+"""Guests and their packets move to and from a hypervisor of the released commit."""
 
 import asyncio
 import tomllib
@@ -7,8 +7,13 @@ import msgspec
 import pytest
 
 from hitless.linux.tcp_repair import TcpState
-from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
+from hitless.protocol.bundle import MANIFEST_PATH, open_bundle
+from hitless_lab.guest import image
 from hitless_lab.launcher.released import build_released_bundles
+from tests.hypervisor.load import is_forwarded_by_kernel
+from tests.hypervisor.test_qemu import is_listening, qemu_config, wait_until_replaced  # noqa: F401
+from tests.migration.clients import Load
+from tests.migration.cluster import run_cluster
 from tests.migration.conftest import cluster, guest_path  # noqa: F401
 from tests.migration.test_connections import (
     ROUND_TRIP_S,
@@ -19,20 +24,59 @@ from tests.migration.test_connections import (
     start_guest,
     wait_for_state,
 )
+from tests.support.waiting import wait_until
 from tests.upgrade.released_lab import COMMIT
 
 
-@pytest.fixture
-async def mixed_cluster(cluster):  # noqa: F811
-    host = cluster.hosts[1]
+def use_released_bundle(host):
+    """Make release 2 of `host` the released one."""
     content = build_released_bundles(COMMIT, {2: None}, host.keys.private)[2]
     files = dict(open_bundle(content, host.keys.public).files)
     manifest = tomllib.loads(files[MANIFEST_PATH].decode())
     manifest["components"] = [c for c in manifest["components"] if c["name"] == "hypervisor"]
     files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
-    bundle = open_bundle(pack_bundle(files, host.keys.private), host.keys.public)
-    assert (await host.switch_to(bundle, "released")).state == "succeeded"
+    host.set_bundle(2, files)
+
+
+@pytest.fixture
+async def mixed_cluster(cluster):  # noqa: F811
+    use_released_bundle(cluster.hosts[1])
+    assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
     return cluster
+
+
+async def move_between_builds(running_cluster, spec, finish_switch):
+    host = running_cluster.hosts[0]
+    for release in (2, 1, 2, 1):
+        assert (await host.switch_release(release)).state == "succeeded"
+        await finish_switch(host)
+        if release == 2:
+            assert not await is_forwarded_by_kernel(host, spec.address)
+        else:
+            await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
+    assert (await host.switch_release(2)).state == "succeeded"
+    await finish_switch(host)
+    await check_migrations(running_cluster, spec, 2)  # It returns into its earlier slot.
+    assert (await host.switch_release(1)).state == "succeeded"
+    await finish_switch(host)
+    await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
+
+
+async def test_process_guest_moves_between_both_packet_paths(cluster):  # noqa: F811
+    use_released_bundle(cluster.hosts[0])
+    spec = await cluster.start_guest()
+    async with Load(spec.address):
+        await move_between_builds(cluster, spec, lambda host: host.wait_until_settled())
+
+
+@pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+async def test_virtual_machine_moves_between_both_packet_paths(qemu_config):  # noqa: F811
+    async with run_cluster(None, link_mib_per_s=200, config=qemu_config) as qemu_cluster:
+        use_released_bundle(qemu_cluster.hosts[0])
+        spec = await qemu_cluster.start_guest(image.MIN_MEMORY_MIB)
+        await wait_until(lambda: is_listening(spec.address), timeout_s=90)
+        async with Load(spec.address, bulk=False):
+            await move_between_builds(qemu_cluster, spec, wait_until_replaced)
 
 
 async def test_offline_clients_in_each_state(mixed_cluster, clients):  # noqa: F811

@@ -1,4 +1,4 @@
-"""TUN interfaces that carry bare IPv4 packets."""
+"""TUN interfaces, which carry bare IPv4 packets, and TAP interfaces."""
 
 import errno
 import fcntl
@@ -12,7 +12,7 @@ from hitless.linux.netlink import U32, Message, Netlink, pack_attribute
 _TUNSETIFF = 0x400454CA
 _TUNSETPERSIST = 0x400454CB
 _TUNGETIFF = 0x800454D2
-_IFF_TUN_NO_PI = 0x1001
+_IFF_TUN_NO_PI, _IFF_TAP_NO_PI = 0x1001, 0x1002
 _INTERFACE_REQUEST = struct.Struct("=16sH22x")
 _TC_H_ROOT = 0xFFFFFFFF
 _RTA_OIF = 4
@@ -26,7 +26,17 @@ def create_tun(name: str, mtu: int, queue_length: int, device_directory: int) ->
     """
     descriptor = os.open("net/tun", os.O_RDWR | os.O_NONBLOCK, dir_fd=device_directory)
     fcntl.ioctl(descriptor, _TUNSETIFF, _INTERFACE_REQUEST.pack(name.encode(), _IFF_TUN_NO_PI))
-    index = socket.if_nametoindex(name)
+    activate_interface(socket.if_nametoindex(name), mtu, queue_length)
+    return descriptor
+
+
+def create_tap(descriptor: int, name_pattern: str) -> str:
+    """Give a new `descriptor` of /dev/net/tun an interface that is down, and return its name."""
+    request = _INTERFACE_REQUEST.pack(name_pattern.encode(), _IFF_TAP_NO_PI)
+    return fcntl.ioctl(descriptor, _TUNSETIFF, request)[:16].partition(b"\0")[0].decode()
+
+
+def activate_interface(index: int, mtu: int, queue_length: int) -> None:
     sizes = pack_attribute(netlink.IFLA_MTU, U32.pack(mtu))
     sizes += pack_attribute(netlink.IFLA_TXQLEN, U32.pack(queue_length))
     # The TUN has a queue of its own, so a qdisc would only cost memory.
@@ -38,7 +48,6 @@ def create_tun(name: str, mtu: int, queue_length: int, device_directory: int) ->
             Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, qdisc),
             *links.build_activation(index),
         )
-    return descriptor
 
 
 def set_queue_length(index: int, queue_length: int) -> None:

@@ -36,10 +36,11 @@ class Gate:
     def __init__(self, memory: memoryview, owner_index: int) -> None:
         self.words = memory.cast("Q")
         self.owner_index = owner_index
+        self.has_link = True  # False for a QEMU process without a TAP.
 
     def is_connected(self) -> bool:
         """A hypervisor without gates may have given this one's slot to another guest."""
-        return self.words[Field.OWNER_INDEX] == self.owner_index != 0
+        return self.has_link and self.words[Field.OWNER_INDEX] == self.owner_index != 0
 
     def connect(self) -> None:
         self.words[Field.OWNER_INDEX] = self.owner_index

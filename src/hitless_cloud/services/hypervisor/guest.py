@@ -95,6 +95,12 @@ class Guest:
             self.migration_state,
         )
 
+    def close_stale_gates(self) -> None:
+        """A predecessor without gates has left them as they were, whatever happened since."""
+        for gate in self._gates:
+            if self.state != "running" or not gate.is_connected():
+                gate.close()
+
     def needs_kernel_path(self) -> bool:
         is_connected = all(gate.is_connected() for gate in self._gates)
         return not (is_connected or self.deleting) and self._kernel_path.has_gates(self.slot_index)

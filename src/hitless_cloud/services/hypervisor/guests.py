@@ -7,6 +7,7 @@ stored as running. So a recovery can destroy a guest that is still "starting": n
 import asyncio
 import contextlib
 import fcntl
+import io
 import itertools
 import logging
 import os
@@ -72,7 +73,7 @@ def _delete_guest_tun(guest_tun: int, network_namespace: int) -> None:
 
 class PendingLaunch(NamedTuple):
     channel: socket.socket  # To the launcher's child.
-    endpoints: dict[int, socket.socket]  # The guest's ends of its sockets, by descriptor number.
+    endpoints: dict[int, socket.socket | io.FileIO]  # The guest's ends, by descriptor number.
 
     def close(self) -> None:
         for connection in (self.channel, *self.endpoints.values()):

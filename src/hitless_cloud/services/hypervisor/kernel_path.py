@@ -32,6 +32,7 @@ from hitless_cloud.services.hypervisor.priority import start_real_time_executor
 
 T = TypeVar("T")
 
+UNASSIGNED_SLOT = -1  # Its gates are always closed.
 LEASE_S = 4.0  # Covers the replacement of a hypervisor that died.
 _RENEWAL_INTERVAL_S = 1.0
 _GUEST_LINK = "link0"
@@ -43,7 +44,7 @@ _log = logging.getLogger(__name__)
 
 def _get_gate_indexes(slot_index: int) -> tuple[int, int]:
     """Return those of the inbound and the outbound gate."""
-    return 2 * slot_index + 1, 2 * slot_index + 2
+    return 2 * slot_index + 3, 2 * slot_index + 4
 
 
 class KernelPath:
@@ -66,6 +67,8 @@ class KernelPath:
     def start(self) -> None:
         """Call whenever this process starts to serve."""
         if self._renewal is None:
+            for gate in self.get_gates(UNASSIGNED_SLOT, "0.0.0.0"):
+                gate.close()
             self._renew_lease()
             self._executor.submit(write_file, self._map_path, self.feature, sync=False)
 
@@ -124,14 +127,37 @@ class KernelPath:
             host_link = socket.if_nametoindex(name)
             host.execute(
                 *self._attach(host_link, bpf.INGRESS, programs.build_receive, outbound_index),
-                *self._attach(tun_index, bpf.EGRESS, programs.build_send, inbound_index),
                 *links.build_activation(host_link),
                 tolerated_codes=[errno.EEXIST],
             )
+        self.attach_host_tun(slot_index, tun_index)
         with enter_network_namespace(namespace), Netlink() as guest:
             links.wait_until_running(guest, guest_link)
         for gate, link, tun in ((inbound, host_link, guest_tun), (outbound, guest_link, tun_index)):
             gate.words[Field.LINK_INDEX], gate.words[Field.DESTINATION_INDEX] = link, tun
+
+    def attach_tap(self, slot_index: int, tap_index: int) -> None:
+        """Keep a TAP's frames from the host's own stack. Blocks, and may be repeated."""
+        _, gate_index = _get_gate_indexes(slot_index)
+        with Netlink() as host:
+            host.execute(
+                *self._attach(tap_index, bpf.INGRESS, programs.build_receive_tap, gate_index),
+                *self._attach(tap_index, bpf.EGRESS, programs.build_filter_tap, gate_index),
+                tolerated_codes=[errno.EEXIST],
+            )
+
+    def attach_host_tun(self, slot_index: int, tun_index: int) -> None:
+        gate_index, _ = _get_gate_indexes(slot_index)
+        with Netlink() as host:
+            messages = self._attach(tun_index, bpf.EGRESS, programs.build_send, gate_index)
+            host.execute(*messages, tolerated_codes=[errno.EEXIST])
+
+    def close_later(self, descriptor: int) -> None:
+        """The last close of a packet socket waits for an RCU grace period."""
+        try:
+            self._executor.submit(os.close, descriptor)
+        except RuntimeError:  # After `close`.
+            os.close(descriptor)
 
     def _attach(
         self, interface_index: int, parent: int, build: programs.ProgramBuilder, gate_index: int

@@ -156,6 +156,8 @@ class LocalRuntime:
     def resume(self) -> None:
         table = self._table
         adopted, self._adopted = self._adopted, False
+        for guest in table.guests.values() if adopted else ():
+            guest.close_stale_gates()
         table.kernel_path.start()
         table.poller.start()
         table.removal_allowed.set()

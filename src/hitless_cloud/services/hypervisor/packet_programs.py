@@ -2,6 +2,8 @@
 
     process, inbound    host TUN: send -> veth: receive -> guest TUN: count_arrival
     process, outbound   guest TUN: send -> veth: receive -> host TUN
+    QEMU, inbound       host TUN: send -> TAP: filter_tap
+    QEMU, outbound      TAP: receive_tap -> host TUN
 
 A packet that `send` does not forward continues into its TUN's queue, for the hypervisor.
 """
@@ -29,12 +31,14 @@ from hitless_cloud.services.hypervisor.gate import GATE_BYTES, GATE_COUNT, Field
 GUEST_MAC, GATEWAY_MAC = bytes.fromhex("525400000002"), bytes.fromhex("525400000001")
 ETH_P_IP, ETH_P_ARP = 0x0800, 0x0806
 IPV4_FRAME_HEADER = GUEST_MAC + GATEWAY_MAC + ETH_P_IP.to_bytes(2)
+QUEUED_MARK = 1  # Of the frames from a TAP that the hypervisor's packet socket takes.
 
 ProgramBuilder = Callable[[int], list[Statement]]  # Receives the descriptor of the gates' map.
 
 R0, R1, R2, R3 = Register.R0, Register.R1, Register.R2, Register.R3
 _PACKET, _GATE, _LEASE, _STACK = Register.R6, Register.R7, Register.R8, Register.R10
-_PROTOCOL, _TC_INDEX, _TC_CLASSID, _GSO_SEGS = 16, 44, 72, 164  # Offsets in __sk_buff.
+# Offsets in __sk_buff.
+_MARK, _PROTOCOL, _IFINDEX, _TC_INDEX, _TC_CLASSID, _GSO_SEGS = 8, 16, 40, 44, 72, 164
 _STORE_BYTES, _REDIRECT, _LOAD_BYTES, _CHANGE_HEAD, _GET_COARSE_TIME = 9, 23, 26, 43, 160
 _TC_ACT_OK, _TC_ACT_SHOT = 0, 2
 _F_INGRESS = 1
@@ -78,8 +82,8 @@ def _require_ipv4() -> list[Statement]:
     ]
 
 
-def _check_gate(link_header_bytes: int) -> list[Statement]:
-    """Continue if the gate forwards the packet. Otherwise count it and pass it to the queue."""
+def _check_gate(link_header_bytes: int, queue_label: str) -> list[Statement]:
+    """Continue if the gate forwards the packet. Otherwise count it and jump to `queue_label`."""
     return [
         *call_helper(_GET_COARSE_TIME),
         load_field(R1, _LEASE, 0),
@@ -101,7 +105,7 @@ def _check_gate(link_header_bytes: int) -> list[Statement]:
         assign(R1, "=", 1),
         "count",
         add_atomically(_GATE, 8 * Field.QUEUED_COUNT, R1),
-        jump_to("pass"),
+        jump_to(queue_label),
         "forward",
     ]
 
@@ -122,7 +126,7 @@ def build_send(map_descriptor: int) -> list[Statement]:
     return _build_program(
         map_descriptor,
         *_require_ipv4(),
-        *_check_gate(0),
+        *_check_gate(0, "pass"),
         *call_helper(_CHANGE_HEAD, _PACKET, len(IPV4_FRAME_HEADER), 0),
         jump_if(R0, "!=", 0, "drop"),
         *store_bytes(_STACK, _BUFFER, IPV4_FRAME_HEADER),
@@ -140,6 +144,36 @@ def build_receive(map_descriptor: int) -> list[Statement]:
         assign(R1, "=", _FORWARDED_MARK),
         store_field(_PACKET, _TC_INDEX, R1, 4),
         *_redirect_packet(Field.DESTINATION_INDEX, _F_INGRESS),
+    )
+
+
+def build_receive_tap(map_descriptor: int) -> list[Statement]:
+    """A packet socket sees a frame before this program does, so one to queue is received again."""
+    return _build_program(
+        map_descriptor,
+        load_field(R1, _PACKET, _MARK, 4),
+        jump_if(R1, "==", QUEUED_MARK, "drop"),
+        load_field(R1, _PACKET, _PROTOCOL, 4),
+        jump_if(R1, "==", socket.htons(ETH_P_ARP), "queue"),
+        *_require_ipv4(),
+        *_check_gate(len(IPV4_FRAME_HEADER), "mark"),
+        *_redirect_packet(Field.DESTINATION_INDEX, _F_INGRESS),
+        "mark",
+        assign(R1, "=", QUEUED_MARK),
+        store_field(_PACKET, _MARK, R1, 4),
+        load_field(R1, _PACKET, _IFINDEX, 4),
+        *call_helper(_REDIRECT, R1, _F_INGRESS),
+        *return_value(R0),
+    )
+
+
+def build_filter_tap(map_descriptor: int) -> list[Statement]:
+    """Drop the host's own multicasts, which `qemu/sending.py` could not count."""
+    return _build_program(
+        map_descriptor,
+        *_copy_bytes(_LOAD_BYTES, 0, 1),
+        load_field(R1, _STACK, _BUFFER, 1),
+        jump_if(R1, "!=", GUEST_MAC[0], "drop"),
     )
 
 

@@ -13,6 +13,7 @@ abort needs no undo.
 """
 
 import contextlib
+import errno
 import functools
 import logging
 import os

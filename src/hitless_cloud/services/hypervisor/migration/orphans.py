@@ -81,7 +81,7 @@ class _Backlog:
             ack_pending=False,
             send_window=queue.window,
             max_send_window=max(queue.window, 0xFFFF),
-            receive_window=(self._reply.window << self._scale) + peer_fin,
+            receive_window=(self.reply.window << self._scale) + peer_fin,
             mss=mss + _TIMESTAMP_OPTION_BYTES * options.timestamps,
             window_scales=options.window_scales,
             sack=options.sack,

@@ -1,38 +1,78 @@
-"""Converts between the host's IPv4 packets and the Ethernet frames on QEMU's datagram socket.
+"""QEMU's link, and the conversion between its Ethernet frames and the host's IPv4 packets.
 
-Each link has only the guest and its gateway, so all guests have the same MAC addresses.
+QEMU has a TAP, and the hypervisor a packet socket on it for the frames that the kernel does not
+forward. That socket behaves as the datagram socket which hitless 0.1.0 expects in a handoff, and
+which QEMU has instead of a TAP if that version launched it, or if the host has no eBPF.
 """
 
 import collections
-import fcntl
+import contextlib
+import ctypes
+import os
 import socket
-import sys
-import termios
+import struct
+from collections.abc import Callable
 
-from hitless.linux import libc
+from hitless.linux import libc, tun
 from hitless_cloud.services.hypervisor.gate import Gate
 from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
+from hitless_cloud.services.hypervisor.packet_programs import (
+    ETH_P_ARP,
+    ETH_P_IP,
+    GATEWAY_MAC,
+    GUEST_MAC,
+    IPV4_FRAME_HEADER,
+    QUEUED_MARK,
+)
 from hitless_cloud.services.hypervisor.poller import Poller
-from hitless_cloud.services.hypervisor.relay import PacketPath
+from hitless_cloud.services.hypervisor.relay import HOST_MTU, QUEUE_LENGTH, PacketPath
 
-GUEST_MAC = bytes.fromhex("525400000002")
-_GATEWAY_MAC = bytes.fromhex("525400000001")
-_IPV4 = b"\x08\x00"
-_ARP = b"\x08\x06"
+_IPV4, _ARP = ETH_P_IP.to_bytes(2), ETH_P_ARP.to_bytes(2)
 _ARP_ADDRESS_TYPES = bytes.fromhex("000108000604")  # Ethernet and IPv4, and their lengths.
 _HEADER_BYTES = 14
-_IPV4_HEADER = GUEST_MAC + _GATEWAY_MAC + _IPV4
-PADDING_FRAME = GUEST_MAC + _GATEWAY_MAC + b"\x88\xb5" + bytes(46)  # An experimental EtherType.
-_SO_SNDBUFFORCE = 32
+PADDING_FRAME = GUEST_MAC + GATEWAY_MAC + b"\x88\xb5" + bytes(46)  # An experimental EtherType.
+_SO_ATTACH_FILTER, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 26, 32, 33
+_SOL_PACKET, _PACKET_IGNORE_OUTGOING, _ETH_P_ALL = 263, 23, 3
+# Classic BPF: load the mark, compare it, accept the whole frame, or accept nothing.
+_MARK_FILTER = ((0x20, 0, 0, -0x1000 + 20), (0x15, 0, 1, QUEUED_MARK), (6, 0, 0, -1), (6, 0, 0, 0))
 _SOCKET_BUFFER_BYTES = 2 << 20
-_LOG_LENGTH = 8192  # More frames than the socket holds.
+_LOG_LENGTH = 8192  # More frames than the link holds.
 
 
-def create_link() -> tuple[socket.socket, socket.socket]:
+def create_socket_link() -> tuple[int, int]:
     link = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     for end in link:
         end.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SOCKET_BUFFER_BYTES)
-    return link
+    return link[0].detach(), link[1].detach()
+
+
+def create_tap_link(attach_programs: Callable[[int], None]) -> tuple[int, int]:
+    """Return the packet socket and the TAP, whose index `attach_programs` receives. Blocks."""
+    code = ctypes.create_string_buffer(b"".join(struct.pack("=HBBi", *row) for row in _MARK_FILTER))
+    with (
+        socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK) as link,
+        contextlib.ExitStack() as stack,
+    ):
+        tap = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        stack.callback(os.close, tap)
+        name = tun.create_tap(tap, "vt%d")
+        attach_programs(index := socket.if_nametoindex(name))
+        tun.activate_interface(index, HOST_MTU, QUEUE_LENGTH)
+        program = struct.pack("HP", len(_MARK_FILTER), ctypes.addressof(code))
+        link.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+        link.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, _SOCKET_BUFFER_BYTES)
+        link.setsockopt(_SOL_PACKET, _PACKET_IGNORE_OUTGOING, 1)
+        link.bind((name, _ETH_P_ALL))
+        stack.pop_all()
+        return link.detach(), tap
+
+
+def find_tap_index(link: int) -> int | None:
+    """Return None if `link` is a datagram socket, or its TAP has ended with QEMU."""
+    with socket.socket(fileno=os.dup(link)) as connection, contextlib.suppress(OSError):
+        if connection.family == socket.AF_PACKET:
+            return socket.if_nametoindex(connection.getsockname()[0])
+    return None
 
 
 class InboundPath(PacketPath):
@@ -44,16 +84,12 @@ class InboundPath(PacketPath):
         self._log: collections.deque[bytes] = collections.deque(maxlen=0)
 
     def inject(self, packet: bytes) -> None:
-        self.send_frame(_IPV4_HEADER + packet)
+        self.send_frame(IPV4_FRAME_HEADER + packet)
 
     def send_frame(self, frame: bytes) -> None:
         if self._write(frame):
             self.frame_count += 1
             self._log.append(frame)
-
-    def has_unread_frames(self) -> bool:
-        size = fcntl.ioctl(self._destination, termios.TIOCOUTQ, bytes(4))
-        return int.from_bytes(size, sys.byteorder) > 0
 
     def set_logging(self, enabled: bool) -> None:
         self.frame_count = 0
@@ -62,7 +98,7 @@ class InboundPath(PacketPath):
     def get_last_packets(self, frame_count: int) -> list[bytes]:
         """Return the IPv4 packets among the last `frame_count` logged frames."""
         frames = list(self._log)[-frame_count:] if 0 < frame_count <= len(self._log) else []
-        return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(_IPV4_HEADER)]
+        return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(IPV4_FRAME_HEADER)]
 
     def _write_and_record(self, content: bytes) -> None:
         """A socket has no write count, so the slot's is 0 until the kernel has sent `content`."""
@@ -93,5 +129,5 @@ class OutboundPath(PacketPath):
             sender, target_address = payload[8:18], payload[24:28]
             # An answer to a probe or an announcement would look like an address conflict.
             if sender[6:] not in (bytes(4), target_address):
-                reply = _ARP_ADDRESS_TYPES + b"\0\2" + _GATEWAY_MAC + target_address + sender
-                self._inbound.send_frame(GUEST_MAC + _GATEWAY_MAC + _ARP + reply)
+                reply = _ARP_ADDRESS_TYPES + b"\0\2" + GATEWAY_MAC + target_address + sender
+                self._inbound.send_frame(GUEST_MAC + GATEWAY_MAC + _ARP + reply)

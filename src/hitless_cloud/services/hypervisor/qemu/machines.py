@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import io
 import itertools
 import logging
 import os
+import select
 import signal
 import socket
+import stat
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -16,8 +19,8 @@ from typing import cast
 
 from hitless.linux import libc, tun
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR, VOLUME_DESCRIPTOR
-from hitless.rpc.channel import close_descriptors
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.services.hypervisor.gate import Field
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import (
     GuestTable,
@@ -26,7 +29,9 @@ from hitless_cloud.services.hypervisor.guests import (
     describe_sandbox,
     read_pid,
 )
+from hitless_cloud.services.hypervisor.kernel_path import UNASSIGNED_SLOT
 from hitless_cloud.services.hypervisor.launching import execute_command
+from hitless_cloud.services.hypervisor.packet_programs import GUEST_MAC
 from hitless_cloud.services.hypervisor.qemu import ethernet
 from hitless_cloud.services.hypervisor.qemu.monitor import Monitor
 from hitless_cloud.services.messages import GuestSpec
@@ -50,15 +55,17 @@ _GUEST_OFFLOADS = ("guest_csum", "guest_tso4", "guest_tso6", "guest_ecn", "guest
 _log = logging.getLogger(__name__)
 
 
-def _build_arguments(spec: GuestSpec, ram_kib: int) -> list[str]:
+def _build_arguments(spec: GuestSpec, ram_kib: int, link: int) -> list[str]:
     """Return the devices that the hypervisor provides. Their order is part of the guest's state."""
     size = f"{ram_kib}K"
     memory = f"mem-path=/proc/self/fd/{MEMORY_DESCRIPTOR},size={size},share=on"
     volume = f"filename=/proc/self/fd/{VOLUME_DESCRIPTOR},locking=off,drop-cache=off"
     # Without merged buffers each frame takes one entry of the receive queue; see `sending.py`.
     features = ("mrg_rxbuf", "guest_announce", *_OFFLOADS, *_GUEST_OFFLOADS)
-    network = f"mac={ethernet.GUEST_MAC.hex(':')},rx_queue_size=1024,romfile=,"
+    network = f"mac={GUEST_MAC.hex(':')},rx_queue_size=1024,romfile=,"
     network += ",".join(f"{name}=off" for name in features)
+    is_socket = stat.S_ISSOCK(os.fstat(link).st_mode)
+    backend = "dgram,local.type=fd,local.str" if is_socket else "tap,fd"
     options = [
         ("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny"),
         ("-object", "main-loop,id=loop,thread-pool-max=8"),  # Within the guest's task limit.
@@ -68,7 +75,7 @@ def _build_arguments(spec: GuestSpec, ram_kib: int) -> list[str]:
         ("-blockdev", f"file,node-name=volume,{volume}"),
         # With a given geometry, a waiting destination does not read the volume.
         ("-device", "virtio-blk-pci,drive=volume,cyls=16383,heads=16,secs=63"),
-        ("-netdev", f"dgram,id=link,local.type=fd,local.str={_LINK_DESCRIPTOR}"),
+        ("-netdev", f"{backend}={_LINK_DESCRIPTOR},id=link"),
         ("-device", f"virtio-net-pci,id=nic,netdev=link,{network}"),
     ]
     for name, value in (("address", spec.address), ("user_data", spec.user_data)):
@@ -94,7 +101,7 @@ class Emulator:
 
 
 class VirtualMachine(Guest):
-    """`guest_tun` is the datagram socket to QEMU, and `control` carries QMP."""
+    """`guest_tun` is the socket of `ethernet.py`, and `control` carries QMP."""
 
     inbound: ethernet.InboundPath
     monitor: Monitor
@@ -112,9 +119,25 @@ class VirtualMachine(Guest):
             self._poller, self.guest_tun, self.host_tun, *outbound, self.inbound
         )
         self.monitor = Monitor(self.control, self._poller)
+        self._tap_index = ethernet.find_tap_index(self.guest_tun)
+        for gate in self._gates:
+            gate.has_link = self._tap_index is not None
 
     async def _attach_programs(self) -> bool:
-        return False
+        if self._tap_index is None:
+            return False
+        path, (inbound, outbound) = self._kernel_path, self._gates
+        inbound.words[Field.LINK_INDEX] = tap_index = self._tap_index
+        outbound.words[Field.DESTINATION_INDEX] = tun_index = inbound.owner_index
+        await path.run_blocking(lambda: path.attach_tap(self.slot_index, tap_index))
+        await path.run_blocking(lambda: path.attach_host_tun(self.slot_index, tun_index))
+        return True
+
+    def has_unread_frames(self) -> bool:
+        with io.FileIO(libc.pidfd_getfd(self.pidfd, _LINK_DESCRIPTOR)) as link:
+            poller = select.poll()
+            poller.register(link, select.POLLIN)
+            return bool(poller.poll(0))
 
     def _read_inbound_write_count(self) -> int:
         return 0  # See `InboundPath._write_and_record`.
@@ -144,6 +167,7 @@ class VirtualMachine(Guest):
         self.pidfd, self.guest_tun, self.control = emulator.pidfd, emulator.link, emulator.control
         self.pid = read_pid(self.pidfd)
         self._connect_process()
+        self.inbound.gate.words[Field.LINK_INDEX] = self._tap_index or 0
         return previous
 
 
@@ -167,7 +191,7 @@ class MachineTable(GuestTable):
     async def create_emulator(self, machine: VirtualMachine) -> Emulator:
         """Start another QEMU process on the RAM and volume of `machine`, to receive its state."""
         ram_kib = machine.read_ram_kib()
-        pending, emulator = await self._create_spare_process(machine.spec)
+        pending, emulator = await self._create_spare_process(machine.spec, machine.slot_index)
         self.store_spare(machine, emulator)
         try:
             with contextlib.closing(pending), contextlib.ExitStack() as stack:
@@ -195,22 +219,42 @@ class MachineTable(GuestTable):
         machine.migration_descriptors = []
         self.store(machine)
 
-    async def _create_spare_process(self, spec: GuestSpec) -> tuple[PendingLaunch, Emulator]:
+    async def _create_spare_process(
+        self, spec: GuestSpec, slot_index: int | None
+    ) -> tuple[PendingLaunch, Emulator]:
         sandbox = describe_sandbox(spec)._replace(host_interface="", guest_mtu=0, has_volume=False)
         channel, (pidfd, namespace) = await self._launcher.create_child(sandbox)
         os.close(namespace)
-        pending, link, control = _create_sockets(channel)
+        pending, link, control = await self._create_endpoints(channel, slot_index)
         return pending, Emulator(pidfd, link, control, Monitor(control, self.poller))
 
     def _close_emulator(self, emulator: Emulator) -> None:
         emulator.kill()
         self.poller.unregister(emulator.control.fileno())
         emulator.control.close()
-        close_descriptors((emulator.pidfd, emulator.link))
+        os.close(emulator.pidfd)
+        self.kernel_path.close_later(emulator.link)
+
+    async def _create_endpoints(
+        self, channel: socket.socket, slot_index: int | None
+    ) -> tuple[PendingLaunch, int, socket.socket]:
+        """Return QEMU's ends, then the hypervisor's ends of the link and of the monitor."""
+        path = self.kernel_path
+        if slot_index is not None and path.has_gates(slot_index):
+            attach = functools.partial(path.attach_tap, slot_index)
+            link, qemu_link = await path.run_blocking(lambda: ethernet.create_tap_link(attach))
+        else:
+            link, qemu_link = ethernet.create_socket_link()
+        control, qemu_control = socket.socketpair()
+        control.setblocking(False)
+        pending = PendingLaunch(
+            channel, {CONTROL_DESCRIPTOR: qemu_control, _LINK_DESCRIPTOR: io.FileIO(qemu_link)}
+        )
+        return pending, link, control
 
     async def _detect_emulation(self, spec: GuestSpec) -> bool:
         """Ask a stopped QEMU, since the command may fall back from KVM or only mention it."""
-        pending, emulator = await self._create_spare_process(spec)
+        pending, emulator = await self._create_spare_process(spec, None)
         try:
             with contextlib.closing(pending):
                 command = [*self._command, *_BASE_ARGUMENTS, "-m", f"{spec.memory_mib}M", "-S"]
@@ -254,7 +298,8 @@ class MachineTable(GuestTable):
     async def _create_devices(self, spec: GuestSpec) -> tuple[PendingLaunch, list[int]]:
         sandbox = describe_sandbox(spec)._replace(guest_mtu=0)
         channel, (pidfd, namespace, host_tun, fuse) = await self._launcher.create_child(sandbox)
-        pending, link, control = _create_sockets(channel)
+        # The guest has no slot yet. `create` attaches its own gate before QEMU starts.
+        pending, link, control = await self._create_endpoints(channel, UNASSIGNED_SLOT)
         memory = create_memory(spec)
         return pending, [pidfd, namespace, host_tun, link, fuse, memory, control.detach()]
 
@@ -269,7 +314,8 @@ class MachineTable(GuestTable):
         monitor: Monitor,
         ram_kib: int,
     ) -> None:
-        command = [*self._command, *_build_arguments(guest.spec, ram_kib)]
+        link = pending.endpoints[_LINK_DESCRIPTOR].fileno()
+        command = [*self._command, *_build_arguments(guest.spec, ram_kib, link)]
         if guest.state != "starting":
             command += ["-incoming", "defer", "-S"]
         environment = {_RELEASE_VARIABLE: self.context.service.release}
@@ -286,12 +332,3 @@ async def _negotiate_capabilities(monitor: Monitor) -> None:
 
 def get_machine(guest: Guest) -> VirtualMachine:
     return cast(VirtualMachine, guest)  # A MachineTable holds nothing else.
-
-
-def _create_sockets(channel: socket.socket) -> tuple[PendingLaunch, int, socket.socket]:
-    """Return QEMU's ends, then the hypervisor's ends of the link and of the monitor."""
-    link, qemu_link = ethernet.create_link()
-    control, qemu_control = socket.socketpair()
-    control.setblocking(False)
-    endpoints = {CONTROL_DESCRIPTOR: qemu_control, _LINK_DESCRIPTOR: qemu_link}
-    return PendingLaunch(channel, endpoints), link.detach(), control

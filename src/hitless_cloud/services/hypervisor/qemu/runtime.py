@@ -22,6 +22,7 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import read_pid
 from hitless_cloud.services.hypervisor.local_runtime import LocalRuntime
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError
+from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.qemu.machines import (
     Emulator,
     MachineTable,
@@ -84,15 +85,27 @@ class QemuRuntime(LocalRuntime):
     def _adopt(self, guest: Guest) -> None:
         spares, guest.migration_descriptors = guest.migration_descriptors, []
         for pidfd in spares:
+            self._get_spool(read_pid(pidfd)).delete()
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(pidfd, signal.SIGKILL)
         if spares:
+            self._recover_spool(guest)
             self._machines.store(guest)
         close_descriptors(spares)
         restore_process(guest.pid, guest.pidfd)
         super()._adopt(guest)
         if guest.state == "running":
             self._machines.continue_machine(get_machine(guest))
+
+    def _get_spool(self, pid: int) -> PacketSpool:
+        """Return the spool of the packets to repeat for the new QEMU process `pid`."""
+        return PacketSpool(self._machines.context.service.runtime_directory, f"qemu-{pid}")
+
+    def _recover_spool(self, guest: Guest) -> None:
+        if (spool := self._get_spool(guest.pid)).exists():
+            spool.open()
+            guest.inbound.inject_spool(spool)
+            spool.delete()
 
     @contextlib.asynccontextmanager
     async def _lock_guest(self, guest_id: str) -> AsyncIterator[None]:
@@ -136,18 +149,24 @@ class QemuRuntime(LocalRuntime):
         boost_process(machine.pid, machine.pidfd)
         try:
             spare = await self._machines.create_emulator(machine)
+            spool = self._get_spool(read_pid(spare.pidfd))
             try:
-                spare = await self._move_guest(machine, spare)
+                await asyncio.to_thread(spool.open)
+                spare = await self._move_guest(machine, spare, spool)
             finally:
+                spool.delete()
                 self._machines.discard_emulator(machine, spare)
         except (OSError, RemoteError, MigrationError) as error:
             self._failures[machine] = f"{type(error).__name__}: {error}"
             _log.warning("cannot replace QEMU of %s: %r", machine.spec.guest_id, error)
             return False
         self._failures.pop(machine, None)
+        await machine.connect_kernel_path()
         return True
 
-    async def _move_guest(self, machine: VirtualMachine, emulator: Emulator) -> Emulator:
+    async def _move_guest(
+        self, machine: VirtualMachine, emulator: Emulator, spool: PacketSpool
+    ) -> Emulator:
         """Continue the guest in `emulator`, and return the process that it has left."""
         sender = Sender(self._machines, machine, PAUSE_TIMEOUT_S)
         output, source = socket.socketpair()
@@ -158,7 +177,7 @@ class QemuRuntime(LocalRuntime):
                     sender.send_state(output, local=True),
                 ):
                     boost_process(read_pid(emulator.pidfd), emulator.pidfd)
-                    packets = await sender.collect_unreceived_packets()
+                    spool.add_packets(await sender.collect_unreceived_packets())
                     await loading.wait_until_completed()
             if machine.state != "running":
                 raise ProcessLookupError(f"the guest is in state {machine.state}")
@@ -173,8 +192,7 @@ class QemuRuntime(LocalRuntime):
         previous.kill()  # Before the RAM changes, which would make its device state stale.
         machine.monitor.post("cont")
         self._machines.watch_exit(machine)
-        for packet in packets:
-            machine.inbound.inject(packet)
+        machine.inbound.inject_spool(spool)
         machine.release_packets()
         pause_ms = (time.monotonic() - sender.pause_start_time) * 1000
         _log.info("replaced QEMU of %s: pause_ms=%.1f", machine.spec.guest_id, pause_ms)

@@ -155,9 +155,9 @@ class Sender:
         machine.outbound.hold()  # An ARP request would cause an inbound frame.
         machine.inbound.send_frame(PADDING_FRAME)  # Moves the index even if the link is idle.
         deadline = time.monotonic() + _DRAIN_TIMEOUT_S
-        while machine.inbound.has_unread_frames() and time.monotonic() < deadline:
+        while machine.has_unread_frames() and time.monotonic() < deadline:
             await asyncio.sleep(0.001)
-        is_drained = not machine.inbound.has_unread_frames()
+        is_drained = not machine.has_unread_frames()
         self._first_index = await self._query_queue_index()
         machine.inbound.set_logging(True)
         machine.release_packets()
