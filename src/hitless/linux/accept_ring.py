@@ -1,16 +1,20 @@
 """Accepts a connection so that it outlives the accepting process.
 
 `accept` puts the only reference into the caller's descriptor table, so its death resets the
-connection. io_uring puts it into the ring's file table instead, and another process can hold a copy
-of the ring's descriptor beforehand. Needs Linux 6.8.
+connection. io_uring puts it into the ring's file table instead, and a second process has the ring
+open. That one exists because no Unix socket can carry a ring. Needs Linux 6.8.
 """
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
+import signal
 import socket
 import struct
+import subprocess
+import threading
 
 from hitless.linux import libc
 
@@ -23,6 +27,7 @@ _PARAMETERS = struct.Struct("=40xII32xII12xI16x")
 _SUBMISSION = struct.Struct("=BBxxi36xI16x")  # Opcode, flags, descriptor, file index plus one.
 _COMPLETION = struct.Struct("=8xi4x")
 _COMPLETION_COUNT = 2  # For one submission entry.
+_HOLDER_LIFETIME_S = 300
 
 
 def _call_kernel(number: int, *arguments: int) -> int:
@@ -31,17 +36,30 @@ def _call_kernel(number: int, *arguments: int) -> int:
 
 
 class AcceptRing:
-    """Keeps at most one connection. Owns `descriptor`, which is a predecessor's ring if given."""
+    """Keeps at most one connection. `holder` is a pidfd, with which another process adopts it."""
 
-    def __init__(self, descriptor: int | None = None) -> None:
+    def __init__(self, holder: int | None = None) -> None:
         parameters, no_file = ctypes.create_string_buffer(_PARAMETERS.size), ctypes.c_int(-1)
-        self.descriptor = _call_kernel(_SETUP, 1, ctypes.addressof(parameters))
+        self._ring = _call_kernel(_SETUP, 1, ctypes.addressof(parameters))
         self._offsets = _PARAMETERS.unpack(parameters.raw)
-        if descriptor is None:
-            _call_kernel(_REGISTER, self.descriptor, _REGISTER_FILES, ctypes.addressof(no_file), 1)
-        else:  # The new ring only told the layout.
-            os.close(self.descriptor)
-            self.descriptor = descriptor
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, self._ring)
+            if holder is not None:  # The new ring only told the layout.
+                self.holder, self._ring = holder, libc.pidfd_getfd(holder, 0)
+                return
+            _call_kernel(_REGISTER, self._ring, _REGISTER_FILES, ctypes.addressof(no_file), 1)
+            self.open_connection()  # Fails on a kernel without that operation.
+            command = ["sleep", str(_HOLDER_LIFETIME_S)]
+            process = subprocess.Popen(command, stdin=self._ring, env={}, start_new_session=True)
+            self.holder = os.pidfd_open(process.pid)
+            threading.Thread(target=process.wait, daemon=True).start()
+            stack.pop_all()
+
+    def close(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.holder, signal.SIGKILL)
+        os.close(self.holder)
+        os.close(self._ring)
 
     def accept_connection(self, listener: socket.socket) -> None:
         """`listener` must have one in its queue."""
@@ -62,13 +80,13 @@ class AcceptRing:
 
     def _execute_request(self, *fields: int) -> int:
         head, tail, completion_head, completion_tail = (item // 4 for item in self._offsets[:4])
-        with mmap.mmap(self.descriptor, _SUBMISSION.size, offset=_OFF_SQES) as submission:
+        with mmap.mmap(self._ring, _SUBMISSION.size, offset=_OFF_SQES) as submission:
             _SUBMISSION.pack_into(submission, 0, *fields)
-        with mmap.mmap(self.descriptor, mmap.PAGESIZE) as ring, memoryview(ring).cast("I") as words:
+        with mmap.mmap(self._ring, mmap.PAGESIZE) as ring, memoryview(ring).cast("I") as words:
             # A predecessor may have left a submission or a completion.
             words[tail] = words[head] + 1
             index = words[completion_head] = words[completion_tail]
-            _call_kernel(_ENTER, self.descriptor, 1, 1, _ENTER_GETEVENTS, 0, 0)
+            _call_kernel(_ENTER, self._ring, 1, 1, _ENTER_GETEVENTS, 0, 0)
             offset = self._offsets[4] + index % _COMPLETION_COUNT * _COMPLETION.size
             result: int = _COMPLETION.unpack_from(ring, offset)[0]
         if result < 0:

@@ -16,7 +16,6 @@ import contextlib
 import errno
 import functools
 import logging
-import os
 import socket
 from collections.abc import Iterable, Sequence
 
@@ -25,6 +24,7 @@ from hitless.linux.accept_ring import AcceptRing
 from hitless.linux.packets import Address
 from hitless.linux.tcp_diag import TableEntry
 from hitless.linux.tcp_repair import Connection, TcpState
+from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import sockets
@@ -87,25 +87,24 @@ class Handshakes:
 
     def _open_ring(self) -> None:
         guest = self._guest
-        if (descriptor := find_accept_ring(guest)) is not None:
-            self._ring = AcceptRing(descriptor)
-            if (accepted := self._ring.open_connection()) is not None:
-                self._take_connection(accepted)
-            return
+        if (holder := find_accept_ring(guest)) is not None:
+            guest.migration_descriptors.remove(holder)
         try:
-            self._ring = AcceptRing()
-            guest.migration_descriptors.append(self._ring.descriptor)
-            self._ring.open_connection()  # Fails on a kernel without that operation.
+            self._ring = AcceptRing(holder)
         except OSError as error:
-            _log.warning("a crash can now reset an unaccepted connection: %s", error)
-            self._close_ring()
+            _log.warning("a crash can reset an unaccepted connection: %s", error)
+            close_descriptors([] if holder is None else [holder])
+            return
+        guest.migration_descriptors.append(self._ring.holder)
         self._table.store(guest)
+        if (accepted := self._ring.open_connection()) is not None:
+            self._take_connection(accepted)
 
     def _close_ring(self) -> None:
         if self._ring is not None:
-            self._guest.migration_descriptors.remove(self._ring.descriptor)
+            self._guest.migration_descriptors.remove(self._ring.holder)
             self._table.store(self._guest)
-            os.close(self._ring.descriptor)
+            self._ring.close()
             self._ring = None
 
     def _take_half_open(self, listeners: Sequence[socket.socket], entry: TableEntry) -> None:
@@ -175,7 +174,7 @@ class Handshakes:
 
 
 def find_accept_ring(guest: Guest) -> int | None:
-    """The other descriptors of a process guest's migration are sockets."""
+    """Return its holder. The other descriptors of a process guest's migration are sockets."""
     descriptors = guest.migration_descriptors
     return next((item for item in descriptors[-1:] if not sockets.is_socket(item)), None)
 
