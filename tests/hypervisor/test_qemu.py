@@ -20,7 +20,7 @@ from hitless_lab.guest import image
 from hitless_lab.guest.build import build_guest
 from hitless_lab.guest.protocol import Operation, Workload, decode_reply, encode_request
 from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
-from tests.hypervisor.load import collect_replies_across_crash
+from tests.hypervisor.load import collect_replies_across_crash, is_forwarded_by_kernel
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
@@ -84,6 +84,7 @@ async def test_handoff_replaces_qemu_and_migration_moves_the_machine(cluster, sp
             await wait_until_replaced(first)
         for _ in range(2):  # New to old, then old to new.
             assert (await cluster.migrate(spec)).status == "switched"
+    await wait_until(lambda: is_forwarded_by_kernel(first, spec.address))
     await first.kill_hypervisor()
     guest = await connect(spec.address)
     assert {(await guest.call(Operation.READ_BLOCK)).nonce} == load.nonces

@@ -160,7 +160,8 @@ class Sender:
         is_drained = not machine.has_unread_frames()
         self._first_index = await self._query_queue_index()
         machine.inbound.set_logging(True)
-        machine.release_packets()
+        machine.inbound.divert(machine.inbound.inject)  # The kernel's forwarding is not logged.
+        machine.outbound.release()
         return is_drained and self._first_index != earlier_index
 
     async def _query_queue_index(self) -> int:
