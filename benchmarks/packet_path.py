@@ -26,6 +26,7 @@ from tests.migration.cluster import create_namespace, run_cluster
 
 REFERENCE_ADDRESS = "10.5.0.2"
 DURATION_S = 3
+PORTS = (5201, 5202)  # One paced sender does not reach 80% of an unpaced one's rate.
 UDP_OPTIONS = "-u -l 64 -w 4M"
 LOADS = {"tcp_in_gbit_s": "", "tcp_out_gbit_s": "-R", "packets_per_s": f"{UDP_OPTIONS} -b 0"}
 FLOODS = {"udp": f"{UDP_OPTIONS} -b 0", "8 tcp streams": "-P 8"}
@@ -46,9 +47,10 @@ def create_reference(stack, host):
 
 
 def start_server(stack, namespace_path):
-    command = ["nsenter", f"--net={namespace_path}", "iperf3", "--server"]
-    server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
-    stack.callback(server.kill)
+    for port in PORTS:
+        command = ["nsenter", f"--net={namespace_path}", "iperf3", "--server", f"--port={port}"]
+        server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        stack.callback(server.kill)
 
 
 async def run_client(address, options, duration_s=DURATION_S):
@@ -82,12 +84,12 @@ async def measure_handoffs(host, address, packets_per_s, count):
     intervals, loads = [], []
     pinger = Pinger([address], 0.001)
     while len(intervals) < count:
-        options = f"{UDP_OPTIONS} -b {int(packets_per_s * 64 * 8)}"
-        load = asyncio.create_task(run_client(address, options, 10))
+        options = f"{UDP_OPTIONS} -b {int(packets_per_s * 64 * 8 / len(PORTS))}"
+        load = asyncio.gather(*(run_client(address, f"{options} -p {port}", 10) for port in PORTS))
         while not load.done():
             interval = await interrupt_host(host, crash=False)
             intervals += [] if load.done() else [interval]
-        loads.append(load.result())
+        loads += load.result()
     lost_count = await pinger.finish() + sum(totals["lost_packets"] for totals in loads)
     pause_ms = summarize(
         max(delay for sent_at, delay in pinger.samples.values() if start <= sent_at <= end)
