@@ -13,6 +13,7 @@ from hitless.orchestrator.driver import PauseReason
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.configuration import ConfigurationError, Name, Strict, load_toml
 from hitless_cloud.services.limits import MAX_RULE_COUNT
+from hitless_lab.defects.model import Defect, resolve_defect
 from hitless_lab.scenario_faults import Action, Fault, RandomFaults, Target
 from hitless_lab.scenario_releases import ReleaseChain
 from hitless_lab.scenario_traffic import Traffic
@@ -60,13 +61,14 @@ class Upgrade(ReleaseChain, frozen=True):
     window_s: Positive = 8 * 3600
     create_reserve_ratio: Ratio = Policy().create_reserve_ratio
     max_throttle_ratios: dict[Name, Annotated[float, Meta(ge=0, le=0.4)]] = {}  # By pool.
-    # Builds the second release with this defect in its host components.
-    defect: Literal["fails_to_start", "drops_packets"] | None = None
+    # Builds the second release with this defect: a name in the catalogue, or a table.
+    defect: str | Defect | None = None
     # The numbered releases that this Git commit has are built by its code.
     released_commit: Name | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        resolve_defect(self.defect)
         msgspec.convert(msgspec.to_builtins(self.create_policy()), Policy)  # Checks its limits.
 
     def create_policy(self, *, finalize: bool = False) -> Policy:
@@ -92,6 +94,7 @@ class HostClass(Strict, frozen=True):
     pool: Name = DEFAULT_POOL
     migration_mib_per_s: Positive | None = None
     reboot_duration_s: NonNegative | None = None
+    hardware_class: Name | None = None  # Default: that of the machine.
 
 
 class Fleet(Strict, frozen=True):
@@ -121,6 +124,12 @@ class Fleet(Strict, frozen=True):
                     f"within [0, {self.host_count - 1}]"
                 )
         _check_range("host_fill_ratio_range", self.host_fill_ratio_range or (0, 0))
+
+    def get_hardware_class(self, node: str) -> str:
+        """Return "" unless `node` is a host whose class names one."""
+        names = [item.hardware_class for item in self.host_classes for _ in range(item.count)]
+        role, _, index = node.partition("-")
+        return (role == "host" and int(index) < len(names) and names[int(index)]) or ""
 
 
 class GuestSize(Strict, frozen=True):

@@ -1,8 +1,6 @@
 """Hosts and network nodes are switched at the same time, and only one role drops packets."""
 
 import json
-import subprocess
-import sys
 import time
 
 import pytest
@@ -10,25 +8,6 @@ import pytest
 from hitless.orchestrator.gates import SWITCH_GATE_TIMEOUT_S
 from tests.support.lab import run_lab_command, write_scenario
 from tests.support.waiting import block_until
-
-# The network agent's own check passes, because its desired rules have the defect too.
-NETWORK_DEFECT = """
-from hitless_cloud.services.network import layout
-build_base = layout.build_gateway_base
-
-def build_dropping_base(*arguments):
-    base = build_base(*arguments)
-    base.add_chain("transit", "drop", hook=base.chains["transit"].hook)
-    return base
-
-layout.build_gateway_base = build_dropping_base
-"""
-LAB_WITH_NETWORK_DEFECT = f"""
-from hitless.cli.main import main
-from hitless_lab.launcher import bundles
-bundles._DEFECTS["drops_packets"] = ("network_agent", {NETWORK_DEFECT!r})
-main()
-"""
 
 
 @pytest.mark.lab
@@ -38,8 +17,10 @@ def test_pause_names_the_node_that_drops_packets(tmp_path, role):
     fleet = {"network_node_count": 4, "host_count": 4}
     fleet["host_classes"] = [{"count": 4, "memory_mib": 48}]
     guests = {"sizes": [{"memory_mib": 4, "count": 32}]}
-    path = write_scenario(tmp_path, "defective-hypervisor", fleet=fleet, guests=guests)
-    program = ("-m", "hitless") if role == "host" else ("-c", LAB_WITH_NETWORK_DEFECT)
+    upgrade = {"defect": "drops_packets" if role == "host" else "gateway_drops_everything"}
+    path = write_scenario(
+        tmp_path, "defective-hypervisor", fleet=fleet, guests=guests, upgrade=upgrade
+    )
 
     def run_hitless(*arguments, expected_code=0):
         command = ("exec", *options, "--", "hitless", *arguments)
@@ -53,7 +34,7 @@ def test_pause_names_the_node_that_drops_packets(tmp_path, role):
         return {record["node"]: record["result"] for record in list_records("maintenance_ended")}
 
     try:
-        subprocess.run([sys.executable, *program, "lab", "up", path, *options], check=True)
+        run_lab_command("up", path, *options)
         run_hitless("apply", "--to", "2", "--soak", "0s", "--yes", expected_code=3)
         block_until(lambda: "restored" in list_ends().values())
         time.sleep(SWITCH_GATE_TIMEOUT_S + 3)  # Until a gate of the other role has ended too.

@@ -16,12 +16,14 @@ from hitless_lab.checker import (
     stolen_time,
     versions,
 )
+from hitless_lab.checker.canaries import DefectAnalysis
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless_lab.checker.history import ExchangeKind, History
 from hitless_lab.checker.limits import MAX_WATCHER_DELAY_S
 from hitless_lab.checker.pauses import PauseAnalysis
 from hitless_lab.checker.timeline import Timeline
+from hitless_lab.defects.model import resolve_defect
 from hitless_lab.report import Operation, Pause, Report, Violation, decide_result, summarize_values
 
 MAX_DETAILS_PER_PROMISE = 8
@@ -64,6 +66,12 @@ def build_report(history: History) -> Report:
     ]
     handoff_pause_ms = summarize_values(item * 1000 for item in pauses.handoff_pauses_s)
     findings += bulk.check_handoff_pauses(timeline, handoff_pause_ms)
+    defect_figures = {}
+    if defect := resolve_defect(run.scenario.upgrade.defect):
+        analysis = DefectAnalysis(timeline, defect)
+        findings = [finding for finding in findings if not analysis.is_excused(finding)]
+        findings += analysis.list_findings()
+        defect_figures = analysis.summarize_figures()
     violations = _format_findings(timeline, findings)
     invalid_reasons = [item.detail for item in violations if item.promise == MISSING_EVIDENCE]
     invalid_reasons += history.observer_errors
@@ -114,6 +122,7 @@ def build_report(history: History) -> Report:
         migrated_to_drained_memory_ratio=capacity.get_migrated_ratio(timeline),
         probe_counts=_count_probes(timeline),
         extra={
+            **defect_figures,
             "watcher_delay_ms": round(delay_s * 1000, 1),
             "database_recovery_s": round(faults.database.get_recovery_s(), 2),
             "longest_takeover_s": round(

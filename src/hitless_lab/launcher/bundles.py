@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-import msgspec
-
-from hitless.protocol.bundle import MANIFEST_PATH, pack_bundle
+from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.manifest import Reboot
 from hitless_cloud.releases.build import collect_bundle_files
+from hitless_lab.defects.injection import inject_defect
+from hitless_lab.defects.model import resolve_defect
 from hitless_lab.description import LabDescription
 from hitless_lab.launcher.node_init import NODE_MOUNT
 from hitless_lab.launcher.released import build_released_bundles
@@ -26,15 +26,6 @@ reboot) kill -INT 1 ;;
 *) exit 2 ;;
 esac
 """
-_DEFECTS = {
-    "fails_to_start": ("compute_agent", "import os\nos._exit(1)\n"),
-    "drops_packets": (
-        "hypervisor",
-        "from hitless_cloud.services.hypervisor.relay import PacketPath\n"
-        "PacketPath.release = lambda self: self.divert(self.inject)\n"
-        "PacketPath.inject = lambda self, packet: None\n",
-    ),
-}
 _BOOT_ALLOWANCE_S = 2  # Between the end of reboot_duration_s and the services being ready.
 _REBOOT_TIMEOUT_MARGIN_S = 60
 
@@ -68,19 +59,9 @@ def _collect_files(description: LabDescription, release: Release) -> dict[str, b
         name=str(release),
         upgrades_from=sources,
     )
-    if upgrade.defect and release == upgrade.releases[1]:
-        _add_defect(files, *_DEFECTS[upgrade.defect])
+    if (defect := resolve_defect(upgrade.defect)) and release == upgrade.releases[1]:
+        inject_defect(files, upgrade.get_format_version(release), defect)
     return files
-
-
-def _add_defect(files: dict[str, bytes], component_name: str, source: str) -> None:
-    """Make that component's interpreter run `source` at its start."""
-    files["defect/sitecustomize.py"] = source.encode()
-    manifest = msgspec.toml.decode(files[MANIFEST_PATH])
-    for component in manifest["components"]:
-        if component["name"] == component_name:
-            component["environment"]["PYTHONPATH"] += ":{bundle}/defect"
-    files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
 
 
 def _plan_reboot(description: LabDescription, release: Release) -> Reboot | None:

@@ -209,6 +209,7 @@ def _configure_node_agent(
         state_directory=str(node.state_directory),
         boot_id_file=BOOT_ID_FILE,
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
+        hardware_class=description.scenario.fleet.get_hardware_class(node.name) or msgspec.UNSET,
     )
     config_path = _write_toml(directory / "node.toml", config)
     command = (*installations.get_command(description), "node", "serve", "--config", config_path)

@@ -10,10 +10,11 @@ from typing import TypeVar
 
 import msgspec
 
+from hitless.rpc.http_client import HttpClient, NotConnectedError, Response
+from hitless.rpc.tls import create_anonymous_context
 from hitless_lab.checker.history import ApiCall, Attempt, History, ServerState
 from hitless_lab.checker.limits import MAX_RETRY_DURATION_S
 from hitless_lab.description import LabDescription
-from hitless_lab.load.http import HttpClient, NotConnectedError, Response
 
 T = TypeVar("T")
 DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.
@@ -44,7 +45,9 @@ class RecordingClient:
     def __init__(self, description: LabDescription, history: History) -> None:
         self.refused_count = 0
         self._history = history
-        self._http = HttpClient(description.api_url, description.authority)
+        self._http = HttpClient(
+            description.api_url, create_anonymous_context(description.authority)
+        )
         self._timeout_s = description.scenario.api.client_timeout_s
         self._tokens = {tenant.tenant_id: tenant.token for tenant in description.tenants}
         self._tokens[""] = description.admin_token

@@ -7,11 +7,12 @@ import itertools
 import random
 import ssl
 import time
-from typing import Any, NamedTuple
+from collections.abc import Awaitable, Callable, Iterator
+from typing import NamedTuple
 
-import httpx
 import msgspec
 
+from hitless.rpc.http_client import HttpClient
 from hitless_cloud.driver.probes.context import ProbeContext, ProbeGuest
 from hitless_cloud.driver.probes.measurements import (
     API_LIFECYCLE_ERRORS,
@@ -33,6 +34,9 @@ class ApiReply(NamedTuple):
     is_success: bool
     content: bytes
     latency_s: float
+
+
+SendRequest = Callable[..., Awaitable[ApiReply]]  # Takes the method, the path and any body.
 
 
 class _Fields(msgspec.Struct, frozen=True):
@@ -93,8 +97,8 @@ class ApiProber:
         if not (replicas := sorted(self.addresses)):
             return ApiReply(False, b"", 0)
         replica = random.choice(replicas)
-        async with self._create_client(replica) as client:
-            reply = await _send_request(client, replica, method, path, body)
+        with self._open_client(replica) as send_request:
+            reply = await send_request(method, path, body)
         self._context.measurements.record_outcome(
             replica, API_LIFECYCLE_ERRORS, has_failed=not reply.is_success
         )
@@ -103,26 +107,37 @@ class ApiProber:
     async def probe_replica(self, replica: str) -> None:
         """One request at a time: an idle connection would delay the API's stop."""
         paths = ["/v1/servers"]
-        async with self._create_client(replica) as client:
+        with self._open_client(replica) as send_request:
             for number in itertools.count():
                 due_at = time.monotonic() + _CYCLE_INTERVAL_S
                 if number % _ROUTE_REFRESH_CYCLE_COUNT == 0:
-                    paths = await _fetch_readable_paths(client, replica) or paths
+                    paths = await _fetch_readable_paths(send_request) or paths
                 if record := self._records.get(replica) or await self._create_record(replica):
-                    await self._write_record(client, replica, record)
+                    await self._write_record(send_request, replica, record)
                     writers = sorted(self._records)
-                    await self._read_record(client, replica, writers[number % len(writers)])
-                await self._read_path(client, replica, paths[number % len(paths)], record)
+                    await self._read_record(send_request, replica, writers[number % len(writers)])
+                await self._read_path(send_request, replica, paths[number % len(paths)], record)
                 await asyncio.sleep(due_at - time.monotonic())
 
-    def _create_client(self, replica: str) -> httpx.AsyncClient:
-        return httpx.AsyncClient(
-            base_url=f"https://{self.addresses[replica]}",
-            headers={"Authorization": f"Bearer {self._token}"},
-            verify=self._tls_context,
-            timeout=_REQUEST_TIMEOUT_S,
-            trust_env=False,
-        )
+    @contextlib.contextmanager
+    def _open_client(self, replica: str) -> Iterator[SendRequest]:
+        """Not httpx, which needs a third of a core for these requests."""
+        client = HttpClient(f"https://{self.addresses[replica]}", self._tls_context, replica)
+        headers = f"Authorization: Bearer {self._token}\r\n"
+
+        async def send_request(method: str, path: str, body: object = None) -> ApiReply:
+            content = b"" if body is None else msgspec.json.encode(body)
+            started_at = time.monotonic()
+            try:
+                reply = await client.send_request(
+                    method, path, headers, content, _REQUEST_TIMEOUT_S
+                )
+            except OSError:
+                return ApiReply(False, b"", time.monotonic() - started_at)
+            return ApiReply(200 <= reply.status < 300, reply.body, time.monotonic() - started_at)
+
+        with contextlib.closing(client):
+            yield send_request
 
     async def _create_record(self, replica: str) -> _Record | None:
         fields = msgspec.structs.asdict(_build_fields(0))
@@ -132,10 +147,10 @@ class ApiProber:
                 await probes.keep_unscheduled(connection, server.id)
         return self._records.get(replica)
 
-    async def _write_record(self, client: httpx.AsyncClient, replica: str, record: _Record) -> None:
+    async def _write_record(self, send_request: SendRequest, replica: str, record: _Record) -> None:
         number = next(self._request_numbers)
         path = f"/v1/servers/{record.server_id}"
-        reply = await _send_request(client, replica, "PATCH", path, _build_fields(number))
+        reply = await send_request("PATCH", path, _build_fields(number))
         is_correct = reply.is_success and _decode_number(reply.content) == number
         measurements = self._context.measurements
         measurements.record_outcome(replica, API_WRITE_ERRORS, has_failed=not is_correct)
@@ -143,22 +158,22 @@ class ApiProber:
             record.acknowledged_number = number
             measurements.record_latency(replica, API_WRITE_LATENCY, reply.latency_s)
 
-    async def _read_record(self, client: httpx.AsyncClient, replica: str, writer: str) -> None:
+    async def _read_record(self, send_request: SendRequest, replica: str, writer: str) -> None:
         """A wrong value may be the fault of either replica, which can run different releases."""
         record = self._records[writer]
         min_number = record.acknowledged_number
-        reply = await _send_request(client, replica, "GET", f"/v1/servers/{record.server_id}")
+        reply = await send_request("GET", f"/v1/servers/{record.server_id}")
         is_wrong = reply.is_success and _decode_number(reply.content) < min_number
         self._record_read(replica, reply._replace(is_success=reply.is_success and not is_wrong))
         if is_wrong:
             self._context.measurements.record_outcome(writer, API_WRITE_ERRORS, has_failed=True)
 
     async def _read_path(
-        self, client: httpx.AsyncClient, replica: str, path: str, record: _Record | None
+        self, send_request: SendRequest, replica: str, path: str, record: _Record | None
     ) -> None:
         if record or "{id}" not in path:
             path = path.replace("{id}", record.server_id) if record else path
-            reply = await _send_request(client, replica, "GET", path)
+            reply = await send_request("GET", path)
             if reply.is_success or b'"feature_not_available"' not in reply.content:
                 self._record_read(replica, reply)
 
@@ -169,9 +184,9 @@ class ApiProber:
             measurements.record_latency(replica, API_READ_LATENCY, reply.latency_s)
 
 
-async def _fetch_readable_paths(client: httpx.AsyncClient, replica: str) -> list[str]:
+async def _fetch_readable_paths(send_request: SendRequest) -> list[str]:
     """Return the tenant routes that the replica's own release documents, new features too."""
-    reply = await _send_request(client, replica, "GET", "/openapi.json")
+    reply = await send_request("GET", "/openapi.json")
     try:
         document = msgspec.json.decode(reply.content, type=_OpenApiDocument)
     except msgspec.DecodeError:
@@ -183,17 +198,3 @@ async def _fetch_readable_paths(client: httpx.AsyncClient, replica: str) -> list
         and path.startswith("/v1/")
         and "{" not in path.removeprefix("/v1/servers/{id}")
     ]
-
-
-async def _send_request(
-    client: httpx.AsyncClient, replica: str, method: str, path: str, body: Any = None
-) -> ApiReply:
-    content = None if body is None else msgspec.json.encode(body)
-    started_at = time.monotonic()
-    try:
-        response = await client.request(
-            method, path, content=content, extensions={"sni_hostname": replica}
-        )
-    except (httpx.HTTPError, ssl.SSLError):
-        return ApiReply(False, b"", time.monotonic() - started_at)
-    return ApiReply(response.is_success, response.content, time.monotonic() - started_at)

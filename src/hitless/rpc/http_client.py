@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import ssl
 import time
 from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import urlsplit
@@ -9,7 +10,6 @@ from urllib.parse import urlsplit
 import httptools
 
 from hitless.rpc.tasks import TaskSet
-from hitless.rpc.tls import create_anonymous_context
 
 T = TypeVar("T")
 MAX_IDLE_S = 4.0  # Below any server's idle timeout, so that no request races with a close.
@@ -94,10 +94,11 @@ class _Connection(asyncio.Protocol):
 class HttpClient:
     """A request that finds no idle connection takes the next one that is released or opened."""
 
-    def __init__(self, url: str, authority: str) -> None:
+    def __init__(self, url: str, context: ssl.SSLContext, server_name: str | None = None) -> None:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 443
-        self._context = create_anonymous_context(authority)
+        self._context = context
+        self._server_name = server_name or self._host
         self._idle: collections.deque[_Connection] = collections.deque()
         self._waiters: collections.deque[tuple[float, asyncio.Future[_Connection]]] = (
             collections.deque()
@@ -125,6 +126,11 @@ class HttpClient:
         finally:
             self._busy_count -= 1
             self._release_connection(connection)
+
+    def close(self) -> None:
+        self._tasks.request_cancellation()
+        while self._idle:
+            self._idle.pop().close()
 
     async def open_connections(self, connection_count: int) -> None:
         """Connect ahead, so that the first requests do not wait for handshakes."""
@@ -175,7 +181,11 @@ class HttpClient:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    _Connection, self._host, self._port, ssl=self._context
+                    _Connection,
+                    self._host,
+                    self._port,
+                    ssl=self._context,
+                    server_hostname=self._server_name,
                 )
         except OSError as error:
             if waiter := self._take_waiter():
