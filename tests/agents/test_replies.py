@@ -100,7 +100,8 @@ def test_removed_rule_stops_inbound_connections_and_no_outbound_one(overlay, por
     assert all(is_delivered(*ends) for ends in outbound)
 
 
-def test_directions_outlast_an_upgrade_a_rollback_and_a_migration(overlay):
+@pytest.mark.parametrize("protocols", [["tcp"], []])
+def test_directions_outlast_an_upgrade_a_rollback_and_a_migration(overlay, protocols):
     guest, host = overlay.guests[0], overlay.hosts[0]
     install_stateless_filter(host)
     outbound = [connect_outbound(overlay, guest.open_socket(socket.SOCK_STREAM))]
@@ -108,9 +109,11 @@ def test_directions_outlast_an_upgrade_a_rollback_and_a_migration(overlay):
     set_rules(overlay, "tcp")
     inbound = connect_inbound(overlay)
     outbound.append(connect_outbound(overlay, open_shared_port(guest)))
+    set_rules(overlay, *protocols)
     host.switch_agent(host.prepare_agent(3))
-    migrate_guest(overlay, "tcp")
-    assert is_delivered(*inbound)
+    assert is_delivered(*inbound) == bool(protocols)
+    migrate_guest(overlay, *protocols)
+    assert is_delivered(*inbound) == bool(protocols)
 
     set_rules(overlay, host_index=1)
     assert not is_delivered(*inbound)

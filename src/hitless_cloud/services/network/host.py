@@ -55,7 +55,8 @@ class HostNetworkAgent(NetworkAgent):
         self._guest_list_due_at = 0.0
         self._listed_ports: tuple[Port, ...] = ()
         self._ports: dict[str, Port] = {}  # By address.
-        self._port_rulesets: dict[tuple[str, Port], Ruleset] = {}  # Also by generation's prefix.
+        self._server_addresses: set[str] = set()  # See `replies.py`.
+        self._port_rulesets: dict[tuple[str, Port, bool], Ruleset] = {}  # From `_build_filter`.
         self._connected_guest_ids: set[str] = set()
         self._applied_rules_revisions: dict[str, int] = {}
         self._unreported_rules_revisions: dict[str, int] = {}
@@ -89,18 +90,24 @@ class HostNetworkAgent(NetworkAgent):
 
     def update_rules(self, generation: Generation) -> bool:
         installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-        incoming = {port.address for _, port in self._port_rulesets if port.incoming}
+        incoming = {port.address for _, port, _ in self._port_rulesets if port.incoming}
         arrived = [
             key for key, port in self._ports.items() if key in incoming and not port.incoming
         ]
         commands = replies.build_set_commands(installed_sets, self._ports)
+        netlink, ports = self.nftables.netlink, self._ports
+        marked = {address for address in ports if replies.is_marked_as_server(netlink, address)}
+        self._server_addresses = servers = marked | {
+            key
+            for key, port in ports.items()
+            if any(map(replies.covers_ephemeral_port, port.rules))
+        }
+        commands += replies.build_marker_commands(servers - marked)
         if commands := commands + replies.build_untracked_commands(arrived):
             generation.commit_beside(commands)
         prefix, built = generation.prefix, self._port_rulesets
-        self._port_rulesets = {
-            (prefix, port): built.get((prefix, port)) or self._build_filter(prefix, port)
-            for port in self._ports.values()
-        }
+        keys = [(prefix, port, address in servers) for address, port in ports.items()]
+        self._port_rulesets = {key: built.get(key) or self._build_filter(*key) for key in keys}
         ruleset = self.layout.build_filter(prefix, ()).merge(
             *self._port_rulesets.values(), replies.build_host_rules(prefix)
         )
@@ -108,7 +115,9 @@ class HostNetworkAgent(NetworkAgent):
 
     def prepare_activation(self, generation: Generation) -> None:
         if self._ports and replies.is_filter_stateless(self.nftables.netlink):
-            generation.commit_beside(replies.build_reset_commands(self._ports))
+            generation.commit_beside(
+                replies.build_reset_commands(self._ports, self._server_addresses)
+            )
 
     def delete_unused_sets(self, generation: Generation) -> None:
         installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
@@ -175,9 +184,9 @@ class HostNetworkAgent(NetworkAgent):
             self._unreported_rules_revisions = revisions | self._unreported_rules_revisions
             raise
 
-    def _build_filter(self, prefix: str, port: Port) -> Ruleset:
+    def _build_filter(self, prefix: str, port: Port, is_server: bool) -> Ruleset:
         return self.layout.build_filter(prefix, [port]).merge(
-            replies.build_guest_rules(prefix, port)
+            replies.build_guest_rules(prefix, port, is_server=is_server)
         )
 
     def _find_guest_interface(self, address: str) -> int | None:

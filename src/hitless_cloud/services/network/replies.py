@@ -10,6 +10,9 @@ generations, so they outlast a switch, and `udp_flows.py` moves them in a migrat
 
 Any other TCP segment to an ephemeral port counts as a reply. So an outbound connection needs no
 state: it has no limit or timeout, and survives even if no filter saw its handshake.
+
+Only a *server*, a guest that has ever had a rule for an ephemeral port, needs the rules that tell
+the directions apart. A marker in `served_ports` says so to later agents and hosts.
 """
 
 import ipaddress
@@ -41,6 +44,9 @@ _GUEST_SETS = {  # Key type, default and longest timeout, size.
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
     EXCEPTIONS: ("inet_proto . inet_service . ipv4_addr . inet_service", "3650d", 16384),
 }
+_SERVER_MARKER, _SERVER_MARKER_KEY = "0 . 0", bytes(8)
+_SEGMENT = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
+_ECHO_REPLY = "icmp type echo-reply"
 _HANDSHAKE_TIMEOUT = "timeout 2m"  # Of a connection that opens or closes.
 
 
@@ -82,10 +88,24 @@ def build_untracked_commands(addresses: Collection[str]) -> list[str]:
     ]
 
 
-def build_reset_commands(addresses: Collection[str]) -> list[str]:
+def is_marked_as_server(netlink: NftablesNetlink, address: str) -> bool:
+    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, _SERVER_MARKER_KEY)
+
+
+def build_marker_commands(addresses: Collection[str]) -> list[str]:
+    return [
+        f"add element {TABLE} {SERVED_PORTS}{item} {{ {_SERVER_MARKER} }}" for item in addresses
+    ]
+
+
+def build_reset_commands(addresses: Collection[str], servers: Collection[str]) -> list[str]:
     """Under a stateless generation, a guest may have opened a connection from a served port."""
-    commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in addresses]
-    return commands + build_untracked_commands(addresses)
+    commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in servers]
+    return commands + build_marker_commands(servers) + build_untracked_commands(addresses)
+
+
+def covers_ephemeral_port(rule: SecurityRule) -> bool:
+    return rule.port_min <= LAST_EPHEMERAL_PORT and rule.port_max >= FIRST_EPHEMERAL_PORT
 
 
 def build_host_rules(prefix: str) -> Ruleset:
@@ -104,17 +124,19 @@ def build_host_rules(prefix: str) -> Ruleset:
     return ruleset
 
 
-def build_guest_rules(prefix: str, port: Port) -> Ruleset:
-    rules = [
-        rule
-        for rule in get_valid_rules(port)
-        if rule.port_min <= LAST_EPHEMERAL_PORT and rule.port_max >= FIRST_EPHEMERAL_PORT
-    ]
-    ruleset, address = Ruleset(), port.address
+def build_guest_rules(prefix: str, port: Port, *, is_server: bool) -> Ruleset:
+    rules = list(filter(covers_ephemeral_port, get_valid_rules(port))) if is_server else []
+    is_server |= port.incoming  # Its marker has yet to arrive.
+    ruleset, address = _build_shared_chains(prefix), port.address
+    outbound = _list_outbound_rules(address)
+    unmatched = _list_reply_rules(prefix, port)
+    if is_server:
+        outbound = _list_server_outbound_rules(address, rules)
+        unmatched = _list_server_reply_rules(prefix, address) + unmatched
     for name, texts in (
-        ("outbound", _list_outbound_rules(address, rules)),
+        ("outbound", outbound),
         ("datagrams", _list_datagram_rules(address, rules)),
-        ("unmatched", _list_reply_rules(port)),
+        ("unmatched", unmatched),
     ):
         chain = f"{prefix}{name}_{address}"
         ruleset.add_chain(chain, *texts)
@@ -122,7 +144,39 @@ def build_guest_rules(prefix: str, port: Port) -> Ruleset:
     return ruleset
 
 
-def _list_outbound_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
+def _build_shared_chains(prefix: str) -> Ruleset:
+    ruleset = Ruleset()
+    errors = "destination-unreachable", "time-exceeded", "parameter-problem"
+    ruleset.add_chain(f"{prefix}errors", *(f"icmp type {name} accept" for name in errors))
+    ruleset.add_chain(
+        f"{prefix}departed",
+        *(
+            f"{condition} oif @{DEPARTED_SET} ip ttl set {UNVERIFIED_TTL} accept"
+            for condition in (_SEGMENT, f"udp dport {EPHEMERAL_PORTS}", _ECHO_REPLY)
+        ),
+    )
+    ruleset.add_chain(
+        f"{prefix}stateless",
+        f"{_SEGMENT} accept",
+        # A later fragment has no ports, and is useless without the first one.
+        "ip frag-off & 0x1fff != 0 accept",
+        f"{_ECHO_REPLY} ip daddr @{_UNTRACKED_SET} accept",
+        f"goto {prefix}departed",
+    )
+    return ruleset
+
+
+def _list_outbound_rules(address: str) -> list[str]:
+    sender = f"iifname {get_interface_name(address)}"
+    return [
+        f"{sender} udp sport {EPHEMERAL_PORTS}"
+        f" update @{UDP_FLOWS}{address} {{ ip saddr . udp sport . ip daddr . udp dport }}",
+        f"{sender} icmp type echo-request"
+        f" update @{EXCEPTIONS}{address} {{ {_format_echo('daddr')} timeout 30s }}",
+    ]
+
+
+def _list_server_outbound_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
     """An update of a full set ends its rule, so the next rule handles the overflow."""
     ports, exceptions = f"@{SERVED_PORTS}{address}", f"@{EXCEPTIONS}{address}"
     port, flow = "meta l4proto . th sport", "meta l4proto . th sport . ip daddr . th dport"
@@ -137,8 +191,7 @@ def _list_outbound_rules(address: str, rules: Collection[SecurityRule]) -> list[
         # An answer to a peer's flow skips the layout, which would record it.
         f"{udp} {flow} {exceptions} update {exceptions} {{ {flow} timeout 30s }} accept",
         f"{udp} {port} {ports} accept",
-        f"{udp} update @{UDP_FLOWS}{address} {{ ip saddr . udp sport . ip daddr . udp dport }}",
-        f"icmp type echo-request update {exceptions} {{ {_format_echo('daddr')} timeout 30s }}",
+        *_list_outbound_rules(address),
         "meta l4proto != tcp return",
         f"tcp flags & (syn | ack) == syn | ack {tcp} add {ports} {{ {port} }}"
         f" delete {exceptions} {{ {flow} }} return",
@@ -175,29 +228,25 @@ def _list_datagram_rules(address: str, rules: Collection[SecurityRule]) -> list[
     return texts
 
 
-def _list_reply_rules(port: Port) -> list[str]:
-    address = port.address
-    ports, exceptions = f"@{SERVED_PORTS}{address}", f"@{EXCEPTIONS}{address}"
-    flow = "meta l4proto . th dport . ip saddr . th sport"
-    segment = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
-    known_segment, echo_reply = f"{segment} {flow} {exceptions}", "icmp type echo-reply"
-    errors = "destination-unreachable, time-exceeded, parameter-problem"
+def _list_reply_rules(prefix: str, port: Port) -> list[str]:
+    quoted_source = f"@th,160,32 {int(ipaddress.IPv4Address(port.address))}"
+    is_requested = f"{_format_echo('saddr')} @{EXCEPTIONS}{port.address} "
+    return [
+        f"ip protocol icmp {quoted_source} jump {prefix}errors",
+        f"{_ECHO_REPLY} {'' if port.incoming else is_requested}accept",
+        f"goto {prefix}stateless",
+    ]
+
+
+def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
+    flow, exceptions = "meta l4proto . th dport . ip saddr . th sport", f"@{EXCEPTIONS}{address}"
+    known_segment = f"{_SEGMENT} {flow} {exceptions}"
     return [
         f"tcp flags & (fin | rst) != 0 {known_segment}"
         f" update {exceptions} {{ {flow} {_HANDSHAKE_TIMEOUT} }} accept",
         f"tcp flags & (syn | psh) != 0 {known_segment} update {exceptions} {{ {flow} }} accept",
-        f"{segment} meta l4proto . th dport != {ports} accept",
         f"{known_segment} accept",
-        # A later fragment has no ports, and is useless without the first one.
-        "ip frag-off & 0x1fff != 0 accept",
-        # The source address of the packet that the error quotes.
-        f"icmp type {{ {errors} }} @th,160,32 {int(ipaddress.IPv4Address(address))} accept",
-        f"{echo_reply} {_format_echo('saddr')} {exceptions} accept",
-        f"{echo_reply} {'' if port.incoming else f'ip daddr @{_UNTRACKED_SET} '}accept",
-        *(
-            f"{condition} oif @{DEPARTED_SET} ip ttl set {UNVERIFIED_TTL} accept"
-            for condition in (segment, f"udp dport {EPHEMERAL_PORTS}", echo_reply)
-        ),
+        f"{_SEGMENT} meta l4proto . th dport @{SERVED_PORTS}{address} goto {prefix}departed",
     ]
 
 
