@@ -10,7 +10,7 @@ import pytest
 
 from hitless.database.client import Database
 from hitless.orchestrator.policy import Policy
-from hitless.server.messages import ApplyRequest
+from hitless.server.messages import ApplyRequest, PolicyChange
 from hitless_lab.clients import create_operator_client
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.observation import Observation
@@ -59,13 +59,19 @@ class Defects:
     async def hand_off_slowly(self, operator):
         """Upgrade up to the soak after the canary, with one of its guests mostly stopped."""
         pid = self.get_pid("host-0", "guest", "paused")
-        await operator.apply(ApplyRequest("2", Policy(canary_hosts=("host-0",))))
+        await operator.apply(ApplyRequest("2", Policy(soak_s=1, canary_hosts=("host-0",))))
         async with asyncio.timeout(60):
-            while (await operator.get_status()).soak_end is None:
+            while "role:control" not in (await operator.get_status()).soaks:
+                await asyncio.sleep(0.02)
+            while "role:control" in (await operator.get_status()).soaks:
+                await asyncio.sleep(0.02)
+            os.kill(pid, signal.SIGSTOP)
+            await operator.change_policy(PolicyChange(soak_s=300))
+            while "wave:1" not in (await operator.get_status()).soaks:
+                await asyncio.sleep(0.45)
                 os.kill(pid, signal.SIGCONT)
                 await asyncio.sleep(0.001)
                 os.kill(pid, signal.SIGSTOP)
-                await asyncio.sleep(0.45)
         os.kill(pid, signal.SIGCONT)
 
     async def raise_cap_early(self):

@@ -235,6 +235,8 @@ class Model:
                 return actions.StepResult(self.generator.random() < 0.5)
             case actions.RecordBaseline():
                 return actions.Baseline(b"")
+            case actions.CollectEvidence():
+                return actions.Evidence(self.now.monotonic_s, {}, self._draw_fault(weight=10))
             case actions.WaitForGuest():
                 return self.generator.random() < 0.5
             case actions.SelectDrain() if self._draw_fault(weight=10):

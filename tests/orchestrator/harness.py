@@ -96,6 +96,9 @@ class Cloud:
         await asyncio.sleep(0.05)  # For the journal's group commit.
         return self.get_status()
 
+    async def wait_for_soak(self, name):
+        await self.wait_until(lambda: name in self.get_status().soaks, interval_s=1)
+
     def list_records(self, record_type):
         return [item.record for item in self.world.journal if isinstance(item.record, record_type)]
 

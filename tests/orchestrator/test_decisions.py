@@ -22,9 +22,11 @@ ALLOWED_WHILE_BLOCKED = (
     actions.CheckHealth,
     actions.CheckPreconditions,
     actions.ClearPreferredHosts,
+    actions.CollectEvidence,
     actions.FollowMigrations,
     actions.JobAction,
     actions.SelectDrain,
+    actions.StopEvidence,
     actions.SurveyPart,
 )
 # Written by the orchestrator of release 0.1.0 in its simulator: an upgrade with two pauses, and a
@@ -107,7 +109,12 @@ def check_blocked(model, decision):
     )
     if is_healthy and not (pause or decision.blockers or current.failures or has_job):
         return
-    starts = (records.MaintenanceStarted, records.StepStarted, records.SoakStarted)
+    starts = (
+        records.MaintenanceStarted,
+        records.StepStarted,
+        records.SoakStarted,
+        records.StepSoakStarted,
+    )
     assert type(decision.record) not in starts
     is_locked = pause and {item.reason for item in pause.blockers} == {"schema_lock_timeout"}
     allowed = (*ALLOWED_WHILE_BLOCKED, *[actions.AdvanceStep] * bool(is_locked))

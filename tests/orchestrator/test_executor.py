@@ -4,6 +4,7 @@ import dataclasses
 import msgspec
 import pytest
 
+from hitless.drivers.adapter import DriverAdapter
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import RefusedError
@@ -48,12 +49,17 @@ async def test_waves_soak_and_start_with_the_chosen_canaries():
     async with Cloud(host_count=20) as cloud:
         canaries = (cloud.hosts[13], cloud.hosts[7])
         await cloud.apply(soak_s=300, canary_hosts=canaries)
-        await asyncio.sleep(290)
+        await cloud.wait_for_soak("wave:1")
+        await asyncio.sleep(200)
         assert set(cloud.list_changed_hosts()) == set(canaries)
         cloud.leaders.kill()  # The soak goes on; it does not start again.
+        await asyncio.sleep(90)
+        assert set(cloud.list_changed_hosts()) == set(canaries)
         await asyncio.sleep(30)
         assert len(cloud.list_changed_hosts()) == 5
-        assert (await cloud.wait_for_state("ready_to_finalize")).soak_s == pytest.approx(900, abs=5)
+        assert (await cloud.wait_for_state("ready_to_finalize")).soak_s == pytest.approx(
+            30 + 6 * 300, abs=5
+        )
 
 
 @pytest.mark.parametrize("offset_s", [-3000, 3000])
@@ -61,6 +67,7 @@ async def test_waves_soak_and_start_with_the_chosen_canaries():
 async def test_jump_of_the_wall_clock_does_not_change_a_soak(monkeypatch, offset_s):
     async with Cloud(host_count=20) as cloud:
         await cloud.apply(soak_s=300)
+        await cloud.wait_for_soak("wave:1")
         await asyncio.sleep(100)
         canaries, clock = cloud.list_changed_hosts(), cloud.orchestrator.environment.clock
         get_time = clock.get_time
@@ -73,10 +80,11 @@ async def test_jump_of_the_wall_clock_does_not_change_a_soak(monkeypatch, offset
 
 
 @on_virtual_loop
-async def test_soak_of_a_drained_canary_waits_for_guests():
+async def test_soak_of_a_drained_canary_waits_for_guests(monkeypatch):
+    monkeypatch.setattr(SimulatedDriver, "list_metrics", DriverAdapter.list_metrics)  # No probes.
     async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
         await cloud.apply(soak_s=300)
-        await cloud.wait_until(lambda: cloud.get_status().soak_end, interval_s=1)
+        await cloud.wait_for_soak("wave:1")
         assert any(cloud.world.ledger.hosts[name].guests for name in cloud.list_changed_hosts())
 
 
@@ -84,6 +92,7 @@ async def test_soak_of_a_drained_canary_waits_for_guests():
 async def test_defect_that_appears_during_the_soak_stops_the_next_wave():
     async with Cloud() as cloud:
         await cloud.apply(soak_s=300)
+        await cloud.wait_for_soak("wave:1")
         await asyncio.sleep(100)
         [canary] = cloud.list_changed_hosts()
         cloud.world.nodes[canary].defective_release = "2"

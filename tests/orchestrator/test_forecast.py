@@ -31,11 +31,11 @@ def test_is_within_ten_percent_of_the_simulation(limit):
 
 
 def test_finds_the_smallest_limit_that_fits():
-    forecast = forecast_scenario(build_fleet(1, window_s=350))
+    forecast = forecast_scenario(build_fleet(1, window_s=430))
     limit = forecast.smallest_host_limit
     assert not forecast.fits_window
-    assert forecast_scenario(build_fleet(limit, window_s=350)).fits_window
-    assert not forecast_scenario(build_fleet(limit - 1, window_s=350)).fits_window
+    assert forecast_scenario(build_fleet(limit, window_s=430)).fits_window
+    assert not forecast_scenario(build_fleet(limit - 1, window_s=430)).fits_window
 
 
 def test_finds_no_limit_when_capacity_is_the_bottleneck():

@@ -3,8 +3,10 @@
 import collections
 import statistics
 from collections.abc import Iterator, Sequence
+from typing import BinaryIO
 
 import click
+import msgspec
 
 from hitless.cli.formatting import format_duration, format_memory, format_table, format_time
 from hitless.cli.options import json_option
@@ -16,10 +18,20 @@ from hitless.server.client import OperatorClient
 
 @click.command("report")
 @click.option("--to", "release", metavar="RELEASE", help="Default: the latest upgrade.")
+@click.option(
+    "--recording",
+    type=click.File("wb"),
+    help="Write the leader's latest samples of the analysis to this file instead, as JSON.",
+)
 @json_option
 @pass_client
-async def show_report(client: OperatorClient, release: str | None, as_json: bool) -> None:
+async def show_report(
+    client: OperatorClient, release: str | None, recording: BinaryIO | None, as_json: bool
+) -> None:
     """Print what an upgrade and its rollback did, when, and on whose command."""
+    if recording:
+        recording.write(msgspec.json.encode(await client.get_recording()))
+        return
     upgrades = [
         reports
         for reports in build_reports(await client.get_history())
@@ -57,9 +69,21 @@ def _format_report(report: Report) -> Iterator[str]:
         )
         for item in report.maintenances
     ]
+    analysis_rows = [
+        (
+            format_time(result.time),
+            result.soak,
+            result.comparison_count,
+            "harm" if item.is_harmful else "passed",
+            f"{item.node}: {item.format_values()}",
+        )
+        for result in report.analyses
+        for item in result.comparisons
+    ]
     sections = {
         "Commands": [format_entry(entry) for entry in report.commands],
         "Pauses": _format_rows(("START", "DURATION", "CAUSE"), pause_rows),
+        "Analysis": _format_rows(("TIME", "SOAK", "TESTS", "RESULT", "WORST"), analysis_rows),
         "Steps": _format_rows(("STEP", "START", "DURATION"), step_rows),
         "Nodes": _format_rows(("NODE", "START", "DURATION", "STRATEGY", "RESULT"), node_rows),
     }

@@ -87,10 +87,14 @@ def _list_facts(status: Status) -> list[tuple[str, str]]:
     ]
     if len(status.in_maintenance) > shown_count:
         nodes.append(f"and {len(status.in_maintenance) - shown_count} more")
+    analysis = [f"{status.comparison_count} tests; the worst:"] * bool(status.comparisons)
+    analysis += [f"{item.node}: {item.format_values()}" for item in status.comparisons[:2]]
     version = status.version
     return [
         ("Hosts", _format_hosts(status) if is_active else ""),
         *itertools.zip_longest(["Maintenance"], nodes, fillvalue=""),
+        ("Soaking", ", ".join(status.soaks) if is_active else ""),
+        *itertools.zip_longest(["Analysis"], [] if status.blockers else analysis, fillvalue=""),
         ("Upcoming", format_names(status.upcoming_nodes[:5]) if is_active else ""),
         ("Deferred", format_names(status.deferred_hosts)),
         ("Reboot due", format_names(status.pending_reboots)),

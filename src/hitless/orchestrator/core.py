@@ -32,6 +32,7 @@ from hitless.orchestrator.signals import MIXED_FLEET_GATES, Signals
 from hitless.orchestrator.state import Operation, carry_platforms, carry_reboots
 from hitless.orchestrator.status import Status
 from hitless.orchestrator.survey import (
+    add_hardware_classes,
     find_remaining_nodes,
     find_survey_blockers,
     list_hosts,
@@ -135,6 +136,7 @@ class Orchestrator:
             version=version,
             findings=list_findings(observed.current_pass) if observed.current_pass else (),
             job_blockers=self.executor.jobs.list_blockers(),
+            comparisons=self.executor.evidence.list_comparisons() if self.executor.evidence else (),
             removed_nodes=observed.jobs.removed_nodes,
         )
         return self._recovery.add_to_status(status)
@@ -393,6 +395,8 @@ class Orchestrator:
             else:
                 failures = await environment.check_signals("preflight", new.release)
                 blockers += (item for item in failures if item.subject not in excused_signals)
+            if policy.soak_s and not is_hitless_release(new.release):
+                nodes = await add_hardware_classes(environment, survey, nodes)
         plan = build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
         return msgspec.structs.replace(
             plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals

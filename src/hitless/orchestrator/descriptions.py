@@ -17,9 +17,11 @@ def describe_record(record: records.Record) -> str:
         if plan.replaced_releases:
             releases += f" replaces={','.join(plan.replaced_releases)}"
         return f"{kind} {plan.direction} {releases} plan={plan.fingerprint[:12]}"
-    if isinstance(record, records.Paused | records.NodeFailed):
+    if isinstance(record, records.Paused | records.NodeFailed | records.HarmFound):
         blockers = (f"{item.reason} {item.subject}: {item.detail}" for item in record.blockers)
         return f"{kind} {'; '.join(blockers)}"
+    if isinstance(record, records.EvidenceRecorded):
+        return f"{kind} soak={record.soak} comparisons={len(record.comparisons)}"
     fields |= fields.pop("move", {}) | fields.pop("policy", {})
     pairs = [
         f"{name}={round(value, 2) if isinstance(value, float) else value}"

@@ -27,6 +27,7 @@ from hitless.orchestrator.decisions.observations import (
 )
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.effects.dispatch import OperationEffects
+from hitless.orchestrator.effects.evidence import EvidenceCollector
 from hitless.orchestrator.environment import Environment, RefusedError
 from hitless.orchestrator.jobs.queue import JobQueue
 from hitless.orchestrator.state import Operation
@@ -43,6 +44,7 @@ class Executor:
         self.environment = environment
         self.observed = Observations(JobObservations())
         self.jobs = JobQueue(environment, self.observed.jobs, self.invalidate_pass)
+        self.evidence: EvidenceCollector | None = None  # Of the latest operation.
         self._recorder = environment.recorder
         self._tasks = asyncio.TaskGroup()
         self._pass: _PassRunner | None = None
@@ -116,8 +118,15 @@ class Executor:
         operation = self._recorder.state.get_unfinished_operation()
         assert operation is not None
         environment = self.environment.select_for_release(operation.newer_release)
+        if self.evidence is None or self.evidence.operation is not operation:
+            self.evidence = EvidenceCollector(environment, operation)
         self._pass = _PassRunner(
-            environment, operation, self.observed.jobs, self._tasks, self._apply_next_decision
+            environment,
+            operation,
+            self.observed.jobs,
+            self.evidence,
+            self._tasks,
+            self._apply_next_decision,
         )
         self.observed.current_pass = self._pass.observed
         self._recorder.notify_change()
@@ -146,6 +155,7 @@ class _PassRunner:
         environment: Environment,
         operation: Operation,
         jobs: JobObservations,
+        evidence: EvidenceCollector,
         task_group: asyncio.TaskGroup,
         apply_next_decision: Callable[[], object],
     ) -> None:
@@ -157,7 +167,7 @@ class _PassRunner:
         self.observed.has_signals = environment.signals is not None
         self._environment = environment
         self._recorder = environment.recorder
-        self._effects = OperationEffects(environment, operation, self, jobs)
+        self._effects = OperationEffects(environment, operation, self, jobs, evidence)
         self._task_group = task_group
         self._apply_next_decision = apply_next_decision
         self._tasks: dict[actions.Action[Any], asyncio.Task[None]] = {}

@@ -6,10 +6,11 @@ import dataclasses
 import functools
 import heapq
 import itertools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 
+from hitless.orchestrator.decisions.soaks import MAX_BASELINE_S
 from hitless.orchestrator.drain.destinations import describe_shortage, plan_drain
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import estimate_drain_s, find_guest_blocker, list_guests
@@ -40,11 +41,14 @@ class _Job:
 @dataclasses.dataclass
 class _Schedule:
     duration_s: float = 0
+    soak_s: float = 0
     migrated_mib: float = 0
     peak_host_count: int = 0
 
 
-def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
+def compute_forecast(
+    plan: Plan, hosts: Mapping[str, Host], soaked_steps: Collection[str] = ()
+) -> Forecast:
     """Schedule `plan.nodes` as the planner would, without placing single guests or any churn."""
     policy = plan.policy
     fleet = Fleet(policy.create_reserve_ratio)
@@ -52,7 +56,11 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
     fleet.update({name: _reset_host(host, name in pending) for name, host in hosts.items()})
     jobs, blockers = _create_jobs(plan, fleet)
     wave_ends = plan.wave_sizes or (len(jobs),)
-    soak_s = policy.soak_s * (len(wave_ends) - 1)
+    has_host_soaked = all(f"role:{n.role}" in soaked_steps for n in plan.nodes if n.runs_guests)
+    is_analyzed = plan.is_analyzed(policy)
+    # The canaries' soak is the first wave's, and also follows a wave that is the only one.
+    soak_s = policy.soak_s * max(len(wave_ends) - 1, is_analyzed and not has_host_soaked)
+    step_soaks_s = _compute_step_soaks_s(plan, soaked_steps) if is_analyzed else {}
     rack_count = len({job.host.rack for job in jobs})
     rack_limit = policy.max_hosts_in_maintenance_per_rack
     max_limit = max(min(len(jobs), (rack_limit or len(jobs)) * rack_count), 1)
@@ -60,7 +68,9 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
     @functools.cache
     def compute_schedule(limit: int) -> _Schedule:
         schedule = _Scheduler(jobs, fleet, min(limit, max_limit)).run(wave_ends)
-        schedule.duration_s = _add_other_nodes(plan, schedule.duration_s + soak_s)
+        work_s = _add_other_nodes(plan, schedule.duration_s, {})
+        schedule.duration_s = _add_other_nodes(plan, schedule.duration_s + soak_s, step_soaks_s)
+        schedule.soak_s = round(schedule.duration_s - work_s, 3)
         return schedule
 
     def fits_window(limit: int) -> bool:
@@ -71,7 +81,7 @@ def compute_forecast(plan: Plan, hosts: Mapping[str, Host]) -> Forecast:
     min_limit = min(max(int(work_s / max(policy.window_s, 1)), 1), max_limit)
     return Forecast(
         duration_s=schedule.duration_s,
-        soak_s=soak_s,
+        soak_s=schedule.soak_s,
         fits_window=schedule.duration_s <= policy.window_s,
         smallest_host_limit=_find_smallest(fits_window, min_limit, max_limit),
         effective_host_limit=max(schedule.peak_host_count, 1),
@@ -101,12 +111,26 @@ def _reset_host(host: Host, is_pending: bool) -> Host:
     )
 
 
-def _add_other_nodes(plan: Plan, hosts_s: float) -> float:
+def _compute_step_soaks_s(plan: Plan, soaked_steps: Collection[str]) -> dict[str, float]:
+    """Return the duration of the soak in or after each step, without those of the waves."""
+    soak_s = plan.policy.soak_s
+    roles = {node.role for node in plan.nodes if not node.runs_guests}
+    names = [s.name for s in plan.steps if s.kind == "role" and get_role_name(s.subject) in roles]
+    names += [step.name for step in plan.steps if step.kind == "expand"][-1:]
+    durations_s = dict.fromkeys([*names, "activate"], soak_s) | {
+        "stage": min(soak_s, MAX_BASELINE_S)
+    }
+    return {name: value for name, value in durations_s.items() if name not in soaked_steps}
+
+
+def _add_other_nodes(plan: Plan, hosts_s: float, step_soaks_s: Mapping[str, float]) -> float:
     """Return the length of the longest path through the plan's steps."""
     end_times: dict[str, float] = {}
     for step in plan.steps:
         start_time = max((end_times.get(name, 0) for name in step.after), default=0)
-        end_times[step.name] = start_time + _estimate_step_s(plan, step, hosts_s)
+        end_times[step.name] = (
+            start_time + step_soaks_s.get(step.name, 0) + _estimate_step_s(plan, step, hosts_s)
+        )
     return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
 
 

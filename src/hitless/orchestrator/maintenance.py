@@ -91,6 +91,9 @@ class NodeMaintenance:
         if self._is_withdrawn() and not self._maintenance.has_actions:
             return await self._end("abandoned")
         is_superseded = self._maintenance.operation_id != self._operation.operation_id
+        if self._maintenance.harm and not (self._maintenance.failure or is_superseded):
+            await self._record_baseline()  # Tenants have changed the guests since the switch.
+            self._recorder.submit(records.NodeFailed(self._node, self._maintenance.harm))
         if self._maintenance.failure or is_superseded:
             return await self._restore(is_superseded=is_superseded)
         try:
@@ -338,6 +341,8 @@ class NodeMaintenance:
                 needs_reboot = has_booted_new or self._maintenance.is_reversed
                 await self._install(old, needs_reboot=needs_reboot)
             else:
+                if self._maintenance.harm:
+                    await self._drain_again()
                 await self._apply("restore", old)
             await self._pass_gate(old, versions_only=is_superseded)
         except _NodeFailedError as error:
@@ -369,9 +374,12 @@ class NodeMaintenance:
     async def _fail_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
         """No restore is possible or would help. A resume accepts the guests as they are now."""
         self._reporter.report_failure(Failure(blockers, needs_operator=True))
+        await self._record_baseline()
+        raise BlockedError(*blockers)
+
+    async def _record_baseline(self) -> None:
         baseline = await self.actions.call(lambda: self._driver.record_baseline(self._node))
         self._recorder.submit(records.BaselineRecorded(self._node, baseline))
-        raise BlockedError(*blockers)
 
     async def _end(self, result: records.MaintenanceResult) -> records.MaintenanceResult:
         node = self._node

@@ -6,6 +6,7 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.policy import Policy
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Feature, Service
 
 Direction = Literal["upgrade", "rollback"]
@@ -48,6 +49,7 @@ class NodePlan(msgspec.Struct, frozen=True):
     runs_guests: bool
     rack: str = ""
     guest_count: int = 0
+    hardware_class: str = ""
 
 
 class ComponentPlan(msgspec.Struct, frozen=True):
@@ -90,6 +92,13 @@ class Plan(msgspec.Struct, frozen=True):
     excused_signals: tuple[str, ...] = ()  # They failed before the replacement.
     keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.
     reboot_nodes: tuple[str, ...] = ()  # Of a replacement: all that need its platform, or have it.
+
+    def is_analyzed(self, policy: Policy) -> bool:
+        """Whether roles have canaries, and soaks collect evidence about the cloud's services."""
+        is_cloud_upgrade = self.direction == "upgrade" and not is_hitless_release(
+            self.target_release
+        )
+        return policy.soak_s > 0 and is_cloud_upgrade
 
     def list_releases(self) -> tuple[str, ...]:
         """Return every release that a node may run during the operation."""

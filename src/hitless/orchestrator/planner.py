@@ -49,7 +49,9 @@ def build_plan(
         policy=policy,
         steps=steps,
         nodes=tuple(order_nodes(nodes, policy.canary_hosts)),
-        wave_sizes=compute_wave_sizes(len(host_names), policy),
+        wave_sizes=compute_wave_sizes(
+            len(host_names), policy, _count_canary_classes(nodes, policy)
+        ),
         components=tuple(
             ComponentPlan(item.name, item.roles, item.switch)
             for item in transition.target.manifest.components
@@ -139,8 +141,14 @@ def build_rollback_steps(
     return _sort_steps(steps)
 
 
-def compute_wave_sizes(host_count: int, policy: Policy) -> tuple[int, ...]:
-    canary_count = len(set(policy.canary_hosts)) or 1
+def _count_canary_classes(nodes: Sequence[NodePlan], policy: Policy) -> int:
+    """Count the hosts' hardware classes for which the operator has chosen no canary."""
+    chosen = {node.hardware_class for node in nodes if node.name in policy.canary_hosts}
+    return len({node.hardware_class for node in nodes if node.runs_guests} - chosen)
+
+
+def compute_wave_sizes(host_count: int, policy: Policy, class_count: int = 0) -> tuple[int, ...]:
+    canary_count = len(set(policy.canary_hosts)) + class_count or 1
     sizes = {canary_count, host_count, *(math.ceil(r * host_count) for r in policy.wave_ratios)}
     return tuple(sorted(size for size in sizes if canary_count <= size <= host_count))
 

@@ -12,6 +12,7 @@ from typing import Literal, get_args
 
 import msgspec
 
+from hitless.orchestrator.analysis.model import Comparison
 from hitless.orchestrator.driver import Blocker, Move
 from hitless.orchestrator.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.policy import Policy
@@ -162,6 +163,37 @@ class SoakFinished(_Tagged, frozen=True):
     wave_index: int
 
 
+class StepSoakStarted(_Tagged, frozen=True):
+    """A soak after the step, or after the canaries of a role's step."""
+
+    step: str
+
+
+class StepSoakFinished(_Tagged, frozen=True):
+    step: str
+
+
+class EvidenceRecorded(_Tagged, frozen=True):
+    """The numbers at the end of a soak. The next leader takes each node's past from them."""
+
+    soak: str  # A step or a wave.
+    comparisons: tuple[Comparison, ...]
+
+
+class HarmFound(EvidenceRecorded, frozen=True):
+    """Cancels the running soaks. The next maintenance of each of `nodes` restores it."""
+
+    blockers: tuple[Blocker, ...]
+    nodes: tuple[str, ...]
+    steps: tuple[str, ...]  # To undo, in this order.
+
+
+class StepUndone(_Tagged, frozen=True):
+    """The step runs again after a resume."""
+
+    step: str
+
+
 class Paused(_Tagged, frozen=True):
     """Starts a pause, or replaces the blockers of the current one."""
 
@@ -239,6 +271,11 @@ Record = (
     | JobStarted
     | PlatformObserved
     | JournalRestored
+    | StepSoakStarted
+    | StepSoakFinished
+    | EvidenceRecorded
+    | HarmFound
+    | StepUndone
     | MaintenanceResumed
 )
 _VERSION_1_REASONS = frozenset(

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from hitless.orchestrator import records
+from hitless.orchestrator.analysis.model import Comparison
 from hitless.orchestrator.plan import Direction
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.state import JournalState, Operation, apply_entry
@@ -19,6 +20,13 @@ class Span(msgspec.Struct):
 class MaintenanceSpan(Span):
     strategy: str = ""
     result: str = "unfinished"
+
+
+class AnalysisResult(msgspec.Struct):
+    soak: str
+    time: float
+    comparison_count: int
+    comparisons: list[Comparison]  # The harmful ones, or else the one closest to harm.
 
 
 class Report(msgspec.Struct):
@@ -41,6 +49,7 @@ class Report(msgspec.Struct):
     pauses: list[Span] = []
     steps: list[Span] = []
     maintenances: list[MaintenanceSpan] = []
+    analyses: list[AnalysisResult] = []
 
 
 def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
@@ -104,6 +113,10 @@ def _add_entry(
         case records.MigrationFinished():
             report.migration_count += record.state == "completed"
             report.aborted_migration_count += record.state == "aborted"
+        case records.EvidenceRecorded(soak, comparisons):
+            if tested := [item for item in comparisons if item.block_count]:
+                shown = [item for item in tested if item.is_harmful] or tested[:1]
+                report.analyses.append(AnalysisResult(soak, entry.time, len(tested), shown))
         case records.Paused():
             _end_pause(report, entry.time)
             causes = (f"{item.reason} {item.subject}: {item.detail}" for item in record.blockers)

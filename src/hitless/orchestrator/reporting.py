@@ -4,6 +4,8 @@ import collections
 from collections.abc import Iterable
 
 from hitless.orchestrator import records
+from hitless.orchestrator.analysis.model import Comparison
+from hitless.orchestrator.decisions.soaks import get_soak_s
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.state import JournalState, Maintenance, Operation
@@ -14,6 +16,8 @@ from hitless.orchestrator.status import (
     StepStatus,
     describe_blockers,
 )
+
+_MAX_COMPARISON_COUNT = 20
 
 
 class LiveProgress:
@@ -57,6 +61,7 @@ def build_status(
     findings: Iterable[Blocker],
     job_blockers: Iterable[BlockerStatus],
     removed_nodes: Iterable[str],
+    comparisons: Iterable[Comparison] = (),
 ) -> Status:
     """`findings` are those of the health monitor, which are shown while the upgrade holds."""
     deferred_hosts = tuple(sorted(state.deferred_hosts))
@@ -69,7 +74,8 @@ def build_status(
             in_maintenance=in_maintenance, deferred_hosts=deferred_hosts,
             pending_reboots=pending_reboots,
         )  # fmt: skip
-    plan, pause, soak_started_at = operation.plan, operation.pause, operation.soak_started_at
+    plan, pause, soak_ends = operation.plan, operation.pause, _compute_soak_ends(operation)
+    tested = [item for item in comparisons if item.block_count and not operation.result]
     findings = findings if operation.state == "ready_to_finalize" else ()
     blockers = pause.blockers if pause else findings
     is_committed = version and version.contracted == plan.target_release  # Before its record, too.
@@ -104,7 +110,10 @@ def build_status(
         deferred_hosts=deferred_hosts,
         wave_index=operation.wave_index,
         wave_count=len(plan.wave_sizes),
-        soak_end=None if soak_started_at is None else soak_started_at + operation.policy.soak_s,
+        soak_end=max(soak_ends.values(), default=None),
+        soaks=soak_ends,
+        comparisons=tuple(tested[:_MAX_COMPARISON_COUNT]),
+        comparison_count=len(tested),
         running_migration_count=len(state.migrations),
         migrated_mib=operation.migrated_mib,
         started_at=operation.started_at,
@@ -114,6 +123,13 @@ def build_status(
         soak_s=operation.soak_s,
         pending_reboots=pending_reboots,
     )
+
+
+def _compute_soak_ends(operation: Operation) -> dict[str, float]:
+    start_times = dict(operation.soaks.start_times)
+    if operation.soak_started_at is not None:
+        start_times[f"wave:{operation.wave_index + 1}"] = operation.soak_started_at
+    return {name: time + get_soak_s(operation, name) for name, time in start_times.items()}
 
 
 def _choose_next_command(operation: Operation) -> str:

@@ -9,6 +9,7 @@ from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.soak_state import SoakState
 from hitless.orchestrator.status import State
 from hitless.orchestrator.targets import TARGET_RULES, TargetRules
 
@@ -19,6 +20,7 @@ _REPLAN_RECORDS = (
     records.StepsReordered,
     records.HostDeferred,
     records.RebootPending,
+    records.StepUndone,
 )
 
 
@@ -37,6 +39,7 @@ class Maintenance:
     succeeded: set[tuple[records.NodeAction, str]] = dataclasses.field(default_factory=set)
     has_actions: bool = False
     failure: tuple[Blocker, ...] = ()
+    harm: tuple[Blocker, ...] = ()  # It only restores the node, because of these.
     is_removed: bool = False  # By `host remove`, since it started.
     is_reversed: bool = False  # An upgrade took it over from a rollback or from another upgrade.
     # A replaced upgrade left it. It holds its slot, and is admitted again in plan order.
@@ -62,7 +65,11 @@ class Operation:
     baselines: dict[str, bytes] = dataclasses.field(default_factory=dict)  # Of completed hosts.
     wave_index: int = 0
     soak_started_at: float | None = None
-    soak_s: float = 0
+    soak_s: float = 0  # During which any soak ran, up to `soak_counted_at`.
+    soak_counted_at: float = 0
+    soaks: SoakState = dataclasses.field(default_factory=SoakState)
+    # `JournalState.completed_releases` at its start.
+    initial_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
     pause: records.Paused | None = None
     paused_at: float = 0
     paused_s: float = 0
@@ -90,6 +97,10 @@ class Operation:
         return TARGET_RULES[self.plan.direction]
 
     @property
+    def is_analyzed(self) -> bool:
+        return self.plan.is_analyzed(self.policy)
+
+    @property
     def may_finalize(self) -> bool:
         return self.is_finalize_requested or self.policy.finalize
 
@@ -110,6 +121,12 @@ class Operation:
         if self.is_holding:
             return "ready_to_finalize"
         return "rolling_back" if self.is_rollback else "running"
+
+    def count_soak_time(self, time: float) -> None:
+        """Call it before a soak starts or ends. Soaks of different roles overlap."""
+        if self.soak_started_at is not None or self.soaks.start_times:
+            self.soak_s += time - self.soak_counted_at
+        self.soak_counted_at = time
 
     def end_pause(self, time: float) -> None:
         if self.pause:
@@ -133,6 +150,7 @@ class JournalState:
     attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
     removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
+    may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
     replaced_releases: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
@@ -213,6 +231,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             assert operation is not None
             _apply_to_operation(state, operation, entry)
     state.sequence = entry.sequence
+    operation = state.get_unfinished_operation()
+    state.may_have_probes = bool(operation and (state.may_have_probes or operation.is_analyzed))
     if isinstance(record, _REPLAN_RECORDS):
         state.replan_sequence = entry.sequence
 
@@ -270,10 +290,12 @@ def _start_operation(
                 _list_valid_reboots(maintenance) if is_replacement and plan.keeps_platform else ()
             )
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
-            maintenance.succeeded, maintenance.failure = set(reboots), ()
+            maintenance.succeeded, maintenance.failure, maintenance.harm = set(reboots), (), ()
     state.manually_switched_nodes.clear()
     state.is_restored = False
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
+    state.operation.soaks.hardware_classes = {n.name: n.hardware_class for n in plan.nodes}
+    state.operation.initial_releases = dict(state.completed_releases)
 
 
 def carry_platforms(state: JournalState, *, keeps_platform: bool) -> dict[str, Platform]:
@@ -366,11 +388,19 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.plan = msgspec.structs.replace(operation.plan, steps=steps)
             operation.is_reordered = True
         case records.SoakStarted():
+            operation.count_soak_time(time)
             operation.soak_started_at = time
         case records.SoakFinished(wave_index):
-            if operation.soak_started_at is not None:
-                operation.soak_s += time - operation.soak_started_at
+            operation.count_soak_time(time)
+            operation.soaks.accept_host_canaries()
             operation.wave_index, operation.soak_started_at = wave_index + 1, None
+        case (
+            records.StepSoakStarted()
+            | records.StepSoakFinished()
+            | records.EvidenceRecorded()
+            | records.StepUndone()
+        ):
+            _apply_to_soaks(operation, entry)
         case records.Paused():
             operation.paused_at = operation.paused_at if operation.pause else time
             operation.pause = record
@@ -386,8 +416,10 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
                     b.reason == "signal_failed" for b in operation.pause.blockers
                 ):
                     operation.soak_started_at = None  # The signals must pass for a whole soak.
+                    operation.soaks.start_times.clear()
                 operation.rollback_requested_by = None
                 operation.known_blockers.clear()
+                operation.soaks.accept_harm()
                 operation.accepted_blockers.update(
                     operation.pause.blockers if operation.pause else ()
                 )
@@ -407,10 +439,53 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
                 state.unrestored_nodes = set(state.removed_nodes)
         case records.MaintenanceStarted():
             _start_maintenance(state, record, entry, operation.operation_id)
+            if record.node in operation.soaks.harmed_nodes:
+                _start_restore(state, operation, state.maintenances[record.node])
         case records.BaselineRecorded(node, baseline):
             operation.baselines[node] = baseline
         case _:
             raise JournalError(f"entry {entry.sequence} needs its node in maintenance: {record}")
+
+
+def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:
+    record, soaks = entry.record, operation.soaks
+    operation.count_soak_time(entry.time)
+    match record:
+        case records.StepSoakStarted(step):
+            soaks.start_times[step] = entry.time
+        case records.StepSoakFinished(step):
+            soaks.start_times.pop(step, None)
+            soaks.soaked_steps.add(step)
+            if step.startswith("role:"):
+                soaks.accept_canaries(step.removeprefix("role:"))
+        case records.StepUndone(step):
+            soaks.harmful_steps = [name for name in soaks.harmful_steps if name != step]
+            operation.started_steps.pop(step, None)
+            operation.finished_steps.pop(step, None)
+        case records.EvidenceRecorded(comparisons=comparisons):
+            soaks.comparisons = comparisons
+            soaks.past_values |= {
+                (c.node, c.metric): c.past for c in comparisons if c.past is not None
+            }
+    if isinstance(record, records.HarmFound):
+        soaks.has_harm, operation.soak_started_at = True, None
+        soaks.start_times.clear()
+        soaks.harmful_steps = list(dict.fromkeys([*soaks.harmful_steps, *record.steps]))
+        for node in record.nodes:
+            blockers = (item for item in record.blockers if item.subject.startswith(f"{node}/"))
+            soaks.harmed_nodes[node] = tuple(blockers)
+
+
+def _start_restore(state: JournalState, operation: Operation, maintenance: Maintenance) -> None:
+    """The maintenance continues as if it had just changed the node."""
+    node, part = key = maintenance.start.node, maintenance.start.role
+    maintenance.harm = operation.soaks.harmed_nodes.pop(node)
+    maintenance.has_actions = maintenance.is_reversed = True
+    operation.soaks.remove_change(node, part)
+    operation.completed_hosts.discard(node)
+    state.completed_releases.pop(key, None)
+    if key in operation.initial_releases:
+        state.completed_releases[key] = operation.initial_releases[key]
 
 
 def _apply_to_maintenance(
@@ -448,7 +523,7 @@ def _apply_to_maintenance(
             maintenance.failure = blockers
         case records.MaintenanceEnded(_, result):
             del state.maintenances[node]
-            if maintenance.job:
+            if maintenance.job or maintenance.harm:
                 state.replan_sequence = entry.sequence
             if result == "completed":
                 _complete_maintenance(state, maintenance)
@@ -495,6 +570,7 @@ def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None
     if maintenance.job or operation is None:
         return
     state.completed_releases[start.node, start.role] = operation.plan.target_release
+    operation.soaks.add_change(start)
     operation.automatic_resume_count = 0
     if start.runs_guests:
         operation.completed_hosts.add(start.node)

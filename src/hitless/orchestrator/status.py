@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from hitless.orchestrator.analysis.model import Comparison
 from hitless.orchestrator.driver import Blocker, CloudVersion, PauseReason
 from hitless.orchestrator.plan import Direction, Strategy
 from hitless.orchestrator.policy import Policy
@@ -114,6 +115,9 @@ class Status(msgspec.Struct, frozen=True):
     soak_s: float = 0
     pending_reboots: tuple[str, ...] = ()  # Nodes that were switched without their reboot.
     format_version: Literal[1] = 1
+    soaks: dict[str, float] = {}  # The earliest end of each running soak, by step or wave.
+    comparisons: tuple[Comparison, ...] = ()  # The tests with the most evidence of harm.
+    comparison_count: int = 0
     replaced_releases: tuple[str, ...] = ()  # Earlier targets of the upgrade, oldest first.
 
 

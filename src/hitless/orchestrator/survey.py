@@ -19,6 +19,7 @@ from hitless.orchestrator.parts import get_role_name, list_excluded_components
 from hitless.orchestrator.plan import NodePlan, Strategy
 from hitless.orchestrator.records import RebootPending
 from hitless.orchestrator.state import Platform
+from hitless.orchestrator.usage import fetch_hardware_class
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
@@ -124,6 +125,18 @@ def find_remaining_nodes(
         runs_guests = node.role in guest_roles
         remaining.append(NodePlan(name, node.role, strategy, runs_guests, node.rack, len(guests)))
     return remaining
+
+
+async def add_hardware_classes(
+    environment: Environment, survey: Survey, nodes: list[NodePlan]
+) -> list[NodePlan]:
+    async def fetch_class(node: str) -> str:
+        return await call_with_retry(lambda: fetch_hardware_class(environment.nodes, node), node)
+
+    classes = {name: node.hardware_class for name, node in survey.nodes.items()}
+    unknown = [name for name in survey.statuses if not classes[name]]
+    classes |= (await map_concurrently(fetch_class, unknown))[0]
+    return [msgspec.structs.replace(node, hardware_class=classes[node.name]) for node in nodes]
 
 
 def select_part(

@@ -13,6 +13,7 @@ import httpx
 import msgspec
 
 from hitless.linux.files import read_secret
+from hitless.orchestrator.analysis.model import Recording
 from hitless.orchestrator.driver import Member
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.records import Entry, Event, Heartbeat
@@ -112,6 +113,9 @@ class OperatorClient:
             entries += page
             after_sequence = page[-1].sequence
         return entries
+
+    async def get_recording(self) -> Recording:
+        return await self.request("GET", "/v1/recording", Recording)
 
     async def check(self, release: str) -> CheckReply:
         return await self.request("POST", "/v1/check", CheckReply, ReleaseRequest(release))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 
 import msgspec
 
@@ -29,9 +30,9 @@ class Forecaster:
     async def close(self) -> None:
         await self._tasks.cancel()
 
-    async def add_to_plan(self, plan: Plan) -> Plan:
+    async def add_to_plan(self, plan: Plan, soaked_steps: Collection[str] = ()) -> Plan:
         hosts = await list_hosts(self._orchestrator.environment)
-        forecast = await asyncio.to_thread(compute_forecast, plan, hosts)
+        forecast = await asyncio.to_thread(compute_forecast, plan, hosts, soaked_steps)
         return msgspec.structs.replace(plan, forecast=forecast)
 
     async def add_to_status(self, status: Status) -> Status:
@@ -70,7 +71,10 @@ class Forecaster:
             },
             wave_sizes=tuple(s - len(completed) for s in plan.wave_sizes if s > len(completed)),
         )
+        soaks = operation.soaks
+        soaked_steps = {*soaks.soaked_steps, *soaks.start_times}
+        soaked_steps |= {f"role:{node.role}" for node in plan.nodes if node.name in completed}
         with contextlib.suppress(BlockedError):
-            if forecast := (await self.add_to_plan(remaining)).forecast:
+            if forecast := (await self.add_to_plan(remaining, soaked_steps)).forecast:
                 start = max(status.time, status.soak_end or 0)
                 self._expected_finish = start + forecast.duration_s

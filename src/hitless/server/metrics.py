@@ -44,6 +44,20 @@ def _count(
     return family
 
 
+def _build_analysis_gauges(status: Status) -> Iterator[Metric]:
+    for field, text in {
+        "score": "Evidence of harm, from 0 to 1, of the tests that have the most.",
+        "value": "The latest value on the changed node.",
+        "reference": "The same on unchanged nodes.",
+        "past": "The same on the node before its change.",
+    }.items():
+        family = GaugeMetricFamily(f"hitless_analysis_{field}", text, labels=["node", "metric"])
+        for item in status.comparisons:
+            if (value := getattr(item, field)) is not None:
+                family.add_metric([item.node, item.metric], value)
+        yield family
+
+
 def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
     yield _count(
         "upgrade_state", "1 for the current state.", "state", [status.state], get_args(State)
@@ -60,6 +74,7 @@ def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
     yield _count("members", "Registered members.", "release", releases)
     if status.version is not None:
         yield _count("version_cap", "1 for the release in effect.", "release", [status.version.cap])
+    yield from _build_analysis_gauges(status)
     is_active = status.state in ("running", "paused", "rolling_back")
     gauges = {
         "members_unreachable": (

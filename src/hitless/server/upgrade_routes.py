@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from hitless.orchestrator.analysis.model import Recording
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import Entry, Event
@@ -48,6 +49,12 @@ async def get_status(call: Call) -> Status:
 async def get_history(call: Call) -> list[Entry]:
     """One page of the journal, after the sequence `after`."""
     return await call.leadership.store.read_page(call.get_after_sequence())
+
+
+async def get_recording(call: Call) -> Recording:
+    """The samples that this leader has analyzed in the last hour of the latest operation."""
+    evidence = call.term.orchestrator.executor.evidence
+    return await evidence.export_recording() if evidence else Recording([], [])
 
 
 async def list_releases(call: Call) -> list[ReleaseStatus]:
@@ -126,6 +133,7 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/leader", "viewer", get_leader, LeaderReply),
     Endpoint("GET", "/v1/status", "viewer", get_status, Status),
     Endpoint("GET", "/v1/history", "viewer", get_history, list[Entry]),
+    Endpoint("GET", "/v1/recording", "viewer", get_recording, Recording),
     Endpoint("GET", "/v1/events", "viewer", stream_events, Event),
     Endpoint("GET", "/v1/releases", "viewer", list_releases, list[ReleaseStatus]),
     Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, ReleaseRequest),

@@ -14,6 +14,7 @@ from hitless.orchestrator.plan import Direction
 from hitless.protocol.installation import is_hitless_release
 from hitless_lab.checker.history import Fault, History, Process, Run, SchemaSample, StatusSample
 from hitless_lab.checker.limits import MAX_HANDOFF_PAUSE_S, PROCESS_TIME_TOLERANCE_S
+from hitless_lab.soak_time import measure_soak_s
 
 RESTART_TIMEOUT_S = 10  # From a fault's end until the node agent has replaced what it killed.
 STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss")
@@ -247,8 +248,9 @@ class Timeline:
         return chain
 
     def _read_journal(self) -> None:
-        end, soak_start = self.run.finished, 0.0
-        for entry in _correct_clock_skew(self.history):
+        end, entries = self.run.finished, list(_correct_clock_skew(self.history))
+        self.soak_s = measure_soak_s(entries, end)
+        for entry in entries:
             match entry.record:
                 case records.MaintenanceStarted(node=node, role=role):
                     if not self.maintenances[node] or self.maintenances[node][-1].end < end:
@@ -257,10 +259,6 @@ class Timeline:
                     self.migrating_guest_ids.add(move.guest_id)
                 case records.MigrationFinished(move=move):
                     self.migrating_guest_ids.discard(move.guest_id)
-                case records.SoakStarted():
-                    soak_start = entry.time
-                case records.SoakFinished():
-                    self.soak_s += entry.time - soak_start
                 case records.ManualCommand(
                     command="host remove" | "member remove", subject=subject
                 ):

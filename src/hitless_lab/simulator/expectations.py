@@ -6,6 +6,7 @@ from typing import NamedTuple
 from hitless.orchestrator import records
 from hitless_lab.report import Pause, Report, Violation
 from hitless_lab.scenario import Expected
+from hitless_lab.soak_time import measure_soak_s
 
 
 class Delays(NamedTuple):
@@ -18,22 +19,17 @@ def measure_delays(entries: Sequence[records.Entry], end_time: float) -> Delays:
     """A pause or a soak that is still open counts until `end_time`."""
     pauses: list[Pause] = []
     reported_times: dict[tuple[str, str], float] = {}
-    paused_s = soak_s = 0.0
-    soak_time: float | None = None
+    paused_s = 0.0
     endings = (records.OperationStarted, records.OperationFinished, type(None))
     for record, time in [*((entry.record, entry.time) for entry in entries), (None, end_time)]:
         if isinstance(record, records.Paused):
             for blocker in record.blockers:
                 reported_times.setdefault((blocker.reason, blocker.subject), time)
-        elif isinstance(record, records.SoakStarted):
-            soak_time = time
         if reported_times and isinstance(record, (records.Resumed, *endings)):
             paused_s += time - min(reported_times.values())
             pauses += [Pause(*key, round(time - start, 3)) for key, start in reported_times.items()]
             reported_times = {}
-        if soak_time is not None and isinstance(record, (records.SoakFinished, *endings)):
-            soak_s, soak_time = soak_s + time - soak_time, None
-    return Delays(pauses, round(paused_s, 3), round(soak_s, 3))
+    return Delays(pauses, round(paused_s, 3), round(measure_soak_s(entries, end_time), 3))
 
 
 def check_expectations(expected: Expected, report: Report) -> Iterator[Violation]:

@@ -226,6 +226,44 @@ class CheckWave(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
+class CommitSoakStart(CommitStart):
+    started_at: float
+
+
+@dataclasses.dataclass(frozen=True)
+class Evidence:
+    observed_s: float  # By this leader, without interruption.
+    missing_durations_s: Mapping[tuple[str, str], float]  # By node and required metric.
+    is_undecided: bool = False
+    probed_roles: frozenset[str] = frozenset()  # Their evidence needs no guest of a tenant.
+
+
+@dataclasses.dataclass(frozen=True)
+class CollectEvidence(Action[Evidence]):
+    """Analyze the samples since the previous collection, and report harm as a failure."""
+
+    unreachable_nodes: frozenset[str] = dataclasses.field(default=frozenset(), compare=False)
+    is_outage: bool = dataclasses.field(default=False, compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class RecordEvidence(Action[Done]):
+    started_at: float  # Of the soak `subject`.
+
+
+@dataclasses.dataclass(frozen=True)
+class StopEvidence(Action[Done]):
+    @property
+    def is_speculative(self) -> bool:
+        return True  # A rollback must not wait for the failed release to remove a probe.
+
+
+@dataclasses.dataclass(frozen=True)
+class UndoStep(Action[bool]):
+    """Do a bounded part of undoing an activation or an expansion. Return whether it is undone."""
+
+
+@dataclasses.dataclass(frozen=True)
 class JobRequest:
     kind: RequestKind
     node: str

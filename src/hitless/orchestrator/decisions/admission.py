@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping
 
 from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions, waves
+from hitless.orchestrator.decisions import actions, canaries, soaks, waves
 from hitless.orchestrator.decisions.actions import DRAIN_SCOPES, Baseline, DrainChoice
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import (
@@ -53,15 +53,21 @@ def adopt_maintenances(draft: Draft) -> None:
 
 
 def prestart_successors(draft: Draft) -> None:
-    """Start idle successors on the next nodes of every part, even before the part's step."""
+    """Start idle successors on the next nodes of every part, even before the part's step.
+
+    An idle successor runs the new release's code, so it waits for the soak of its node's class.
+    """
     if not draft.may_start:
         return
-    policy = draft.operation.policy
+    operation, policy = draft.operation, draft.operation.policy
     for backlog in draft.observed.backlogs.values():
         free_count = policy.prepare_concurrency - backlog.running_prestart_count
+        uses_canaries = canaries.uses_canaries(operation, backlog.part)
         for node in itertools.islice(backlog.queue.values(), policy.prepare_ahead_count):
             if free_count <= 0:
                 break
+            if uses_canaries and not operation.soaks.has_soaked(backlog.part, node.name):
+                continue
             if node.name not in backlog.prestarted and node.strategy != "reboot":
                 draft.start(actions.PrestartSuccessors(node.name, backlog.part))
                 free_count -= 1
@@ -71,7 +77,21 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
     """`backlog` has a waiting node, and its step is running."""
     role, operation = backlog.role, draft.operation
     occupancy = get_occupancy(draft.state, role.name, runs_guests=role.runs_guests)
-    is_wave_full = role.runs_guests and waves.count_free_slots(draft) <= occupancy.active_count
+    candidates = canaries.list_canary_candidates(draft, backlog)
+    suspended_node = find_suspended_node(draft.state, role)
+    has_canary = bool(
+        canaries.needs_canary_soak(operation, backlog.part)
+        or canaries.list_changing_canaries(draft, backlog.part)
+    )
+    # A suspended node holds a slot, so it goes first. No canary can join while one remains.
+    needs_canary = not has_canary if suspended_node else bool(candidates)
+    is_first_wave = role.runs_guests and waves.is_canary_wave(operation)
+    if has_canary and not (needs_canary or is_first_wave):
+        if not occupancy.active_count:
+            soaks.advance_step_soak(draft, f"role:{backlog.part}")
+        return
+    free_count = waves.count_free_slots(draft, needs_canary=needs_canary)
+    is_wave_full = role.runs_guests and free_count <= occupancy.active_count
     if draft.may_start:
         count = min(_EARLY_BASELINE_COUNT, operation.policy.prepare_ahead_count)
         for name in itertools.islice(backlog.queue, count):
@@ -79,7 +99,7 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
                 draft.start(actions.RecordBaseline(name, backlog.part))
     if is_wave_full and not occupancy.active_count:
         waves.advance_soak(draft)
-    elif suspended_node := find_suspended_node(draft.state, role):
+    elif suspended_node:
         limit = operation.policy.max_hosts_in_maintenance if role.runs_guests else 1
         if draft.may_start and not is_wave_full and occupancy.active_count < limit:
             draft.propose(records.MaintenanceResumed(suspended_node))
@@ -87,7 +107,7 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
         _block_if_all_are_deferred(draft, occupancy)
     elif is_wave_full or (role.runs_guests and draft.observed.reserving_hosts):
         pass  # The next drain selection has to see the reservations of the previous one.
-    elif selection := _select_node(draft, backlog, occupancy):
+    elif selection := _select_node(draft, backlog, occupancy, candidates):
         _admit_node(draft, occupancy, *selection)
 
 
@@ -110,32 +130,26 @@ def _block_if_all_are_deferred(draft: Draft, occupancy: Occupancy) -> None:
 
 
 def _select_node(
-    draft: Draft, backlog: Backlog, occupancy: Occupancy
+    draft: Draft, backlog: Backlog, occupancy: Occupancy, candidates: list[str]
 ) -> tuple[NodePlan, float] | None:
     """Return the next node, and the expected duration of its drain in seconds."""
     operation, queue = draft.operation, backlog.queue
-    canaries = [
-        name
-        for name in (operation.policy.canary_hosts if operation.wave_index == 0 else ())
-        if name in queue or name in backlog.drain_nodes
-    ]
-    if not queue or (canaries and next(iter(queue)) not in canaries):
+    queued_canaries = [queue[name] for name in candidates if name in queue]
+    if not queue or (candidates and not queued_canaries):
         scopes = backlog.drain_scopes
-        if canaries:
-            scopes = {name: scopes[name] for name in canaries if name in scopes}
+        if candidates:
+            scopes = {name: scopes[name] for name in candidates}
         choice = _select_drain(draft, backlog, scopes, occupancy, is_optional=False)
         return (backlog.drain_nodes[choice.host], choice.duration_s) if choice.host else None
     # In the last wave drains go first: they take longest, and creates use up spare memory.
-    if backlog.drain_nodes and not canaries and waves.is_last_wave(operation):
+    if backlog.drain_nodes and not candidates and waves.is_last_wave(operation):
         choice = _select_drain(draft, backlog, backlog.drain_scopes, occupancy, is_optional=True)
         if choice.host:
             return backlog.drain_nodes[choice.host], choice.duration_s
         if draft.is_running(actions.SelectDrain(backlog.part, True, {}, ())):
             return None
     if not backlog.rack_counts.keys() <= occupancy.full_racks:
-        for node in queue.values():
-            if canaries and node.name not in canaries:
-                break
+        for node in queued_canaries or queue.values():
             if node.rack not in occupancy.full_racks:
                 return (node, 0) if draft.may_start else None
     _block_if_all_are_deferred(draft, occupancy)
@@ -157,7 +171,7 @@ def _select_drain(
         return DrainChoice()  # Its exception has paused the operation.
     choice = outcome.value if outcome and outcome.value else DrainChoice()
     if choice.host and not draft.is_running(action):
-        node = backlog.drain_nodes.get(choice.host)
+        node = backlog.drain_nodes.get(choice.host) if choice.host in candidates else None
         if draft.may_start and node and node.rack not in occupancy.full_racks:
             return choice
         if not draft.operation.pause:

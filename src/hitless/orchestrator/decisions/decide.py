@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from hitless.orchestrator.decisions import jobs, pauses
+from hitless.orchestrator.decisions import jobs, pauses, soaks
 from hitless.orchestrator.decisions.admission import adopt_maintenances, prestart_successors
 from hitless.orchestrator.decisions.draft import Decision, Draft
 from hitless.orchestrator.decisions.limits import is_halted
@@ -47,6 +47,9 @@ def _decide_operation(state: JournalState, observed: Observations, now: Instant)
     is_stopped = operation.pause or current.failures or is_halted(state, operation, observed.jobs)
     draft = Draft(state, current, now, may_start=pauses.is_healthy(current) and not is_stopped)
     pauses.monitor_health(draft)
+    soaks.monitor_evidence(draft)
+    if soaks.revert_harm(draft):
+        draft.may_start = False
     adopt_maintenances(draft)
     advance_steps(draft)
     prestart_successors(draft)

@@ -76,6 +76,12 @@ def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
     )
 
 
+def is_held(operation: Operation) -> bool:
+    """Whether the operator has stopped the operation, which also stops the reversal of harm."""
+    blockers = operation.pause.blockers if operation.pause else ()
+    return any(blocker.reason == "operator_hold" for blocker in blockers)
+
+
 def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) -> bool:
     """Whether a drain in progress must start no migration or reboot.
 
@@ -83,5 +89,7 @@ def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) 
     """
     if has_active_job(state, jobs) or operation.rollback_requested_by is not None:
         return True
+    if any(maintenance.harm for maintenance in state.maintenances.values()):
+        return is_held(operation)  # The restore of a rebooted host has to drain it in the pause.
     blockers = operation.pause.blockers if operation.pause else ()
     return any(blocker.reason != "window_closing" for blocker in blockers)

@@ -56,6 +56,8 @@ class Backlog:
         default_factory=collections.OrderedDict
     )
     rack_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    # The same nodes, drained or not, by hardware class.
+    classes: dict[str, dict[str, NodePlan]] = dataclasses.field(default_factory=dict)
     drain_nodes: dict[str, NodePlan] = dataclasses.field(default_factory=dict)
     drain_scopes: dict[str, DrainScope] = dataclasses.field(default_factory=dict)
     admitted: set[str] = dataclasses.field(default_factory=set)  # Until their action returns.
@@ -69,6 +71,7 @@ class Backlog:
         return len(self.queue) + len(self.drain_nodes)
 
     def add_node(self, node: NodePlan) -> None:
+        self.classes.setdefault(node.hardware_class, {})[node.name] = node
         if node.runs_guests and node.strategy in DRAIN_SCOPES:
             self.drain_nodes[node.name] = node
             self.drain_scopes[node.name] = DRAIN_SCOPES[node.strategy]
@@ -77,6 +80,9 @@ class Backlog:
             self.rack_counts[node.rack] += 1
 
     def admit_node(self, node: NodePlan) -> None:
+        del self.classes[node.hardware_class][node.name]
+        if not self.classes[node.hardware_class]:
+            del self.classes[node.hardware_class]
         if self.drain_nodes.pop(node.name, None):
             del self.drain_scopes[node.name]
         else:
@@ -168,7 +174,8 @@ class PassObservations:
     def _fill_backlog(self, part: str, nodes: tuple[NodePlan, ...]) -> None:
         backlog, operation = self.backlogs[part], self.operation
         for node in order_nodes(nodes, operation.policy.canary_hosts):
-            backlog.add_node(node)
+            hardware_class = operation.soaks.get_class(node.name)
+            backlog.add_node(msgspec.structs.replace(node, hardware_class=hardware_class))
         planned_count = sum(node.role == backlog.role.name for node in operation.plan.nodes)
         backlog.total_count = max(planned_count, len(nodes))
 

@@ -3,8 +3,9 @@
 from collections.abc import Callable
 
 from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.decisions import actions, soaks
 from hitless.orchestrator.decisions.admission import admit_next_node
+from hitless.orchestrator.decisions.canaries import needs_canary_soak
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker
 from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S
@@ -30,11 +31,13 @@ def advance_steps(draft: Draft) -> None:
         if (
             _may_follow(draft, step.after, results)
             and (result := _advance_step(draft, step)) is not None
+            and soaks.require_step_soak(draft, step)
         ):
             results[step.name] = result
     if (
         len(results) == len(operation.plan.steps)
         and _may_follow(draft, tuple(results), results)
+        and not soaks.is_evidence_stopping(draft)
         and draft.observe(actions.ClearPreferredHosts("operation"))
     ):
         draft.propose(records.OperationFinished(operation.rules.result))
@@ -161,11 +164,16 @@ def _advance_role(draft: Draft, step: PlanStep) -> _Progress:
         get_role_name(item.start.role) == backlog.role.name and node not in state.deferred_hosts
         for node, item in state.maintenances.items()
     ):
-        draft.start(survey)
+        if needs_canary_soak(draft.operation, step.subject):
+            soaks.advance_step_soak(draft, f"role:{step.subject}")
+        else:
+            draft.start(survey)
     return None
 
 
 def _advance_hold(draft: Draft, step: PlanStep) -> _Progress:
+    if soaks.is_evidence_stopping(draft):
+        return None
     if draft.operation.may_finalize:
         return ()
     if not draft.operation.is_ready:

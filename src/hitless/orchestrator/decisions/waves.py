@@ -3,9 +3,8 @@
 import math
 
 from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.decisions import actions, soaks
 from hitless.orchestrator.decisions.draft import Draft
-from hitless.orchestrator.decisions.signals import monitor_soak_signals
 from hitless.orchestrator.state import Operation
 
 _MAX_CREATE_WAIT_S = 15.0
@@ -15,12 +14,21 @@ def is_last_wave(operation: Operation) -> bool:
     return operation.wave_index >= len(operation.plan.wave_sizes) - 1
 
 
-def count_free_slots(draft: Draft) -> float:
+def is_canary_wave(operation: Operation) -> bool:
+    """Whether the wave consists of one host of each hardware class."""
+    return operation.is_analyzed and operation.wave_index == 0 and not is_last_wave(operation)
+
+
+def count_free_slots(draft: Draft, *, needs_canary: bool) -> float:
     """Return how many more hosts the current wave may complete."""
     operation = draft.operation
     if is_last_wave(operation):
         return math.inf
     free_count = operation.plan.wave_sizes[operation.wave_index] - len(operation.completed_hosts)
+    if operation.soak_started_at is not None:
+        return 0
+    if is_canary_wave(operation):
+        free_count = len(operation.plan.nodes) if needs_canary else 0
     if free_count <= 0 and (outcome := draft.get_outcome(_build_wait(operation))):
         return int(outcome.value is False)  # One more drain moves guests onto the empty hosts.
     return free_count
@@ -31,24 +39,30 @@ def advance_soak(draft: Draft) -> None:
     operation = draft.operation
     index, soak_started_at = operation.wave_index, operation.soak_started_at
     if soak_started_at is None:
-        if draft.may_start and (
-            not _needs_guests(operation) or draft.require(_build_wait(operation))
+        is_observed = not operation.is_analyzed or soaks.get_evidence(draft)
+        if (
+            draft.may_start
+            and is_observed
+            and (not _needs_guests(draft) or draft.require(_build_wait(operation)))
         ):
             draft.propose(records.SoakStarted(index))
         return
-    baselines = actions.RecordWaveBaselines("soak", index)
-    if not (draft.require(baselines) and (outcome := draft.get_outcome(baselines))):
-        return
-    # Only the part before this pass is measured by the wall clock, which can jump.
-    earlier_s = max(outcome.started.unix_s - soak_started_at, 0)
-    end_s = outcome.started.monotonic_s - earlier_s + operation.policy.soak_s
-    has_passed = monitor_soak_signals(draft, f"soak {index}", end_s)
-    if draft.is_due(end_s) and has_passed and draft.require(actions.CheckWave("soak", index)):
+    name = f"wave:{index + 1}"
+    if (
+        draft.require(actions.RecordWaveBaselines("soak", index))
+        and soaks.has_soak_elapsed(draft, name, soak_started_at)
+        and soaks.require_evidence(draft, name, soak_started_at)
+        and draft.require(actions.CheckWave("soak", index))
+    ):
         draft.propose(records.SoakFinished(index))
 
 
-def _needs_guests(operation: Operation) -> bool:
-    """A drained canary is empty and proves nothing. Tenants' creates go to it first."""
+def _needs_guests(draft: Draft) -> bool:
+    """Without probes of the driver, a drained canary proves nothing. Creates go to it first."""
+    operation, evidence = draft.operation, soaks.get_evidence(draft)
+    roles = (item.role for item in draft.observed.backlogs.values() if item.role.runs_guests)
+    if evidence and all(role.name in evidence.probed_roles for role in roles):
+        return False
     next_size = operation.plan.wave_sizes[operation.wave_index + 1]
     if operation.policy.soak_s == 0 or len(operation.completed_hosts) >= next_size:
         return False

@@ -11,6 +11,7 @@ from hitless.orchestrator.decisions.observations import JobObservations
 from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.effects import preparation, soaks
+from hitless.orchestrator.effects.evidence import EvidenceCollector
 from hitless.orchestrator.effects.health import check_health
 from hitless.orchestrator.effects.signals import check_signals
 from hitless.orchestrator.effects.steps import StepEffects
@@ -31,7 +32,9 @@ class OperationEffects:
         operation: Operation,
         reporter: Reporter,
         jobs: JobObservations,
+        evidence: EvidenceCollector,
     ) -> None:
+        self._evidence = evidence
         self._environment = environment
         self._operation = operation
         self._reporter = reporter
@@ -97,6 +100,14 @@ class OperationEffects:
                 await soaks.record_wave_baselines(environment, operation)
             case actions.CheckWave():
                 await soaks.check_wave(environment, operation, self._reporter.report_failure)
+            case actions.CollectEvidence():
+                return await self._evidence.collect_interval(action, self._reporter.report_failure)
+            case actions.RecordEvidence(soak):
+                self._evidence.record_evidence(soak)
+            case actions.StopEvidence():
+                await self._evidence.stop_collection()
+            case actions.UndoStep(name):
+                return await steps.undo_step(name)
             case _:
                 raise TypeError(f"{action} is no action of an operation")
         return True

@@ -101,11 +101,17 @@ class StepEffects:
                 raise
             return StepResult(False, error.blockers)
 
+    async def undo_step(self, name: str) -> bool:
+        kind, _, subject = name.partition(":")
+        step = PlanStep("deactivate" if kind == "activate" else "undo_schema", subject)
+        return (await self.advance_step(step)).is_done
+
     async def _advance_step(self, step: PlanStep) -> bool:
         """Return whether `step` is done."""
         driver, bundle = self._driver, self.transition.new
         if step.kind in ("activate", "deactivate"):
-            return await driver.set_cap(self._operation.plan.target_release) is not False
+            capped = bundle if step.kind == "activate" else self.transition.old
+            return await driver.set_cap(capped.manifest.release) is not False
         if step.kind == "commit_contract":
             await driver.commit_contract(bundle)
             return True

@@ -142,6 +142,16 @@ function renderCap({ status, cap_holders: holders, cap_holder_count: count }) {
     createRow("", member.node, member.component, member.reachable ? "" : createElement("b", "", "unreachable"))));
 }
 
+function renderAnalysis(status) {
+  const rows = status.comparisons.slice(0, 5).map(({ node, metric, unit = "", score = 0, ...values }) => {
+    const formatValue = (label, value) => value === undefined ? "" :
+      `${label} ${unit === "ratio" ? `${(100 * value).toFixed(2)}%` : `${value.toPrecision(3)} ${unit}`}`;
+    return createRow("", node, metric, formatValue("now", values.value), formatValue("unchanged nodes", values.reference),
+      formatValue("before", values.past), `${Math.round(100 * score)}%`);
+  });
+  getElement("analysis").replaceChildren(...rows, createRow("pending", `${status.comparison_count} tests`));
+}
+
 function render(snapshot) {
   const { status, migrations, api_samples: samples } = snapshot;
   main.hidden = false;
@@ -151,6 +161,7 @@ function render(snapshot) {
   renderMaintenance(status);
   renderSteps(status.steps);
   renderCap(snapshot);
+  renderAnalysis(status);
   drawChart(getElement("pauses"), snapshot.handoff_pauses, [], status.time);
   const latencies = samples.filter(([, latency]) => latency !== null);
   const errorTimes = samples.filter(([, , errorCount]) => errorCount).map(([time]) => time);

@@ -1,0 +1,172 @@
+"""Compares each changed node with the unchanged nodes of its role, and with its own past.
+
+A block is worse only if it exceeds both. The first cancels what all nodes suffer at one time, such
+as a busy machine. The second cancels what one node always suffers, such as a busy tenant.
+"""
+
+import collections
+import dataclasses
+import statistics
+from collections.abc import Iterable, Mapping
+
+from hitless.orchestrator.analysis.model import Comparison, Interval, NodeState
+from hitless.orchestrator.analysis.sequential import SequentialTest
+from hitless.orchestrator.analysis.series import SERIES_TYPES, Series
+from hitless.orchestrator.driver import Metric
+
+MAX_SAMPLE_AGE_S = 30.0
+_UNDECIDED_SCORE = 0.05
+# Outside a canary, one restart among many nodes over hours does not implicate the release.
+_HARMFUL_EVENT_COUNT = 2
+
+
+@dataclasses.dataclass
+class _Subject:
+    """One metric on one node."""
+
+    node: str
+    state: NodeState
+    series: Series
+    test: SequentialTest | None = None
+    score: float = 0
+    harm: Comparison | None = None  # The numbers at the rejection, which ends the test.
+
+    @property
+    def group(self) -> tuple[str, str]:
+        return self.state.role, self.series.metric.name
+
+
+class Analyzer:
+    def __init__(
+        self, metrics: Iterable[Metric], past_values: Mapping[tuple[str, str], float]
+    ) -> None:
+        """`past_values`, by node and metric, are those that an earlier leader has measured."""
+        self.metrics = {metric.name: metric for metric in metrics}
+        self._past_values = past_values
+        self._subjects: dict[tuple[str, str], _Subject] = {}
+        self._groups: dict[tuple[str, str], list[_Subject]] = collections.defaultdict(list)
+        self._test_count = 0
+        self._latest = Interval(0, {}, [])
+
+    def add_interval(self, interval: Interval) -> list[Comparison]:
+        """Return the comparisons that `interval` has shown to be harmful."""
+        self._latest = interval
+        subjects = self._add_samples(interval)
+        references = collections.defaultdict(list)
+        for subject in subjects:
+            if subject.state.phase == "unchanged":
+                references[subject.group].append(subject.series.get_reference())
+        harmful = []
+        for subject in subjects:
+            phase, values = subject.state.phase, references[subject.group]
+            # Latency follows the tenants' load, so an old past alone is no measure for it.
+            follows_load = subject.series.metric.kind == "latency" and not values
+            if phase == "unchanged" or (phase == "changed" and follows_load):
+                subject.series.extend_history()
+                subject.score = 0
+            elif not subject.harm:
+                self._test_subject(subject, values)
+                if subject.score >= 1:
+                    subject.harm = self._build_comparison(subject)
+                    harmful.append(subject.harm)
+        return harmful
+
+    def list_comparisons(self) -> list[Comparison]:
+        """In descending order of the evidence of harm."""
+        comparisons = [
+            subject.harm or self._build_comparison(subject)
+            for subject in self._subjects.values()
+            if subject.series.recent
+        ]
+        return sorted(comparisons, key=lambda c: (-c.score, -c.worse_count, -c.block_count))
+
+    def list_missing(self) -> list[tuple[str, str]]:
+        """Return each tested node and required metric that has no current sample."""
+        return [
+            (node, metric.name)
+            for metric in self.metrics.values()
+            if metric.is_required
+            for node, state in self._latest.nodes.items()
+            if state.phase != "unchanged"
+            and state.role in metric.roles
+            and not self._is_current(self._subjects.get((node, metric.name)))
+        ]
+
+    def is_undecided(self) -> bool:
+        """Whether a test has evidence of harm that more samples will confirm or refute."""
+        return any(
+            subject.score > _UNDECIDED_SCORE and self._is_current(subject)
+            for subject in self._subjects.values()
+            if subject.series.metric.kind != "event"
+        )
+
+    def _is_current(self, subject: _Subject | None) -> bool:
+        if not (subject and subject.series.recent):
+            return False
+        state = self._latest.nodes.get(subject.node)
+        age_s = self._latest.monotonic_s - subject.series.recent[-1].monotonic_s
+        is_same_change = state is not None and state.change_id == subject.state.change_id
+        return is_same_change and age_s <= MAX_SAMPLE_AGE_S
+
+    def _add_samples(self, interval: Interval) -> list[_Subject]:
+        subjects = []
+        for sample in interval.samples:
+            state, metric = interval.nodes.get(sample.node), self.metrics.get(sample.metric)
+            if not (state and metric) or (state.phase == "unreachable" and metric.kind != "event"):
+                continue
+            key = sample.node, sample.metric
+            if (subject := self._subjects.get(key)) is None:
+                series = SERIES_TYPES[metric.kind](metric, self._past_values.get(key))
+                subject = self._subjects[key] = _Subject(sample.node, state, series)
+                self._groups[subject.group].append(subject)
+            if state.change_id != subject.state.change_id:
+                subject.test, subject.harm, subject.score = None, None, 0
+                subject.series.recent.clear()
+                subject.series.restart_block()
+            subject.state = state
+            if subject.series.add_sample(sample, interval.monotonic_s):
+                subjects.append(subject)
+        return subjects
+
+    def _test_subject(self, subject: _Subject, references: list[float]) -> None:
+        series, past = subject.series, self._find_past(subject)
+        if past is None and not references and series.metric.kind == "latency":
+            return
+        expected = max(past or 0, statistics.median_high(references or [0]))
+        if (grade := series.grade_block(expected, has_reference=bool(references))) is None:
+            return
+        series.restart_block()
+        if subject.test is None:
+            subject.test = SequentialTest(self._test_count)
+            self._test_count += 1
+        subject.test.add_block(grade)
+        subject.score = subject.test.score
+        if series.metric.kind == "event":
+            is_canary = subject.state.phase == "canary"
+            subject.score = 1 if is_canary else subject.test.worse_count / _HARMFUL_EVENT_COUNT
+
+    def _find_past(self, subject: _Subject) -> float | None:
+        """A node that was not observed before its change takes the worst past of its role."""
+        if (past := subject.series.get_past()) is not None:
+            return past
+        values = (other.series.get_past() for other in self._groups[subject.group])
+        return max((value for value in values if value is not None), default=None)
+
+    def _build_comparison(self, subject: _Subject) -> Comparison:
+        series, test, metric = subject.series, subject.test, subject.series.metric
+        references = [
+            other.series.summarize_points(other.series.recent)
+            for other in self._groups[subject.group]
+            if test and other.state.phase == "unchanged" and self._is_current(other)
+        ]
+        return Comparison(
+            subject.node,
+            metric.name,
+            series.summarize_points(series.recent),
+            statistics.median_high(references) if references else None,
+            self._find_past(subject),
+            {"ratio": "ratio", "gauge": f"{metric.unit}/s"}.get(metric.kind, metric.unit),
+            test.block_count if test else 0,
+            test.worse_count if test else 0,
+            subject.score,
+        )

@@ -1,0 +1,227 @@
+"""Collects samples from the driver and the node agents, analyzes them, and journals the result."""
+
+import asyncio
+import collections
+import contextlib
+import zlib
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from hitless.orchestrator import records
+from hitless.orchestrator.analysis.analyzer import Analyzer
+from hitless.orchestrator.analysis.model import Comparison, Interval, NodeState, Phase, Recording
+from hitless.orchestrator.analysis.series import reduce_values
+from hitless.orchestrator.calls import call_with_retry, run_concurrently
+from hitless.orchestrator.decisions.actions import CollectEvidence, Evidence
+from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.decisions.soaks import is_soak_due
+from hitless.orchestrator.driver import Blocker, Driver, Node, Sample
+from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.plan import Plan, PlanStep
+from hitless.orchestrator.reporting import find_rollback_boundary
+from hitless.orchestrator.state import Operation
+from hitless.orchestrator.usage import UsageEvidence
+
+_MAX_NODE_COUNT = 16  # Observed in each role.
+_REFERENCE_COUNT = 5
+_MAX_RECORDED_INTERVAL_COUNT = 3600
+
+
+class EvidenceCollector:
+    """Lasts as long as one leader runs one operation, so no pause discards its evidence."""
+
+    def __init__(self, environment: Environment, operation: Operation) -> None:
+        self.operation = operation
+        self._environment = environment
+        self._analyzer = Analyzer((), {})
+        self._sources: list[Driver | UsageEvidence] = []
+        self._inventory: dict[str, Node] = {}
+        self._planned_names: list[str] = []
+        self._probed_roles: frozenset[str] = frozenset()
+        self._previous_states: dict[str, NodeState] = {}
+        self._started_s: float | None = None
+        self._missing_since_s: dict[tuple[str, str], float] = {}
+        self._intervals = collections.deque[bytes](maxlen=_MAX_RECORDED_INTERVAL_COUNT)
+
+    def list_comparisons(self) -> Sequence[Comparison]:
+        """After harm, the journaled numbers explain the pause, whatever was restored since."""
+        soaks = self.operation.soaks
+        return (not soaks.has_harm and self._analyzer.list_comparisons()) or soaks.comparisons
+
+    async def export_recording(self) -> Recording:
+        def decode_intervals(contents: list[bytes]) -> list[Interval]:
+            return [msgspec.msgpack.decode(zlib.decompress(c), type=Interval) for c in contents]
+
+        intervals = await asyncio.to_thread(decode_intervals, list(self._intervals))
+        return Recording(list(self._analyzer.metrics.values()), intervals)
+
+    def record_evidence(self, soak: str) -> None:
+        comparisons = tuple(self._analyzer.list_comparisons())
+        self._environment.recorder.submit(records.EvidenceRecorded(soak, comparisons))
+
+    async def stop_collection(self) -> None:
+        self._started_s, self._previous_states, self._missing_since_s = None, {}, {}
+        await call_with_retry(self._environment.driver.stop_evidence)
+
+    async def collect_interval(
+        self, action: CollectEvidence, report_failure: Callable[[Failure], None]
+    ) -> Evidence:
+        if not self._sources:
+            await self._load_sources()
+        nodes = self._select_nodes()
+        groups = await run_concurrently(*(self._collect_samples(s, nodes) for s in self._sources))
+        now_s, shared_step = asyncio.get_running_loop().time(), self._find_shared_step()
+        maintenances = self._environment.recorder.state.maintenances
+        states = {
+            node.name: self._describe_node(node, shared_step, action)
+            for node in nodes
+            if node.name not in maintenances
+        }
+        # A sample that spans a node's change or its maintenance belongs to neither release.
+        previous, self._previous_states = self._previous_states, states
+        names = {
+            n for n in states.keys() & previous if states[n].change_id == previous[n].change_id
+        }
+        interval = Interval(
+            now_s, states, [s for group in groups for s in group if s.node in names]
+        )
+        self._intervals.append(zlib.compress(msgspec.msgpack.encode(interval), level=1))
+        if harmful := self._analyzer.add_interval(interval):
+            await self._report_harm(harmful, shared_step, report_failure)
+        if self._started_s is None:
+            self._started_s = now_s
+        self._missing_since_s = {
+            key: self._missing_since_s.get(key, now_s) for key in self._analyzer.list_missing()
+        }
+        if self._missing_since_s and self._environment.recorder.state.removed_nodes:
+            await self._load_inventory()
+        return Evidence(
+            now_s - self._started_s,
+            {key: now_s - since_s for key, since_s in self._missing_since_s.items()},
+            self._analyzer.is_undecided(),
+            self._probed_roles,
+        )
+
+    async def _load_inventory(self) -> None:
+        nodes = await call_with_retry(self._environment.driver.list_nodes)
+        self._inventory = {node.name: node for node in nodes}
+
+    async def _load_sources(self) -> None:
+        environment, plan = self._environment, self.operation.plan
+        usage = UsageEvidence(environment.nodes, environment.get_transition(plan).new.manifest)
+        await self._load_inventory()
+        metrics = await call_with_retry(environment.driver.list_metrics)
+        self._probed_roles = frozenset(
+            r for item in metrics if item.is_required for r in item.roles
+        )
+        past_values = dict(self.operation.soaks.past_values)
+        self._analyzer = Analyzer([*await usage.list_metrics(), *metrics], past_values)
+        self._planned_names = _select_planned_nodes(plan)
+        self._sources = [environment.driver, usage]
+
+    async def _collect_samples(
+        self, source: Driver | UsageEvidence, nodes: list[Node]
+    ) -> list[Sample]:
+        metrics = self._analyzer.metrics
+        with contextlib.suppress(ConnectionError):  # The soak reports the missing samples.
+            return [
+                msgspec.structs.replace(s, values=reduce_values(metrics[s.metric], s.values))
+                if s.values
+                else s
+                for s in await source.collect_evidence(nodes)
+                if s.metric in metrics
+            ]
+        return []
+
+    def _select_nodes(self) -> list[Node]:
+        """Canaries come first. A node stays selected while there is room, to keep its probes."""
+        canaries = sorted(
+            node for nodes in self.operation.soaks.canaries.values() for node in nodes
+        )
+        deferred_hosts = self._environment.recorder.state.deferred_hosts
+        by_role = collections.defaultdict(list)
+        for name in dict.fromkeys([*canaries, *self._planned_names, *self._previous_states]):
+            if (node := self._inventory.get(name)) and name not in deferred_hosts:
+                by_role[node.role].append(node)
+        return [node for nodes in by_role.values() for node in nodes[:_MAX_NODE_COUNT]]
+
+    def _find_shared_step(self) -> PlanStep | None:
+        """Return the step that has changed all nodes at once, and has not soaked."""
+        operation = self.operation
+        steps = (step for step in operation.plan.steps if step.name in operation.started_steps)
+        return next((s for s in steps if s.kind != "stage" and is_soak_due(operation, s)), None)
+
+    def _describe_node(
+        self, node: Node, shared_step: PlanStep | None, action: CollectEvidence
+    ) -> NodeState:
+        soaks = self.operation.soaks
+        phase: Phase
+        if shared_step:
+            phase, cause = "shared", shared_step.name
+        elif change := soaks.changes.get(node.name):
+            is_canary = node.name in soaks.canaries.get(change.role, ())
+            phase, cause = "canary" if is_canary else "changed", change.role
+        else:
+            phase, cause = "unchanged", ""
+        if action.is_outage or (node.name in action.unreachable_nodes and not shared_step):
+            phase = "unreachable" if cause else phase
+        return NodeState(node.role, phase, f"{cause}#{soaks.attempt_index}")
+
+    async def _report_harm(
+        self,
+        harmful: list[Comparison],
+        shared_step: PlanStep | None,
+        report_failure: Callable[[Failure], None],
+    ) -> None:
+        metrics = self._analyzer.metrics
+        blockers = tuple(
+            Blocker(metrics[item.metric].reason, f"{item.node}/{item.metric}", item.format_values())
+            for item in harmful
+        )
+        nodes, steps = set[str](), list[str]()
+        if not find_rollback_boundary(self.operation):
+            if shared_step:
+                steps = self._list_reversible_steps(shared_step)
+            else:
+                nodes = {item.node for item in harmful if self._can_restore(item)}
+        soaks = self.operation.soaks
+        earlier = [item for item in soaks.comparisons if item.is_harmful and soaks.has_harm]
+        comparisons = {(item.node, item.metric): item for item in earlier}
+        for item in self._analyzer.list_comparisons():
+            comparisons.setdefault((item.node, item.metric), item)
+        soak = shared_step.name if shared_step else f"role:{soaks.changes[harmful[0].node].role}"
+        self._environment.recorder.submit(
+            records.HarmFound(
+                soak, tuple(comparisons.values()), blockers, tuple(sorted(nodes)), tuple(steps)
+            )
+        )
+        report_failure(Failure(blockers, needs_operator=True))
+        await call_with_retry(lambda: self._environment.driver.set_preferred(()))
+
+    def _can_restore(self, comparison: Comparison) -> bool:
+        """After its role's step, later roles depend on the node, and may be the cause."""
+        part = self.operation.soaks.changes[comparison.node].role
+        return f"role:{part}" not in self.operation.finished_steps
+
+    def _list_reversible_steps(self, shared_step: PlanStep) -> list[str]:
+        operation, state = self.operation, self._environment.recorder.state
+        if shared_step.name not in operation.finished_steps:
+            return []
+        # A node that runs a newer release, also of a replaced upgrade, needs the expanded schema.
+        is_in_use = state.completed_releases or len(operation.plan.nodes) < len(self._inventory)
+        if shared_step.kind == "expand" and (is_in_use or operation.plan.replaced_releases):
+            return []
+        names = (step.name for step in operation.plan.steps if step.kind == shared_step.kind)
+        return [name for name in names if name in operation.finished_steps][::-1]
+
+
+def _select_planned_nodes(plan: Plan) -> list[str]:
+    """Of each role: the likely canaries, the last nodes to change, and the first of each wave."""
+    selected: list[str] = []
+    for role in dict.fromkeys(node.role for node in plan.nodes):
+        nodes = [node for node in plan.nodes if node.role == role]
+        selected += {node.hardware_class: node.name for node in reversed(nodes)}.values()
+        selected += (node.name for node in nodes[-_REFERENCE_COUNT:])
+        selected += (nodes[index].name for index in plan.wave_sizes if index < len(nodes))
+    return selected

@@ -1,0 +1,125 @@
+"""A defective release stops at its canary. The simulated driver reports each node's packet loss."""
+
+import asyncio
+
+import pytest
+
+from hitless.orchestrator import records
+from hitless.orchestrator.report import build_reports
+from tests.orchestrator.harness import Cloud, on_virtual_loop
+
+
+def set_loss(cloud, loss_ratio, prefix="", release="2"):
+    for node in cloud.world.nodes.values():
+        if node.name.startswith(prefix):
+            node.loss_ratios[release] = loss_ratio
+
+
+def list_touched_nodes(cloud, role):
+    return sorted(
+        {r.node for r in cloud.list_records(records.MaintenanceStarted) if r.role == role}
+    )
+
+
+async def wait_for_reversal(cloud):
+    await cloud.wait_for_state("paused")
+    await asyncio.sleep(120)
+    status = cloud.get_status()
+    assert (status.needs_resume, status.in_maintenance, status.soaks) == (True, (), {})
+    return status
+
+
+async def finish_without_loss(cloud):
+    for node in cloud.world.nodes.values():
+        node.loss_ratios.clear()
+    cloud.world.order_checker.allow_repetition()
+    await cloud.resume(finalize=True)
+    await cloud.wait_for_state("finalized")
+    cloud.assert_settled("2")
+
+
+@pytest.mark.parametrize(
+    ("role", "reboot_ranges"), [("control", []), ("network", []), ("host", []), ("host", [[0, 7]])]
+)
+@on_virtual_loop
+async def test_harmful_canary_is_restored_and_no_second_node_changes(role, reboot_ranges):
+    fleet, upgrade = {"reboot_required_ranges": reboot_ranges}, {"max_hosts_in_maintenance": 4}
+    async with Cloud(fleet=fleet, upgrade=upgrade) as cloud:
+        set_loss(cloud, 0.005, role)
+        await cloud.apply(soak_s=60)
+        status = await wait_for_reversal(cloud)
+        [canary] = list_touched_nodes(cloud, role)
+        assert [item.subject for item in status.blockers] == [f"{canary}/probe.loss"]
+        assert "0.50%, 0.00% on unchanged nodes" in status.blockers[0].detail
+        assert (status.comparisons[0].node, status.comparisons[0].score) == (canary, 1)
+        nodes = [node for node in cloud.world.nodes.values() if node.role == role]
+        assert {(n.release, n.booted_release, n.successor_release) for n in nodes} == {
+            ("1", "1", "")
+        }
+        assert build_reports(cloud.world.journal)[0][0].analyses[-1].comparisons[0].is_harmful
+        await finish_without_loss(cloud)
+
+
+@on_virtual_loop
+async def test_each_hardware_class_has_one_canary():
+    async with Cloud(upgrade={"max_hosts_in_maintenance": 4}) as cloud:
+        for name in cloud.hosts[5:]:
+            cloud.world.nodes[name].hardware_class = "other"
+            set_loss(cloud, 0.02, name)
+        await cloud.apply(soak_s=60)
+        await wait_for_reversal(cloud)
+        assert list_touched_nodes(cloud, "host") == [cloud.hosts[0], cloud.hosts[5]]
+        assert cloud.list_changed_hosts() == [cloud.hosts[0]]
+
+
+@on_virtual_loop
+async def test_harmful_activation_is_undone_by_the_next_leader():
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=60, finalize=True)
+        await cloud.wait_for_soak("activate")
+        await asyncio.sleep(55)
+        set_loss(cloud, 0.02, "control")
+        cloud.leaders.kill()
+        await cloud.wait_until(lambda: cloud.list_records(records.HarmFound), interval_s=1)
+        assert (await wait_for_reversal(cloud)).can_roll_back
+        assert (cloud.world.version.cap, cloud.list_records(records.ReadyToFinalize)) == ("1", [])
+        await finish_without_loss(cloud)
+
+
+@on_virtual_loop
+async def test_harmful_expansion_is_undone_before_any_node_changes():
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=60)
+        names = [step.name for step in cloud.get_status().steps if step.name.startswith("expand")]
+        await cloud.wait_for_soak(names[-1])
+        set_loss(cloud, 0.02, "control", release="1")
+        await wait_for_reversal(cloud)
+        assert cloud.world.converted_row_counts == {}
+        assert cloud.list_records(records.MaintenanceStarted) == []
+        await finish_without_loss(cloud)
+
+
+@on_virtual_loop
+async def test_soak_pauses_while_evidence_is_missing():
+    async with Cloud() as cloud:
+        set_loss(cloud, None, "network")
+        await cloud.apply(soak_s=60)
+        status = await cloud.wait_for_state("paused")
+        assert [item.subject for item in status.blockers] == ["network-0/probe.loss"]
+        await asyncio.sleep(120)
+        assert list_touched_nodes(cloud, "network") == ["network-0"]
+        set_loss(cloud, 0)
+        await cloud.wait_for_state("ready_to_finalize")
+
+
+@on_virtual_loop
+async def test_loss_that_predates_the_upgrade_is_no_harm_for_the_next_leader():
+    async with Cloud() as cloud:
+        cloud.world.nodes["host-0"].loss_ratios = {"1": 0.05, "2": 0.05}
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_soak("wave:1")
+        assert cloud.list_changed_hosts() == ["host-0"]
+        cloud.leaders.kill()
+        await asyncio.sleep(30)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert cloud.list_pause_reasons() == set()
