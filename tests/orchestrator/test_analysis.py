@@ -1,0 +1,84 @@
+"""The statistics, on synthetic samples of three nodes. The node "canary" changes at second 30."""
+
+import random
+import statistics
+
+import pytest
+
+from hitless.orchestrator.analysis.analyzer import Analyzer
+from hitless.orchestrator.analysis.model import Interval, NodeState
+from hitless.orchestrator.analysis.sequential import Grade, SequentialTest
+from hitless.orchestrator.driver import Metric, Sample
+
+LOSS = Metric("loss", "ratio", ("host",), min_effect=0.002)
+LATENCY = Metric("latency", "latency", ("host",), min_effect=20)
+MEMORY = Metric("memory", "gauge", ("host",), min_effect=0.25)
+RESTARTS = Metric("restarts", "event", ("host",))
+
+
+def measure_detection_s(metric, draw_value, duration_s=300):
+    """`draw_value(is_canary, elapsed_s)` returns a value, or the failures in 300 trials."""
+    analyzer = Analyzer([metric], {})
+    for elapsed_s in range(-30, duration_s):
+        nodes = dict.fromkeys(("canary", "first", "second"), NodeState("host", "unchanged"))
+        if elapsed_s >= 0:
+            nodes["canary"] = NodeState("host", "canary", "host")
+        values = {name: draw_value(name == "canary", elapsed_s) for name in nodes}
+        samples = [Sample(name, metric.name, 300, int(v), (v,)) for name, v in values.items()]
+        if analyzer.add_interval(Interval(elapsed_s, nodes, samples)):
+            return elapsed_s
+    return None
+
+
+@pytest.mark.parametrize(
+    ("metric", "compute_harm", "max_detection_s"),
+    [
+        (LOSS, lambda elapsed_s: 300, 6),
+        (LOSS, lambda elapsed_s: 6 * (elapsed_s >= 200), 215),
+        (LATENCY, lambda elapsed_s: 100, 15),
+        (MEMORY, lambda elapsed_s: 2 * elapsed_s, 30),
+        (MEMORY, lambda elapsed_s: 8 * (elapsed_s // 8), 110),
+        (RESTARTS, lambda elapsed_s: elapsed_s == 20, 20),
+    ],
+)
+def test_harm_is_detected(metric, compute_harm, max_detection_s):
+    def draw_value(is_canary, elapsed_s):
+        return compute_harm(elapsed_s) if is_canary and elapsed_s >= 0 else 0
+
+    assert measure_detection_s(metric, draw_value) <= max_detection_s
+
+
+def test_half_a_percent_of_loss_is_detected():
+    generator = random.Random(1)
+
+    def draw_value(is_canary, elapsed_s):
+        return sum(generator.random() < 0.005 for _ in range(300 * (is_canary and elapsed_s >= 0)))
+
+    durations_s = [measure_detection_s(LOSS, draw_value, 60) for _ in range(20)]
+    assert None not in durations_s
+    assert statistics.median(durations_s) <= 30
+
+
+@pytest.mark.parametrize(
+    ("metric", "draw_value"),
+    [
+        pytest.param(LOSS, lambda is_canary, s: 100 * (is_canary and s % 60 < 5), id="bursts"),
+        pytest.param(LOSS, lambda is_canary, s: 100 * (s > 50), id="loss on all nodes"),
+        pytest.param(LATENCY, lambda is_canary, s: 500 if s > 50 else 5, id="busy machine"),
+        pytest.param(LATENCY, lambda is_canary, s: 500 if is_canary else 5, id="always slow"),
+        pytest.param(LATENCY, lambda is_canary, s: 1 + 15 * (is_canary and s > 0), id="small"),
+        pytest.param(MEMORY, lambda is_canary, s: 5 * (s % 8) * is_canary, id="sawtooth"),
+        pytest.param(MEMORY, lambda is_canary, s: 9 * min(max(s, 0), 9) * is_canary, id="warm-up"),
+    ],
+)
+def test_disturbance_is_no_harm(metric, draw_value):
+    assert measure_detection_s(metric, draw_value) is None
+
+
+def test_no_test_rejects_at_the_boundary_of_the_null_hypothesis():
+    generator = random.Random(1)
+    for index in range(100):
+        test = SequentialTest(index)
+        for grade in generator.choices(list(Grade), (0.8, 0.16, 0.04), k=1000):
+            test.add_block(grade)
+            assert test.score < 1
