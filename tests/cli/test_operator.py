@@ -68,16 +68,18 @@ def test_saved_plan_straggler_rollback_and_finalize(lab, tmp_path):
     assert "stale" in lab.operate(f"apply --plan {tmp_path}/edited.json", exit_code=1)
     lab.operate(f"apply --plan {plan_path} --detach")
 
-    # The soak holds the upgrade after the canary, whatever the machine's speed.
+    # The soak holds the upgrade before any change, whatever the machine's speed.
     while not json.loads(lab.operate("status --json"))["soak_end"]:
         pass
     hosts = json.loads(lab.operate("host list --json"))
-    assert [host["state"] for host in hosts] == ["pending", "pending", "completed"]
+    assert [host["state"] for host in hosts] == ["pending"] * 3
     lab.signal_process("host-0", "compute_agent", signal.SIGSTOP)
     assert "host-0/compute_agent" in lab.operate("wait --state paused --timeout 30s")
     lab.operate("set --soak 0")
     lab.signal_process("host-0", "compute_agent", signal.SIGCONT)
     lab.operate("wait --state ready_to_finalize --timeout 60s")
+    nodes = [item["name"] for item in json.loads(lab.operate("report --json"))[0]["maintenances"]]
+    assert next(name for name in nodes if name.startswith("host")) == "host-2"
 
     assert "rolled_back" in lab.operate("rollback --yes")
     assert {item["release"] for item in json.loads(lab.operate("member list --json"))} == {"1"}

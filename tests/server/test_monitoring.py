@@ -43,14 +43,14 @@ async def lab():
         ):
 
             async def is_soaking():
-                return (await client.get_status()).soak_end
+                return {"wave:1", "role:network"} <= (await client.get_status()).soaks.keys()
 
             async def has_monitor_read_pause():
                 """The monitor polls the journal, so it lags behind the status."""
                 snapshot = await client.request("GET", "/v1/dashboard", Snapshot)
                 return any("operator_hold" in text for _, _, text in snapshot.journal)
 
-            await client.apply(ApplyRequest("2", Policy(soak_s=600)))
+            await client.apply(ApplyRequest("2", Policy(soak_s=5)))
             await wait_until(is_soaking, 60)
             await client.pause(MARKUP)
             await wait_until(has_monitor_read_pause)
@@ -115,8 +115,9 @@ async def test_dashboard_on_a_follower_shows_the_pause_as_text(lab):
         await expect(page.locator("#journal")).to_contain_text("operator_hold")
         await expect(page.locator("#fleet .host.completed")).to_have_count(1)
         await expect(page.locator("#fleet .host.pending")).to_have_count(2)
-        await expect(page.locator("#cap")).to_contain_text("8 members hold the cap back")
+        await expect(page.locator("#cap")).to_contain_text("9 members hold the cap back")
         assert (await page.get_attribute("#pauses", "aria-label")).startswith("1 samples")
+        await expect(page.locator("#analysis")).to_contain_text("before")
         assert await page.locator("img").count() == 0
 
 
@@ -155,7 +156,7 @@ async def test_only_the_leader_reports_the_upgrade_in_metrics(lab):
 async def test_report_names_the_actor_and_escapes_controls(lab):
     [report] = json.loads(await run_program(lab, "hitless", "report", "--json"))
     assert [command["actor"] for command in report["commands"]][:2] == ["operator"] * 2
-    assert [item["result"] for item in report["maintenances"]] == ["completed"] * 6
+    assert [item["result"] for item in report["maintenances"]] == ["completed"] * 5
     text = await run_program(lab, "hitless", "report")
     assert "Upgrade from release 1 to 2: paused" in text
     assert "$(id) \\x1b[31m" in text

@@ -42,8 +42,7 @@ def get_evidence(draft: Draft) -> actions.Evidence | None:
 
 
 def monitor_evidence(draft: Draft) -> None:
-    """Collect during a pause too: its cause may be a canary that has to be restored."""
-    if _needs_evidence(draft.operation):
+    if _needs_evidence(draft):
         if draft.get_outcome(_STOP):
             draft.discarded.append(_STOP)
         if not draft.is_running(_STOP):
@@ -60,7 +59,7 @@ def monitor_evidence(draft: Draft) -> None:
 
 def is_evidence_stopping(draft: Draft) -> bool:
     is_running = draft.is_running(_COLLECT) or draft.is_running(_STOP)
-    return is_running and not _needs_evidence(draft.operation)
+    return is_running and not _needs_evidence(draft)
 
 
 def require_step_soak(draft: Draft, step: PlanStep) -> bool:
@@ -154,8 +153,13 @@ def _restore_node(draft: Draft, change: records.MaintenanceStarted) -> None:
         draft.propose(change)
 
 
-def _needs_evidence(operation: Operation) -> bool:
-    finished_steps = operation.finished_steps
+def _needs_evidence(draft: Draft) -> bool:
+    """Collect in a transient pause, and briefly after harm: a canary may be the cause of either."""
+    operation, finished_steps = draft.operation, draft.operation.finished_steps
+    if operation.pause and operation.pause.needs_resume:
+        is_recent = abs(draft.now.unix_s - operation.paused_at) < _MIN_OBSERVATION_S
+        if not (is_recent and operation.soaks.has_harm and any(operation.soaks.canaries.values())):
+            return False
     if not operation.is_analyzed or operation.is_holding or "stage" not in finished_steps:
         return False
     return any(
