@@ -20,6 +20,7 @@ from hitless.orchestrator.driver import (
     Sample,
     SchemaProgress,
 )
+from hitless.orchestrator.records import MaintenanceStarted
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
@@ -229,7 +230,9 @@ class SimulatedDriver:
             self._migrator.reserve(new)
             if cordon:
                 self._add_cordon(cordon, owner)
-                is_reboot = cordon in self._world.reboot_nodes
+                is_reboot = cordon in self._world.reboot_nodes and not self._is_partial_drain(
+                    cordon
+                )
                 self._world.capacity_checker.observe_drain_start(cordon, is_reboot)
             return True
 
@@ -265,6 +268,14 @@ class SimulatedDriver:
         """The host stays in the ledger with its guests, so it must not be drained meanwhile."""
         await self._write(f"remove {host}", lambda: self._world.remove_node(host))
         return [guest.guest_id for guest in self._ledger.hosts[host].guests]
+
+    def _is_partial_drain(self, host: str) -> bool:
+        """A host that has rebooted for a replaced release need not reboot for its correction."""
+        if self._world.nodes[host].booted_release == self._world.version.contracted:
+            return False
+        records = (entry.record for entry in reversed(self._world.journal))
+        starts = (item for item in records if isinstance(item, MaintenanceStarted))
+        return next((s.strategy == "partial_drain" for s in starts if s.node == host), False)
 
     def _add_cordon(self, node: str, owner: str) -> None:
         self._world.order_checker.observe_cordon(node, self._world.nodes[node].rack, owner)
