@@ -28,6 +28,7 @@ WINDOW_END = 4e9
 UNREACHABLE = Blocker("member_unreachable", "host-0/hypervisor", "sends no heartbeat")
 NO_CAPACITY = Blocker("insufficient_capacity", "general", "needs one more host")
 LOCKED = Blocker("schema_lock_timeout", "servers", "is locked")
+HARM = Blocker("api_unhealthy", "control-0/api.errors", "is 5%")
 UNMET = Blocker("precondition_failed", "host-0", "has no disk space")
 
 
@@ -66,6 +67,8 @@ class Model:
         self.fault_ratio = 0
         self.maintenance_delay_ratio = 0  # Longer maintenances overlap with more commands.
         self.is_unreachable = False
+        self.is_activation_harmful = seed % 4 == 2  # Only the first one.
+        self.has_signals = seed % 4 == 3
         self._check_decision = check_decision
         self._start_times = {}  # By running action, in the order of their starts.
 
@@ -169,6 +172,7 @@ class Model:
             observed.current_pass = PassObservations(
                 self.state.operation, self.state.replan_sequence, self.now.monotonic_s, MANIFEST
             )
+            observed.current_pass.has_signals = self.has_signals
         elif decision.pass_change == "end":
             for action in observed.current_pass.running:
                 del self._start_times[action]
@@ -221,7 +225,9 @@ class Model:
                 return actions.Health((UNREACHABLE,) * self.is_unreachable, checked_pause=pause)
             case actions.RunPreflight():
                 return actions.Inventory(MANIFEST.roles, None, {})
-            case actions.CheckPreconditions():
+            case actions.CheckSignals(gate="soak"):
+                return ()
+            case actions.CheckPreconditions() | actions.CheckSignals():
                 return (UNMET,) * self._draw_fault()
             case actions.StageRole(role=role):
                 return self._survey_role(role.name)
@@ -236,6 +242,7 @@ class Model:
             case actions.RecordBaseline():
                 return actions.Baseline(b"")
             case actions.CollectEvidence():
+                self._report_harmful_activation()
                 return actions.Evidence(self.now.monotonic_s, {}, self._draw_fault(weight=10))
             case actions.WaitForGuest():
                 return self.generator.random() < 0.5
@@ -250,6 +257,12 @@ class Model:
                 self.submit(records.MaintenanceEnded(node, result))
                 return result
         return True
+
+    def _report_harmful_activation(self):
+        if self.is_activation_harmful and "activate" in self.state.operation.soaks.start_times:
+            self.is_activation_harmful = False
+            self.submit(records.HarmFound("activate", (), (HARM,), (), ("activate",)))
+            self.observed.current_pass.failures.append(Failure((HARM,), needs_operator=True))
 
     def _finish_job_action(self, action):
         jobs, node = self.observed.jobs, self.nodes.get(action.subject)

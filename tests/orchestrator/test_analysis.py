@@ -75,6 +75,20 @@ def test_disturbance_is_no_harm(metric, draw_value):
     assert measure_detection_s(metric, draw_value) is None
 
 
+@pytest.mark.parametrize(("slow_roles", "is_harmful"), [({"api"}, True), ({"api", "host"}, False)])
+def test_other_roles_are_the_reference_after_activation(slow_roles, is_harmful):
+    roles = ("api", "host")
+    analyzer = Analyzer([Metric("latency", "latency", roles, min_effect=20)], {})
+    for elapsed_s in range(-30, 30):
+        state = ("shared", "activate") if elapsed_s >= 0 else ("unchanged", "")
+        values = {role: 105 if elapsed_s >= 0 and role in slow_roles else 5 for role in roles}
+        samples = [Sample(role, "latency", values=(value,)) for role, value in values.items()]
+        analyzer.add_interval(
+            Interval(elapsed_s, {r: NodeState(r, *state) for r in roles}, samples)
+        )
+    assert analyzer.list_comparisons()[0].is_harmful == is_harmful
+
+
 def test_no_test_rejects_at_the_boundary_of_the_null_hypothesis():
     generator = random.Random(1)
     for index in range(100):

@@ -21,6 +21,7 @@ ALLOWED_WHILE_BLOCKED = (
     actions.AdoptMaintenance,
     actions.CheckHealth,
     actions.CheckPreconditions,
+    actions.CheckSignals,
     actions.ClearPreferredHosts,
     actions.CollectEvidence,
     actions.FollowMigrations,
@@ -28,6 +29,7 @@ ALLOWED_WHILE_BLOCKED = (
     actions.SelectDrain,
     actions.StopEvidence,
     actions.SurveyPart,
+    actions.UndoStep,
 )
 # Written by the orchestrator of release 0.1.0 in its simulator: an upgrade with two pauses, and a
 # rollback that an operator has paused.

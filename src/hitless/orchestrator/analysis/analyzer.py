@@ -11,11 +11,12 @@ from collections.abc import Iterable, Mapping
 
 from hitless.orchestrator.analysis.model import Comparison, Interval, NodeState
 from hitless.orchestrator.analysis.sequential import SequentialTest
-from hitless.orchestrator.analysis.series import SERIES_TYPES, Series
+from hitless.orchestrator.analysis.series import SERIES_TYPES, Series, compute_quantile
 from hitless.orchestrator.driver import Metric
 
 MAX_SAMPLE_AGE_S = 30.0
 _UNDECIDED_SCORE = 0.05
+_SLOWDOWN_QUANTILE = 0.75
 # Outside a canary, one restart among many nodes over hours does not implicate the release.
 _HARMFUL_EVENT_COUNT = 2
 
@@ -56,7 +57,7 @@ class Analyzer:
         for subject in subjects:
             if subject.state.phase == "unchanged":
                 references[subject.group].append(subject.series.get_reference())
-        harmful = []
+        harmful, slowdowns = [], self._estimate_slowdowns(subjects)
         for subject in subjects:
             phase, values = subject.state.phase, references[subject.group]
             # Latency follows the tenants' load, so an old past alone is no measure for it.
@@ -65,7 +66,7 @@ class Analyzer:
                 subject.series.extend_history()
                 subject.score = 0
             elif not subject.harm:
-                self._test_subject(subject, values)
+                self._test_subject(subject, values, slowdowns.get(subject.group, 1))
                 if subject.score >= 1:
                     subject.harm = self._build_comparison(subject)
                     harmful.append(subject.harm)
@@ -128,11 +129,36 @@ class Analyzer:
                 subjects.append(subject)
         return subjects
 
-    def _test_subject(self, subject: _Subject, references: list[float]) -> None:
+    def _estimate_slowdowns(self, subjects: list[_Subject]) -> dict[tuple[str, str], float]:
+        """Return, by role and latency metric, the factor by which the other roles are slower.
+
+        That replaces the reference after a change of all nodes: a busy machine slows every role.
+        """
+        factors = collections.defaultdict(list)
+        for subject in subjects:
+            is_latency = subject.series.metric.kind == "latency"
+            if (
+                is_latency
+                and subject.state.phase == "shared"
+                and (past := self._find_past(subject))
+            ):
+                factors[subject.group].append(subject.series.get_reference() / past)
+        medians = {group: statistics.median(values) for group, values in factors.items()}
+        slowdowns = {}
+        for role, name in medians:
+            others = [
+                factor
+                for (other_role, other_name), factor in medians.items()
+                if other_role != role and self.metrics[other_name].unit == self.metrics[name].unit
+            ]
+            slowdowns[role, name] = max(compute_quantile(others or [1], _SLOWDOWN_QUANTILE), 1)
+        return slowdowns
+
+    def _test_subject(self, subject: _Subject, references: list[float], slowdown: float) -> None:
         series, past = subject.series, self._find_past(subject)
         if past is None and not references and series.metric.kind == "latency":
             return
-        expected = max(past or 0, statistics.median_high(references or [0]))
+        expected = max((past or 0) * slowdown, statistics.median_high(references or [0]))
         if (grade := series.grade_block(expected, has_reference=bool(references))) is None:
             return
         series.restart_block()

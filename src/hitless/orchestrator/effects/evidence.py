@@ -91,6 +91,8 @@ class EvidenceCollector:
             await self._report_harm(harmful, shared_step, report_failure)
         if self._started_s is None:
             self._started_s = now_s
+        if action.is_outage or action.unreachable_nodes:
+            self._missing_since_s = {}  # The health check reports the cause.
         self._missing_since_s = {
             key: self._missing_since_s.get(key, now_s) for key in self._analyzer.list_missing()
         }
