@@ -10,6 +10,7 @@ and Placement. The forecast uses the generated manifest's durations for the rest
 import argparse
 import asyncio
 import contextlib
+import itertools
 import tempfile
 import time
 import types
@@ -142,14 +143,16 @@ def print_forecasts(config, hosts):
         for name in (OLD_RELEASE, NEW_RELEASE)
     )
     transition = Transition("upgrade", *bundles)
-    for strategy, limit in (("switch", 1), ("reboot", DRAIN_LIMIT)):
+    strategies = (("switch", 1), ("reboot", DRAIN_LIMIT))
+    for (strategy, limit), soak_s in itertools.product(strategies, (300, 60, 30, 0)):
         nodes = others + [NodePlan(name, "compute", strategy, True) for name in hosts]
-        policy = Policy(max_hosts_in_maintenance=limit)
+        policy = Policy(max_hosts_in_maintenance=limit, soak_s=soak_s)
         plan = build_plan(transition, nodes, policy, OpenStackDriver.guarantees)
         forecast = compute_forecast(plan, hosts)
         print(
-            f"forecast of {strategy} at a limit of {limit}: {forecast.duration_s / 3600:.2f} h,"
-            f" with {forecast.soak_s / 3600:.2f} h of soak and {len(forecast.blockers)} blockers",
+            f"forecast of {strategy} at a limit of {limit}, with soaks of {soak_s} s:"
+            f" {forecast.duration_s / 3600:.2f} h and {len(forecast.blockers)} blockers;"
+            f" the smallest limit that fits is {forecast.smallest_host_limit}",
             flush=True,
         )
 

@@ -30,7 +30,8 @@ from hitless_openstack.release.site import Site
 _UNIT_DIRECTORY = "{state_directory}/units"
 _UNPIN_SCRIPT = 'echo "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync -f "$0"'
 _PLATFORM_START_TIMEOUT_S = 180
-_GUEST_CHECKS_S = 4.0  # Of one host with 22 servers, before and after a restart.
+# The cordon and the checks of a host with 22 servers: alone, and its share of an unpin group's.
+_HOST_CHECKS_S, _UNPIN_CHECKS_S = 5.5, 3.2
 
 
 class ManifestBuilder:
@@ -83,7 +84,7 @@ class ManifestBuilder:
         host_count = sum(node.role == COMPUTE_ROLE for node in config.nodes)
         group_count = math.ceil(host_count / config.get_unpin_limit())
         restart_count = len(config.nodes) - host_count + group_count
-        return restart_count * self._get_duration_s("nova-compute") + host_count * _GUEST_CHECKS_S
+        return restart_count * self._get_duration_s("nova-compute") + host_count * _UNPIN_CHECKS_S
 
     def _check_release(self) -> None:
         release, prefix = self._release, f'releases."{self._name}"'
@@ -127,7 +128,7 @@ class ManifestBuilder:
             if isinstance(item, ComponentType):
                 for name in self._list_role_steps(item.name):
                     steps.append(name)
-                    duration_s = self._durations_s.get(name, _GUEST_CHECKS_S * ("/" not in name))
+                    duration_s = self._durations_s.get(name, _HOST_CHECKS_S * ("/" not in name))
                     self._durations_s[name] = duration_s + self._get_duration_s(item.name)
                 continue
             for step in self._build_schema_steps(project, item):
