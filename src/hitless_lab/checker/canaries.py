@@ -76,7 +76,7 @@ class DefectAnalysis:
             f"defect_reached_{role}_{name}".rstrip("_"): float(count)
             for (role, name), count in sorted(self._count_reached_nodes().items())
         }
-        figures["defect_restored"] = self._is_restored()
+        figures["defect_restored"] = float(self._is_restored())
         if (paused_at := self._get_pause_time()) is not None:
             onset = self._onset if self._onset < math.inf else self._timeline.baseline_end
             figures["defect_detection_s"] = round(paused_at - onset, 1)
