@@ -11,6 +11,7 @@ from hitless_lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S, MAX
 from hitless_lab.checker.timeline import (
     RESTART_TIMEOUT_S,
     Interval,
+    Maintenance,
     PausePeriod,
     Succession,
     Timeline,
@@ -285,6 +286,20 @@ def _list_active_actions(timeline: Timeline, node: str, time: float) -> list[str
     ]
 
 
+def _is_restoration(timeline: Timeline, maintenance: Maintenance) -> bool:
+    """Whether it only took a canary back from an upgrade's release, as O6 requires of a pause."""
+    operations = [item for item in timeline.operations if item.start <= maintenance.start]
+    if not operations or operations[-1].direction != "upgrade":
+        return False
+    period = maintenance.interval.widen(timeline.tolerance_s)
+    are_restored = [
+        item.predecessor.release == operations[-1].release != item.successor.release
+        for item in timeline.list_service_successions()
+        if item.successor.node == maintenance.node and period.contains(item.time)
+    ]
+    return bool(are_restored) and all(are_restored)
+
+
 def check_pauses(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """O4."""
     expected = timeline.run.scenario.expected
@@ -300,7 +315,9 @@ def check_pauses(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     maintenances = [item for items in timeline.maintenances.values() for item in items]
     for pause in timeline.pauses:
         for maintenance in maintenances:
-            if pause.start < maintenance.start < pause.end:
+            if pause.start < maintenance.start < pause.end and not _is_restoration(
+                timeline, maintenance
+            ):
                 detail = f"{maintenance.node} entered maintenance during a pause"
                 yield Finding("O4", maintenance.start, detail)
         yield from _check_reaction(timeline, faults, pause)

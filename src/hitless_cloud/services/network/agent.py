@@ -51,7 +51,6 @@ from hitless_cloud.services.network.settings import (
     build_interface_sysctls,
     find_sysctl_drift,
 )
-from hitless_cloud.services.network.trace import FINISH_TRACE_QUERY, START_TRACE_QUERY, Tracer
 from hitless_cloud.services.retry import repeat_forever
 from hitless_cloud.services.service import AgentBase
 
@@ -107,7 +106,6 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._audit_at = time.monotonic() + AUDIT_INTERVAL_S
         self._polled_commit_count = 0
         self._monitor: ChangeMonitor | None = None
-        self._tracer = Tracer((OVERLAY, self.config.network.public_interface))
         self._view_path = Path(context.runtime_directory, "network-view")
 
     @abc.abstractmethod
@@ -189,8 +187,6 @@ class NetworkAgent(AgentBase, abc.ABC):
         await self.tasks.cancel()
 
     async def answer_query(self, name: str, argument: bytes) -> bytes:
-        if name in (START_TRACE_QUERY, FINISH_TRACE_QUERY):
-            return self._tracer.answer_query(name, argument)
         if name != FLOWS_QUERY:
             return await super().answer_query(name, argument)
         return await answer_check(self._find_problems)
