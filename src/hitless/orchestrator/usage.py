@@ -12,7 +12,7 @@ from hitless.protocol.usage import NodeLoad, NodeUsage, ServiceUsage, fetch_usag
 
 _QUERY_TIMEOUT_S = 0.8
 # Upper bounds of what serving tenants costs. Only CPU time beyond them counts.
-_CPU_S_PER_PACKET, _CPU_S_PER_BYTE = 40e-6, 5e-9
+_CPU_S_PER_PACKET, _CPU_S_PER_BYTE = 15e-6, 5e-9
 _LOAD_PEAK_FACTOR = 1.2
 _EXCUSED_INTERVAL_COUNT = 2  # A service may allocate for a guest after its interface appears.
 

@@ -54,7 +54,9 @@ class DefectAnalysis:
         return not hosts or any(
             finding.time <= exposure.end + _RECOVERY_S
             for node, exposure in self._exposures.items()
-            if node in hosts or node not in self._timeline.run.hosts
+            if node in hosts
+            or f" on {node} " in finding.detail
+            or node not in self._timeline.run.hosts
         )
 
     def list_findings(self) -> Iterator[Finding]:
@@ -64,6 +66,11 @@ class DefectAnalysis:
                 yield Finding("O6", entry.time, "the defective release became ready to finalize")
         if self._get_pause_time() is None:
             yield Finding("O6", end, "the defective release caused no pause")
+        subjects = [subject for pause in self._timeline.pauses for _, subject in pause.blockers]
+        if self._onset == math.inf and not any(
+            subject.endswith(f"/{self._defect.component}") for subject in subjects
+        ):
+            yield Finding("O6", end, "the upgrade stopped before the defect had any effect")
         if not self._is_restored():
             yield Finding("O6", end, "a node that the defect affects was not restored")
         for (role, name), count in self._count_reached_nodes().items():
@@ -77,9 +84,8 @@ class DefectAnalysis:
             for (role, name), count in sorted(self._count_reached_nodes().items())
         }
         figures["defect_restored"] = float(self._is_restored())
-        if (paused_at := self._get_pause_time()) is not None:
-            onset = self._onset if self._onset < math.inf else self._timeline.baseline_end
-            figures["defect_detection_s"] = round(paused_at - onset, 1)
+        if (paused_at := self._get_pause_time()) is not None:  # 0 if it never served.
+            figures["defect_detection_s"] = round(max(paused_at - self._onset, 0.0), 1)
         return figures
 
     def _get_group(self, node: str) -> tuple[str, str]:

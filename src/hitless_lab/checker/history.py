@@ -345,6 +345,7 @@ class History(msgspec.Struct):
     placements: list[Placement] = []
     processes: list[Process] = []
     probe_guest_ids: list[str] = []  # Seen in the database as guests of the driver's own tenant.
+    probe_addresses: list[tuple[str, float]] = []  # Of those, and when each was last seen.
     watcher_delays_s: list[float] = []  # How late the process watcher ran, at the most.
     power_events: list[PowerEvent] = []
     schema_samples: list[SchemaSample] = []

@@ -62,6 +62,7 @@ def _check_installed_rules(
     # Not the end of the run, which follows the listing by as long as the messages take to decode.
     listed_at = min((item.listed_at for item in history.installed_rules), default=end)
     ignored_addresses, settled_before = set[str](), listed_at - MAX_RULE_DELAY_S
+    ignored_addresses |= {item for item, time in history.probe_addresses if time > settled_before}
     for guest_id, guest in timeline.guests.items():
         processes = timeline.guest_processes.get(guest_id, [])
         hosts = [item.node for item in processes if item.exited is None]

@@ -33,7 +33,7 @@ SELECT cap, contracted,
        (SELECT coalesce(min(release), 0) FROM members WHERE NOT exited)
 FROM version_state"""
 _PROBE_GUESTS_SQL = """
-SELECT id::text FROM guests
+SELECT id::text, host(address), host(floating_address) FROM guests
 WHERE tenant = 'hitless:probe' AND EXISTS (SELECT FROM tenants WHERE name = 'hitless:probe')"""
 _JOINED_LABEL = "CASE label_key WHEN '' THEN label_value ELSE label_key || '=' || label_value END"
 # A row's value as each release stores it; NULL in the columns that were not filled yet.
@@ -52,6 +52,7 @@ class DatabaseObserver:
         self._tasks = ObserverTasks(self._history)
         self._last_archived_key = 0
         self._next_key = 0
+        self._probe_addresses: dict[str, float] = {}
         self._probe_guest_ids: set[str] = set()
 
     async def start(self) -> None:
@@ -73,6 +74,7 @@ class DatabaseObserver:
                     self._history.observer_errors.append(f"no final database sample: {error}")
                     break
                 await asyncio.sleep(POLL_INTERVAL_S)
+        self._history.probe_addresses = list(self._probe_addresses.items())
         self._history.probe_guest_ids = sorted(self._probe_guest_ids)
         save_history(self._history, self._directory, "database")
 
@@ -83,6 +85,7 @@ class DatabaseObserver:
             with contextlib.suppress(ConnectionError, asyncpg.UndefinedColumnError):
                 rows = await self._database.fetch(_PROBE_GUESTS_SQL)
                 self._probe_guest_ids.update(row[0] for row in rows)
+                self._probe_addresses |= {item: time.time() for row in rows for item in row[1:]}
                 if len(releases := await self._sample_schema()) > 1:
                     await self._compare_rows(*releases[-2:])
 

@@ -135,6 +135,9 @@ class GaugeSeries(Series):
         duration_s = max(points[-1].monotonic_s - points[0].monotonic_s, _MAX_GAUGE_BLOCK_S)
         return max(points[-1].value - points[0].value, 0) / duration_s
 
+    def get_reference(self) -> float:
+        return self.summarize_points(self.recent)  # The growth, not the level.
+
     def restart_block(self) -> None:
         self._start = self.recent[-1]._replace(value=self._maximum) if self.recent else None
 
