@@ -21,7 +21,7 @@ import time
 import uvloop
 
 from benchmarks.handoff_pause import summarize
-from benchmarks.packet_path import LOADS, measure_rate, start_server
+from benchmarks.packet_path import LOADS, PORTS, measure_rate, start_server
 from hitless.linux import netlink, tun
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.netlink import U32, pack_attribute
@@ -93,7 +93,7 @@ def create_gated_link(stack, name, address, namespace):
 
 
 async def time_holds(set_held):
-    churn = "for i in $(seq 2000); do ip link add a type veth peer name b; ip link del a; done"
+    churn = "for i in $(seq 2000); do ip link add x0 type veth peer name x1; ip link del x0; done"
     durations_s = []
     with subprocess.Popen(["unshare", "--net", "sh", "-c", churn]) as process:
         for index in range(2000):
@@ -127,6 +127,8 @@ async def measure():
                 rates = {
                     key: await measure_rate(address, options) for key, options in LOADS.items()
                 }
+                floods = (measure_rate(address, f"-u -l 64 -w 4M -b 0 -p {port}") for port in PORTS)
+                rates["two_senders"] = sum(await asyncio.gather(*floods))
                 print(name, json.dumps(rates | {"hold_ms": await time_holds(set_held)}), flush=True)
 
 

@@ -96,13 +96,14 @@ async def measure_handoffs(host, address, packets_per_s, count):
         for start, end in intervals
     )
     sent_count = sum(totals["packets"] for totals in loads)
+    sent_per_s = sent_count * len(PORTS) / sum(totals["seconds"] for totals in loads)
     return {
         "count": len(intervals),
-        "packets_per_s": round(sent_count / sum(totals["seconds"] for totals in loads)),
+        "packets_per_s": round(sent_per_s),
         "sent": sent_count,
         "lost": lost_count,
         "pause_ms": pause_ms,
-        "met": lost_count == 0 and pause_ms["p99"] <= 10,
+        "met": lost_count == 0 and pause_ms["p99"] <= 10 and sent_per_s > 0.99 * packets_per_s,
     }
 
 

@@ -66,13 +66,18 @@ class InboundLink:
         self.poller = stack.enter_context(contextlib.closing(Poller()))
         self.kernel = stack.enter_context(contextlib.closing(kernel_path.KernelPath(directory)))
         gates = self.kernel.get_gates(0, DESTINATION[0])
-        self.kernel.connect_namespace(0, gates, namespace)
-        gates[0].connect()
+        gates[0].disconnect()
+        self._attach = functools.partial(self.kernel.connect_namespace, 0, gates, namespace)
         slot = PacketSlot(memoryview(bytearray(2048)))
         self.path = PacketPath(self.poller, host_tun, guest_tun, slot, gates[0])
         self.kernel.start()
         self.poller.start()
         self.path.release()
+
+    async def connect(self, *, is_idle):
+        await self.kernel.run_blocking(lambda: self._attach(is_idle=is_idle))
+        self.path.gate.connect()
+        self.path.open_gate()
 
     def receive_datagrams(self):
         datagrams = []
@@ -89,9 +94,26 @@ class InboundLink:
 
 
 @pytest.fixture
-async def link(tmp_path):
+async def relayed_link(tmp_path):
     with contextlib.ExitStack() as stack:
         yield InboundLink(stack, tmp_path)
+
+
+@pytest.fixture
+async def link(relayed_link):
+    await relayed_link.connect(is_idle=True)
+    return relayed_link
+
+
+async def test_no_packet_is_lost_while_a_relayed_guest_is_connected(relayed_link):
+    connecting, sent, received = asyncio.create_task(relayed_link.connect(is_idle=False)), [], []
+    async with asyncio.timeout(30):
+        while not (connecting.done() and relayed_link.path.gate.is_open()):
+            sent.append(b"%d" % len(sent))
+            relayed_link.sender.sendto(sent[-1], DESTINATION)
+            await asyncio.sleep(0)
+            received += relayed_link.receive_datagrams()
+    assert received + relayed_link.exchange_datagram(b"last") == [*sent, b"last"]
 
 
 async def test_held_packets_wait_and_the_kernel_forwards_after_their_release(link):

@@ -12,7 +12,8 @@ from hitless.linux.netlink import TC_HEADER, U32, Message, pack_attribute
 
 INGRESS, EGRESS = 0xFFFF_FFF2, 0xFFFF_FFF3  # The two parents that the clsact qdisc has.
 _SYSTEM_CALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280}
-_MAP_CREATE, _PROG_LOAD, _MAP_GET_FD_BY_ID = 0, 5, 14
+_MAP_CREATE, _PROG_LOAD, _PROG_ATTACH, _MAP_GET_FD_BY_ID = 0, 5, 8, 14
+_TCX_INGRESS, _TCX_EGRESS, _F_BEFORE = 46, 47, 8
 _MAP_TYPE_ARRAY, _F_MMAPABLE, _PROG_TYPE_SCHED_CLS = 2, 0x400, 3
 _RTM_NEWTFILTER = 44
 _CLSACT_HANDLE, _CLSACT_PARENT = 0xFFFF_0000, 0xFFFF_FFF1
@@ -51,21 +52,28 @@ def load_classifier(code: bytes) -> int:
     return _call_bpf(_PROG_LOAD, attributes)
 
 
-def build_attachment(index: int, parent: int, program: int, argument: int) -> list[Message]:
-    """Attach or replace the interface's `program`. The first message may fail with EEXIST.
-
-    The program reads the 16 bits of `argument` as `tc_classid`. Unlike a tcx attachment, this waits
-    for no RCU grace period under the RTNL.
-    """
+def build_hooks(index: int) -> Message:
+    """Add the clsact qdisc. The interface drops the packets that it should send meanwhile."""
     qdisc = TC_HEADER.pack(0, index, _CLSACT_HANDLE, _CLSACT_PARENT, 0)
     qdisc += pack_attribute(netlink.TCA_KIND, b"clsact\0")
+    return Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_EXCL, qdisc)
+
+
+def build_attachment(index: int, parent: int, program: int, argument: int) -> Message:
+    """Attach or replace `program`, which reads the 16 bits of `argument` as `tc_classid`.
+
+    Without `build_hooks` it fails with EINVAL.
+    """
     options = {_TCA_BPF_FD: program, _TCA_BPF_FLAGS: _DIRECT_ACTION, _TCA_BPF_CLASSID: argument}
     classifier = TC_HEADER.pack(0, index, 1, parent, 1 << 16 | socket.htons(_ETH_P_ALL))
     classifier += pack_attribute(netlink.TCA_KIND, b"bpf\0") + pack_attribute(
         _TCA_OPTIONS,
         b"".join(pack_attribute(kind, U32.pack(value)) for kind, value in options.items()),
     )
-    return [
-        Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_EXCL, qdisc),
-        Message(_RTM_NEWTFILTER, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, classifier),
-    ]
+    return Message(_RTM_NEWTFILTER, netlink.NLM_F_CREATE | netlink.NLM_F_REPLACE, classifier)
+
+
+def prepend_program(index: int, parent: int, program: int) -> None:
+    """Attach through tcx, which drops nothing but holds the RTNL for an RCU grace period."""
+    kind = _TCX_INGRESS if parent == INGRESS else _TCX_EGRESS
+    _call_bpf(_PROG_ATTACH, struct.pack("=4I", index, program, kind, _F_BEFORE))

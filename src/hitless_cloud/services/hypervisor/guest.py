@@ -65,10 +65,12 @@ class Guest:
         self.inbound = PacketPath(self._poller, self.host_tun, self.guest_tun, *inbound)
         self.outbound = PacketPath(self._poller, self.guest_tun, self.host_tun, *outbound)
 
-    async def _attach_programs(self) -> bool:
+    async def _attach_programs(self, *, is_idle: bool) -> bool:
         """Return whether the kernel can forward to this guest."""
         path = self._kernel_path
-        connect = functools.partial(path.connect_namespace, self.slot_index, self._gates)
+        connect = functools.partial(
+            path.connect_namespace, self.slot_index, self._gates, is_idle=is_idle
+        )
         await path.run_blocking(connect, self.network_namespace)
         return True
 
@@ -105,14 +107,14 @@ class Guest:
         is_connected = all(gate.is_connected() for gate in self._gates)
         return not (is_connected or self.deleting) and self._kernel_path.has_gates(self.slot_index)
 
-    async def connect_kernel_path(self) -> None:
+    async def connect_kernel_path(self, *, is_idle: bool = False) -> None:
         """Until this has succeeded, the event loop relays the guest's packets."""
         if not self.needs_kernel_path():
             return
         for gate in self._gates:
             gate.disconnect()
         try:
-            if not await self._attach_programs():
+            if not await self._attach_programs(is_idle=is_idle):
                 return
         except OSError as error:
             _log.warning("the kernel cannot forward for guest %s: %s", self.spec.guest_id, error)

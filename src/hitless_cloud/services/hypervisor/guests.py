@@ -143,7 +143,7 @@ class GuestTable:
             guest.volume.max_write_bytes = MAX_TRANSFER_BYTES
         self._unlaunched[guest] = pending
         self.save(guest)
-        await guest.connect_kernel_path()
+        await guest.connect_kernel_path(is_idle=True)
         return guest
 
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:

@@ -9,6 +9,7 @@ such a hypervisor ends it, and otherwise it expires (journal/kernel-packet-path.
 import asyncio
 import contextlib
 import errno
+import functools
 import logging
 import mmap
 import os
@@ -22,7 +23,7 @@ from hitless.linux import bpf, links
 from hitless.linux.bpf_assembler import assemble_program
 from hitless.linux.files import write_file
 from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.netlink import Message, Netlink
+from hitless.linux.netlink import Netlink
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor import packet_programs as programs
 from hitless_cloud.services.hypervisor.gate import GATE_BYTES, GATE_COUNT, Field, Gate
@@ -106,51 +107,44 @@ class KernelPath:
         future.add_done_callback(lambda _: close_descriptors(copies))
         return await asyncio.wrap_future(future)
 
-    def connect_namespace(self, slot_index: int, gates: list[Gate], namespace: int) -> None:
-        """Join a process guest's TUNs, whose `gates` are closed. Blocks, and may be repeated."""
+    def connect_namespace(
+        self, slot_index: int, gates: list[Gate], namespace: int, *, is_idle: bool
+    ) -> None:
+        """Join a process guest's TUNs, whose `gates` are closed. Blocks, and may be repeated.
+
+        `is_idle` states that no packet uses them yet, which makes this much faster.
+        """
         (inbound, outbound), tun_index = gates, gates[0].owner_index
         inbound_index, outbound_index = _get_gate_indexes(slot_index)
         name = f"vp{tun_index}"  # Not by address: the pair lasts until the namespace is freed.
         with Netlink() as host:
             pair = links.build_veth_pair(name, _GUEST_LINK, namespace)
             host.execute(pair, tolerated_codes=[errno.EEXIST])
+            host_link = socket.if_nametoindex(name)
+            self._attach(host_link, bpf.INGRESS, programs.build_receive, outbound_index)
+            host.execute(*links.build_activation(host_link))
             with enter_network_namespace(namespace), Netlink() as guest:
                 guest_link, guest_tun = map(socket.if_nametoindex, (_GUEST_LINK, GUEST_INTERFACE))
-                count_arrival = programs.build_count_arrival
-                guest.execute(
-                    *self._attach(guest_link, bpf.INGRESS, programs.build_receive, inbound_index),
-                    *self._attach(guest_tun, bpf.INGRESS, count_arrival, inbound_index),
-                    *self._attach(guest_tun, bpf.EGRESS, programs.build_send, outbound_index),
-                    *links.build_activation(guest_link),
-                    tolerated_codes=[errno.EEXIST],
-                )
-            host_link = socket.if_nametoindex(name)
-            host.execute(
-                *self._attach(host_link, bpf.INGRESS, programs.build_receive, outbound_index),
-                *links.build_activation(host_link),
-                tolerated_codes=[errno.EEXIST],
-            )
-        self.attach_host_tun(slot_index, tun_index)
-        with enter_network_namespace(namespace), Netlink() as guest:
-            links.wait_until_running(guest, guest_link)
+                self._attach(guest_link, bpf.INGRESS, programs.build_receive, inbound_index)
+                attach = functools.partial(self._attach, guest_tun, is_idle=is_idle)
+                attach(bpf.INGRESS, programs.build_count_arrival, inbound_index)
+                attach(bpf.EGRESS, programs.build_send, outbound_index)
+                guest.execute(*links.build_activation(guest_link))
+                links.wait_until_running(guest, guest_link)
+            links.wait_until_running(host, host_link)
+        self.attach_host_tun(slot_index, tun_index, is_idle=is_idle)
         for gate, link, tun in ((inbound, host_link, guest_tun), (outbound, guest_link, tun_index)):
             gate.words[Field.LINK_INDEX], gate.words[Field.DESTINATION_INDEX] = link, tun
 
     def attach_tap(self, slot_index: int, tap_index: int) -> None:
         """Keep a TAP's frames from the host's own stack. Blocks, and may be repeated."""
         _, gate_index = _get_gate_indexes(slot_index)
-        with Netlink() as host:
-            host.execute(
-                *self._attach(tap_index, bpf.INGRESS, programs.build_receive_tap, gate_index),
-                *self._attach(tap_index, bpf.EGRESS, programs.build_filter_tap, gate_index),
-                tolerated_codes=[errno.EEXIST],
-            )
+        self._attach(tap_index, bpf.INGRESS, programs.build_receive_tap, gate_index)
+        self._attach(tap_index, bpf.EGRESS, programs.build_filter_tap, gate_index)
 
-    def attach_host_tun(self, slot_index: int, tun_index: int) -> None:
+    def attach_host_tun(self, slot_index: int, tun_index: int, *, is_idle: bool) -> None:
         gate_index, _ = _get_gate_indexes(slot_index)
-        with Netlink() as host:
-            messages = self._attach(tun_index, bpf.EGRESS, programs.build_send, gate_index)
-            host.execute(*messages, tolerated_codes=[errno.EEXIST])
+        self._attach(tun_index, bpf.EGRESS, programs.build_send, gate_index, is_idle=is_idle)
 
     def close_later(self, descriptor: int) -> None:
         """The last close of a packet socket waits for an RCU grace period."""
@@ -160,11 +154,32 @@ class KernelPath:
             os.close(descriptor)
 
     def _attach(
-        self, interface_index: int, parent: int, build: programs.ProgramBuilder, gate_index: int
-    ) -> list[Message]:
+        self,
+        index: int,
+        parent: int,
+        build: programs.ProgramBuilder,
+        gate_index: int,
+        *,
+        is_idle: bool = True,
+    ) -> None:
         if build not in self._programs:
             self._programs[build] = bpf.load_classifier(assemble_program(build(self._map or -1)))
-        return bpf.build_attachment(interface_index, parent, self._programs[build], gate_index)
+        try:
+            with Netlink() as connection:
+                connection.execute(
+                    *[bpf.build_hooks(index)] * is_idle,
+                    bpf.build_attachment(index, parent, self._programs[build], gate_index),
+                    tolerated_codes=[errno.EEXIST],
+                )
+        except OSError as error:
+            if is_idle or error.errno != errno.EINVAL:
+                raise
+            statements = programs.build_gate_selection(gate_index) + build(self._map or -1)
+            program = bpf.load_classifier(assemble_program(statements))
+            try:
+                bpf.prepend_program(index, parent, program)
+            finally:
+                os.close(program)
 
     def _open_map(self) -> int:
         boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()

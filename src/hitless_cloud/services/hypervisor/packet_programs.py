@@ -122,6 +122,11 @@ def _add_in_flight(count: int) -> list[Statement]:
     return [assign(R1, "=", count), add_atomically(_GATE, 8 * Field.IN_FLIGHT_COUNT, R1)]
 
 
+def build_gate_selection(gate_index: int) -> list[Statement]:
+    """Precedes a program whose attachment cannot name its gate."""
+    return [assign(R2, "=", gate_index), store_field(R1, _TC_CLASSID, R2, 4)]
+
+
 def build_send(map_descriptor: int) -> list[Statement]:
     return _build_program(
         map_descriptor,

@@ -6,12 +6,14 @@ import functools
 import logging
 import socket
 import ssl
+import weakref
 
 from hitless.rpc.peer import split_address
 from hitless.rpc.tls import Identity, create_context
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.forwarding import BATCH_LENGTH, PacketMerger
+from hitless_cloud.services.hypervisor.migration.forwarding import BATCH_LENGTH
+from hitless_cloud.services.hypervisor.migration.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.messages import (
     UDP_FLOWS_PROTOCOL,
     Forward,
@@ -37,11 +39,9 @@ _STAGES_BY_PURPOSE = {
 _log = logging.getLogger(__name__)
 
 
-def start_incoming_guest(
-    table: GuestTable, method: MigrationMethod, guest: Guest, *, hold_inbound: bool = False
-) -> None:
+def start_incoming_guest(table: GuestTable, method: MigrationMethod, merger: PacketMerger) -> None:
     """Act on the source's decision to switch. Repeating this has no effect."""
-    record = get_record(guest)
+    record = get_record(guest := merger.guest)
     if record is None or record.stage != "ready":
         return
     guest.state = "running"
@@ -49,8 +49,7 @@ def start_incoming_guest(
     save_stage(table, guest, "running")
     method.resume_guest(guest)
     guest.outbound.release()
-    if not hold_inbound:
-        guest.inbound.release()
+    merger.hold()
 
 
 def _receive_packets(stream: Stream, guest: Guest) -> tuple[list[bytes], bool]:
@@ -70,6 +69,8 @@ class Receiver:
         self._method = method
         # By guest ID: completed migrations, whose source may restart and deliver its last packets.
         self.arrivals: dict[str, Record] = {}
+        # By guest ID. A stream or the merger's own timer keeps it.
+        self._mergers = weakref.WeakValueDictionary[str, PacketMerger]()
         self._listeners: dict[str, socket.socket] = {}
         self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
         self._tls_context: ssl.SSLContext | None = None
@@ -94,6 +95,15 @@ class Receiver:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        for merged_id, merger in list(self._mergers.items()):
+            if guest_id in (None, merged_id):
+                merger.release()
+
+    def get_merger(self, guest: Guest) -> PacketMerger:
+        merger = self._mergers.get(guest.spec.guest_id)
+        if merger is None or merger.guest is not guest:
+            merger = self._mergers[guest.spec.guest_id] = PacketMerger(guest)
+        return merger
 
     async def end_arrival(self, guest_id: str) -> None:
         """Let the last source of `guest_id` finish, so that the caller can hold its packets."""
@@ -146,11 +156,11 @@ class Receiver:
                 await stream.run(functools.partial(stream.send, Refused(detail)))
 
     async def _deliver_packets(self, stream: Stream, guest: Guest) -> None:
-        merger, receive = PacketMerger(guest), functools.partial(_receive_packets, stream, guest)
+        merger, receive = self.get_merger(guest), functools.partial(_receive_packets, stream, guest)
         try:
             while True:
                 packets, is_full = await stream.run(receive)
-                start_incoming_guest(self._table, self._method, guest, hold_inbound=True)
+                start_incoming_guest(self._table, self._method, merger)
                 await merger.deliver_batch(packets, is_full=is_full)
         finally:
             merger.release()

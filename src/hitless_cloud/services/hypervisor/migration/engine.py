@@ -158,7 +158,7 @@ class MigrationEngine:
             await self._prepare_destination(spec, migration)
         if migration.phase in ("switched", "completed"):
             if guest is not None:
-                start_incoming_guest(self._table, self._method, guest)
+                start_incoming_guest(self._table, self._method, self._receiver.get_merger(guest))
             if guest is None or guest.state == "incoming":  # This host lost what it had received.
                 self._absent_reports[spec.guest_id] = GuestReport(spec.guest_id, "exited")
                 await self._finish(spec.guest_id)
@@ -190,7 +190,7 @@ class MigrationEngine:
         record = None if guest is None else get_record(guest)
         if guest is not None and record and record.migration_id != migration.migration_id:
             if is_source:  # The guest's row names this host, so an earlier arrival was committed.
-                start_incoming_guest(self._table, self._method, guest)
+                start_incoming_guest(self._table, self._method, self._receiver.get_merger(guest))
             await self._finish(guest_id)
 
     async def _finish(self, guest_id: str) -> None:

@@ -1,9 +1,6 @@
 """Delivers the source's decision, and the packets that reach it until every route has changed.
 
-A packet that takes the new route must not overtake those still queued on the source. So the
-destination holds it until a `Forward` proves that the source's queue has been empty since. One with
-fewer than BATCH_LENGTH packets has emptied that queue, and the source reads nothing more until it
-is accepted. Two of them in a row are therefore such a proof, and an idle source sends empty ones.
+`merging.py` relies on the lengths and the timing of the batches.
 """
 
 import asyncio
@@ -19,7 +16,6 @@ from hitless_cloud.services.hypervisor.migration.messages import Accepted, Forwa
 from hitless_cloud.services.hypervisor.migration.record import Record
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
-from hitless_cloud.services.hypervisor.relay import BURST_LENGTH
 from hitless_cloud.services.network import udp_flows
 
 BATCH_LENGTH = 256
@@ -27,7 +23,6 @@ _WINDOW_LENGTH = 4  # Batches in flight, so that both hypervisors work at the sa
 _POLL_INTERVAL_S = 0.002
 # Routes normally change within _ACTIVE_S. A network node that is down can delay that for hours.
 _ACTIVE_S, _IDLE_POLL_INTERVAL_S = 2.0, 0.01
-_ORDERING_TIMEOUT_S = 0.1  # Then the source is idle, slow or dead, and direct packets pass.
 _MARK_TIMEOUT_S = 0.03  # The guest is paused, and another process may hold the nftables lock.
 _MIN_RETRY_S = 0.005
 _MAX_RETRY_S = 0.1
@@ -119,39 +114,3 @@ class MigrationRelay:
             if not is_full:
                 self._delivered.set()
                 await asyncio.sleep(0 if packets else _POLL_INTERVAL_S)
-
-
-class PacketMerger:
-    """The destination's end of one stream: orders the forwarded and the direct packets."""
-
-    def __init__(self, guest: Guest) -> None:
-        self._guest = guest
-        self._earlier_count = 0  # Direct packets that arrived before the source's next read.
-        self._timer: asyncio.TimerHandle | None = None
-
-    async def deliver_batch(self, packets: list[bytes], *, is_full: bool) -> None:
-        """Deliver the permitted `packets` of a `Forward`. The caller then accepts it."""
-        path = self._guest.inbound
-        if self._timer is not None:
-            self._timer.cancel()
-        path.hold()
-        try:
-            for packet in packets:
-                path.inject(packet)
-            while self._earlier_count and not is_full:
-                count = min(self._earlier_count, BURST_LENGTH)
-                self._earlier_count = 0 if path.drain(count) else self._earlier_count - count
-                await asyncio.sleep(0)
-            self._earlier_count = 0 if is_full else path.get_queued_count()
-        finally:
-            self._timer = asyncio.get_running_loop().call_later(_ORDERING_TIMEOUT_S, self.release)
-        if path.is_congested() or not path.gate.is_connected():
-            self.release()
-
-    def release(self) -> None:
-        """Let the direct packets pass, until the next batch."""
-        if self._timer is not None:
-            self._timer.cancel()
-            self._timer, self._earlier_count = None, 0
-            if self._guest.state == "running":
-                self._guest.inbound.release()

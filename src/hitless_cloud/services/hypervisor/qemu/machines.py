@@ -123,14 +123,16 @@ class VirtualMachine(Guest):
         for gate in self._gates:
             gate.has_link = self._tap_index is not None
 
-    async def _attach_programs(self) -> bool:
+    async def _attach_programs(self, *, is_idle: bool) -> bool:
         if self._tap_index is None:
             return False
         path, (inbound, outbound) = self._kernel_path, self._gates
         inbound.words[Field.LINK_INDEX] = tap_index = self._tap_index
         outbound.words[Field.DESTINATION_INDEX] = tun_index = inbound.owner_index
         await path.run_blocking(lambda: path.attach_tap(self.slot_index, tap_index))
-        await path.run_blocking(lambda: path.attach_host_tun(self.slot_index, tun_index))
+        await path.run_blocking(
+            lambda: path.attach_host_tun(self.slot_index, tun_index, is_idle=is_idle)
+        )
         return True
 
     def has_unread_frames(self) -> bool:
