@@ -12,8 +12,8 @@ from hitless_lab.scenario import Scenario
 from hitless_lab.scenario_values import Network
 
 DESCRIPTION_FILE = "lab.json"
-PRIVATE_NETWORK = "172.20.0.0/16"
-FLOATING_NETWORK = "100.64.0.0/16"
+PRIVATE_NETWORK = "172.20.0.0/14"
+FLOATING_NETWORK = "100.64.0.0/14"
 NODE_AGENT_PORT = 7000
 CONDUCTOR_PORT = 7001
 API_PORT = 7002

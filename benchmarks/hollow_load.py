@@ -1,0 +1,130 @@
+"""Open-loop API load for a hollow lab, whose guests cannot be probed. It verifies each response."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import multiprocessing
+import random
+import time
+import uuid
+from typing import NamedTuple
+
+import uvloop
+
+from hitless.rpc.http_client import HttpClient
+from hitless.rpc.tls import create_anonymous_context
+
+REQUESTS_PER_S_PER_PROCESS = 2000
+RETRY_TIMEOUT_S = 30
+PROCESSES = multiprocessing.get_context("spawn")
+
+
+class Sample(NamedTuple):
+    kind: str  # "start" lasts from a create until the server runs.
+    started_at: float
+    duration_s: float
+    error: str
+
+
+class ApiLoad:
+    def __init__(self, lab, servers):
+        self.samples = []
+        self._lab, self._servers = lab, servers
+        self._client = HttpClient(lab.api_url, create_anonymous_context(lab.authority))
+        self._tokens = {tenant.tenant_id: tenant.token for tenant in lab.tenants}
+        self._weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(len(servers))))
+        self._revisions = {}
+
+    async def send_load(self, share, stopped):
+        scenario, tasks = self._lab.scenario, set()
+        rate = scenario.api.requests_per_s
+        weights = [0.81, 0.04, 0.15, scenario.churn.creates_per_minute / 60 / rate]
+        await self._client.open_connections(16)
+        due_at = time.monotonic()
+        deadline = due_at + scenario.warmup_s + scenario.deadline_s
+        while not stopped.is_set() and due_at < deadline:
+            while due_at < time.monotonic():
+                [kind] = random.choices(["get", "list", "update", "start"], weights)
+                tasks.add(task := asyncio.create_task(self._record_sample(kind, due_at)))
+                task.add_done_callback(tasks.discard)
+                due_at += random.expovariate(rate * share)
+            await asyncio.sleep(0.002)
+        await asyncio.gather(*tasks)
+
+    async def _record_sample(self, kind, due_at):
+        error = ""
+        try:
+            async with asyncio.timeout(RETRY_TIMEOUT_S):
+                await self._run_operation(kind)
+        except (TimeoutError, ValueError) as failure:
+            error = repr(failure)
+        self.samples.append(Sample(kind, due_at, time.monotonic() - due_at, error))
+
+    async def _run_operation(self, kind):
+        [(server_id, tenant)] = random.choices(self._servers, cum_weights=self._weights)
+        if kind == "list":
+            await self._send_request(tenant, "GET", "")
+        elif kind == "start":
+            server = json.loads(await self._send_request(tenant, "POST", "", b'{"memory_mib":2}'))
+            while server["status"] != "running":
+                await asyncio.sleep(0.05)
+                server = json.loads(await self._send_request(tenant, "GET", f"/{server['id']}"))
+        else:
+            method, body = ("GET", b"") if kind == "get" else ("PATCH", b'{"label":"a=b"}')
+            minimum = self._revisions.get(server_id, 1) + bool(body)
+            server = json.loads(await self._send_request(tenant, method, f"/{server_id}", body))
+            if server["id"] != server_id or server["revision"] < minimum:
+                raise ValueError(f"expected {server_id} with revision >= {minimum}: {server}")
+            self._revisions[server_id] = max(server["revision"], self._revisions.get(server_id, 1))
+
+    async def _send_request(self, tenant, method, suffix, body=b""):
+        headers = f"Authorization: Bearer {self._tokens[tenant]}\r\n"
+        if body:
+            headers += f"Idempotency-Key: {uuid.uuid4()}\r\n"
+        while True:
+            with contextlib.suppress(OSError):
+                path = f"/v1/servers{suffix}"
+                response = await self._client.send_request(method, path, headers, body, 5)
+                if response.status < 300:
+                    return response.body
+                if response.retry_after_s is None:
+                    raise ValueError(f"{method}: {response.status} {response.body[:200]}")
+            await asyncio.sleep(1)
+
+
+def run_worker(lab, servers, share, stopped, results):
+    async def send_load():
+        load = ApiLoad(lab, servers)
+        await load.send_load(share, stopped)
+        return load.samples
+
+    results.put(uvloop.run(send_load()))
+
+
+@contextlib.asynccontextmanager
+async def run_load(lab, database):
+    """Yield a list, which has the samples after the block."""
+    rows = await database.fetch("SELECT id::text, tenant FROM guests ORDER BY id", timeout_s=30)
+    count = 1 + int(lab.scenario.api.requests_per_s // REQUESTS_PER_S_PER_PROCESS)
+    stopped, results, samples = PROCESSES.Event(), PROCESSES.Queue(), []
+    arguments = (lab, list(map(tuple, rows)), 1 / count, stopped, results)
+    for _ in range(count):
+        PROCESSES.Process(target=run_worker, args=arguments, daemon=True).start()
+    try:
+        yield samples
+    finally:
+        stopped.set()
+        for _ in range(count):
+            samples += await asyncio.to_thread(results.get, timeout=2 * RETRY_TIMEOUT_S)
+
+
+def summarize_samples(samples, start, end):
+    summary = {}
+    samples = [item for item in samples if start <= item.started_at < end]
+    for kind in ("get", "update", "list", "start"):
+        if values := sorted(item.duration_s for item in samples if item.kind == kind):
+            indexes = {"p50": len(values) // 2, "p99": len(values) * 99 // 100, "max": -1}
+            summary[f"{kind}_ms"] = {key: round(values[i] * 1000) for key, i in indexes.items()}
+    errors = [item.error for item in samples if item.error]
+    return summary | {"count": len(samples), "error_count": len(errors), "errors": errors[:2]}

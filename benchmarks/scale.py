@@ -1,0 +1,288 @@
+"""Measures the real control plane, network nodes and orchestrator with hollow hosts. Needs root.
+
+    python -m benchmarks.scale upgrade ledger loss [--hosts 400] [--requests-per-s 500]
+
+upgrade  a handoff upgrade from release 1 to 2, from `apply` until it is finalized
+loss     the power loss of a control node that does not have the database primary
+ledger   migrations through the driver, each source host's guests in one reservation
+
+With --machines, run it on each machine. The first has the hollow hosts and the load.
+"""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import os
+import random
+import re
+import tempfile
+import time
+import tomllib
+import uuid
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from benchmarks.hollow_load import run_load, summarize_samples
+from hitless.node.certificates import issue_certificate, write_credential
+from hitless.orchestrator import records
+from hitless.orchestrator.driver import Move
+from hitless.rpc.tls import ORCHESTRATOR_ROLE
+from hitless.server.messages import ApplyRequest
+from hitless_cloud.driver.config import BuiltinConfig
+from hitless_cloud.driver.driver import BuiltinDriver
+from hitless_cloud.services.store.ledger import Capacity
+from hitless_lab.clients import create_operator_client
+from hitless_lab.hollow.fleet import open_base_lab, open_hollow_lab
+from hitless_lab.launcher.control import ControlRequest, send_request
+from hitless_lab.launcher.credentials import load_credentials
+from hitless_lab.launcher.lifecycle import CREDENTIALS_FILE, LaunchOptions, resolve_machines
+from hitless_lab.launcher.logs import summarize_logs
+from hitless_lab.scenario import convert_scenario
+
+SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/scale.toml"
+PROCESS_NAME = re.compile(r"^postgres|haproxy|conductor|scheduler|\bapi\b|hitless.server")
+UNREACHABLE_SQL = """
+SELECT count(DISTINCT node) FROM member_status WHERE NOT reachable AND node LIKE 'hollow-%'"""
+STATEMENTS_SQL = r"""
+SELECT coalesce(wait_event, 'CPU') || ' ' || left(regexp_replace(query, '\s+', ' ', 'g'), 90)
+FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"""
+LOSS_DURATION_S = 25
+LEDGER_DURATION_S = 20
+LEDGER_SOURCE_COUNT = 400
+MIGRATIONS_PER_SOURCE = 2
+
+
+def load_scaled_scenario(host_count, requests_per_s):
+    document = tomllib.loads(SCENARIO_PATH.read_text())
+    fleet, guests = document["fleet"], document["guests"]
+    ratio = host_count / fleet["host_count"]
+    for tables, key in (
+        ([*fleet["racks"], *fleet["host_classes"], *guests["sizes"]], "count"),
+        (guests["anti_affinity_groups"], "group_count"),
+        ([fleet], "host_count"),
+        ([document["api"]], "requests_per_s"),
+        ([document["churn"]], "creates_per_minute"),
+    ):
+        for table in tables:
+            table[key] = round(table[key] * ratio)
+    document["api"]["requests_per_s"] = requests_per_s or document["api"]["requests_per_s"]
+    return convert_scenario(document)
+
+
+def read_cpu_times_s(lab):
+    """Return the CPU time of the control nodes' processes, by their kind and /proc path."""
+    times_s = {}
+    for node in lab.get_local_nodes("control"):
+        for path in node.proc_directory.glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                name, _, fields = (path / "stat").read_text().rpartition(")")
+                match = PROCESS_NAME.search(name) or PROCESS_NAME.search(
+                    (path / "cmdline").read_text()
+                )
+                ticks = sum(map(int, fields.split()[11:13]))
+                times_s[match[0] if match else "other", path] = ticks / os.sysconf("SC_CLK_TCK")
+    return times_s
+
+
+def compute_cores(lab, earlier_times_s, duration_s):
+    cores = collections.Counter()
+    for key, cpu_s in read_cpu_times_s(lab).items():
+        cores[key[0]] += (cpu_s - earlier_times_s.get(key, 0)) / duration_s
+    cores["total"] = cores.total()
+    return {name.split("\0")[-1]: round(value, 2) for name, value in cores.items()}
+
+
+async def print_busiest_statements(database, task):
+    """Print the mean number of sessions that run each statement, or wait in it, during `task`."""
+    counts, sample_count = collections.Counter(), 0
+    while not task.done():
+        with contextlib.suppress(ConnectionError):
+            counts.update(row[0] for row in await database.fetch(STATEMENTS_SQL))
+            sample_count += 1
+        await asyncio.sleep(0.05)
+    for statement, count in counts.most_common(10):
+        print(f"  {count / sample_count:.2f} {statement}")
+
+
+async def measure_phase(lab, database, operation):
+    """Return the phase's start and end, and its figures. CPU time omits exited processes."""
+    before, started_at, unreachable_count = read_cpu_times_s(lab), time.monotonic(), 0
+    task = asyncio.create_task(operation)
+    sampler = asyncio.create_task(print_busiest_statements(database, task))
+    while not task.done():
+        with contextlib.suppress(ConnectionError):
+            unreachable_count = max(unreachable_count, await database.fetch_value(UNREACHABLE_SQL))
+        await asyncio.wait([task], timeout=1)
+    await sampler
+    ended_at = time.monotonic()
+    figures = task.result() | {
+        "max_unreachable_host_count": unreachable_count,
+        "control_cores": compute_cores(lab, before, ended_at - started_at),
+    }
+    return started_at, ended_at, figures
+
+
+async def run_upgrade(lab, database):
+    request = ApplyRequest("2", lab.scenario.upgrade.create_policy(finalize=True))
+    async with create_operator_client(lab) as client:
+        plan_durations_s = []
+        for _ in range(2):
+            started_at = time.monotonic()
+            await client.plan(request)
+            plan_durations_s.append(round(time.monotonic() - started_at, 1))
+        started_at, max_status_s, printed = time.monotonic(), 0, None
+        status = await client.apply(request)
+        while status.state != "finalized" and not status.needs_resume:
+            await asyncio.sleep(0.5)
+            if (requested_at := time.monotonic()) > started_at + lab.scenario.deadline_s:
+                break
+            status = await client.get_status()
+            max_status_s = max(max_status_s, time.monotonic() - requested_at)
+            steps = [step.name for step in status.steps if step.state == "running"]
+            progress = (status.state, steps, status.completed_host_count // 500 * 500)
+            if progress != printed:
+                print(f"{requested_at - started_at:.0f} s:", *progress, *status.blockers[:1])
+                printed = progress
+        duration_s = time.monotonic() - started_at
+        history = await client.get_history()
+    return {
+        "state": status.state,
+        "duration_s": round(duration_s, 1),
+        "completed_host_count": status.completed_host_count,
+        "pause_count": sum(isinstance(entry.record, records.Paused) for entry in history),
+        "plan_s": plan_durations_s,
+        "max_status_s": round(max_status_s, 2),
+    }
+
+
+async def power_off_control_node(lab, database):
+    primary = await database.fetch_value("SELECT host(inet_server_addr())")
+    node = next(n for n in lab.get_nodes("control") if n.addresses["management"] != primary)
+    await send_request(Path(lab.directory), ControlRequest("power_off", (node.name,)))
+    await asyncio.sleep(LOSS_DURATION_S)
+    return {}
+
+
+def plan_moves(hosts):
+    """Return a reservation for each source. One guest of a group moves, so any order is valid."""
+    random.shuffle(hosts)
+    source_count = min(LEDGER_SOURCE_COUNT, len(hosts) // 10)
+    # Creates take the tightest fit, and would invalidate a plan that fills a host.
+    capacity = Capacity([replace(host, memory_mib=host.memory_mib - 4) for host in hosts])
+    names = [host.name for host in hosts[source_count:]]
+    group_ids = set()
+    for source in hosts[:source_count]:
+        moves = []
+        for guest in source.guests:
+            if guest.group_id not in group_ids and (
+                destination := capacity.claim_best_host(guest, random.sample(names, 10))
+            ):
+                moves.append(Move(str(uuid.uuid4()), guest.guest_id, source.name, destination))
+                group_ids.update(filter(None, [guest.group_id]))
+        yield moves
+
+
+async def run_migrations(lab, database):
+    directory = Path(lab.directory)
+    authority = load_credentials(directory / CREDENTIALS_FILE).authority
+    credential = issue_certificate(authority, "benchmark", ORCHESTRATOR_ROLE, [])
+    tls = write_credential(directory / "benchmark", "driver", credential, authority.certificate)
+    driver = BuiltinDriver(BuiltinConfig("builtin", lab.database, lab.api_url), None, tls)
+    await driver.fence(await database.fetch_value("SELECT epoch FROM leader_fence"))
+    hosts = list((await driver.list_hosts({})).values())
+    reservations = iter(await asyncio.to_thread(list, plan_moves(hosts)))
+    waiters, completed, counts = {}, [], collections.Counter()
+
+    async def retry_call(function, *arguments, **keywords):
+        while True:
+            try:
+                return await function(*arguments, **keywords)
+            except ConnectionError:
+                counts["retry_count"] += 1
+
+    async def migrate_guests(moves):
+        for move in moves:
+            waiters[move.migration_id] = finished = asyncio.Event()
+            await retry_call(driver.start_migration, move.migration_id, 100, 0)
+            await finished.wait()
+            completed.append(move)
+
+    async def drain_hosts():
+        for moves in reservations:
+            if not await retry_call(driver.reserve, moves, cordon=None, owner="benchmark"):
+                counts["refusal_count"] += 1  # A create has taken a destination's memory.
+                continue
+            remaining = iter(moves)
+            await asyncio.gather(*(migrate_guests(remaining) for _ in range(MIGRATIONS_PER_SOURCE)))
+
+    started_at, limit = time.monotonic(), lab.scenario.upgrade.max_hosts_in_maintenance
+    drains = asyncio.gather(*(drain_hosts() for _ in range(limit)))
+    while not drains.done() and time.monotonic() < started_at + LEDGER_DURATION_S:
+        await asyncio.sleep(0.02)
+        for migration in await retry_call(driver.list_migrations, list(waiters)):
+            if migration.state == "completed":
+                waiters.pop(migration.move.migration_id).set()
+    duration_s = time.monotonic() - started_at
+    drains.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await drains
+    await driver.close()
+    sql = "SELECT id::text, host FROM guests JOIN routes USING (address, host) WHERE id = ANY ($1)"
+    expected = {move.guest_id: move.destination for move in completed}
+    if dict(await database.fetch(sql, list(expected))) != expected:
+        raise RuntimeError("a migrated guest or its route is not at the destination")
+    return {"migrations_per_s": round(len(completed) / duration_s, 1), **counts}
+
+
+async def serve_machine(scenario, options):
+    """Run this machine's nodes until the deadline or SIGINT, and print their CPU use."""
+    async with open_base_lab(scenario, options) as lab:
+        for _ in range(int(scenario.deadline_s / scenario.warmup_s) + 30):
+            before = read_cpu_times_s(lab)
+            await asyncio.sleep(scenario.warmup_s)
+            print(time.strftime("%X"), compute_cores(lab, before, scenario.warmup_s))
+
+
+async def run_benchmark(scenario, operations, options):
+    """Return the figures of the steady state, and those of each of `operations`."""
+    async with open_hollow_lab(scenario, options) as (lab, database):
+        async with run_load(lab, database) as samples:
+            await asyncio.sleep(scenario.warmup_s / 3)
+            phases = [await measure_phase(lab, database, asyncio.sleep(scenario.warmup_s, {}))]
+            print(time.strftime("%X"), "steady:", phases[0][2])
+            for operation in operations:
+                phases.append(await measure_phase(lab, database, operation(lab, database)))
+                print(time.strftime("%X"), f"{operation.__name__}:", phases[-1][2])
+        print(summarize_logs(options.directory))
+    return [figures | summarize_samples(samples, start, end) for start, end, figures in phases]
+
+
+if __name__ == "__main__":
+    operations = {"upgrade": run_upgrade, "loss": power_off_control_node, "ledger": run_migrations}
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("operations", nargs="+", choices=operations)
+    parser.add_argument("--hosts", type=int, default=4000, help="a multiple of 20, from 80")
+    parser.add_argument("--requests-per-s", type=int, help="default: in proportion to the hosts")
+    parser.add_argument("--machines", default="", help="as for `hitless lab up`")
+    parser.add_argument("--machine", type=int, default=0)
+    parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
+    arguments = parser.parse_args()
+    scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s)
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
+        launch_options = LaunchOptions(
+            Path(name),
+            machines=resolve_machines(arguments.machines, arguments.machine),
+            machine=arguments.machine,
+            credentials=arguments.credentials,
+        )
+        if arguments.machine:
+            asyncio.run(serve_machine(scaled, launch_options))
+        else:
+            selected = [operations[label] for label in arguments.operations]
+            results = asyncio.run(run_benchmark(scaled, selected, launch_options))
+            for label, result in zip(("steady", *arguments.operations), results, strict=True):
+                print(f"{label}, {arguments.hosts} hollow hosts: {result}")

@@ -1,0 +1,1 @@
+"""Hollow hosts: thousands of hosts without guest processes, against the real control plane."""

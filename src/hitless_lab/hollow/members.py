@@ -1,0 +1,94 @@
+"""The members of a hollow host. Each has a real link, and reports all requested work as done."""
+
+import secrets
+import ssl
+
+from hitless.protocol.node_api import ProcessStatus
+from hitless.rpc.tasks import TaskSet
+from hitless_cloud.compat.codec import Codec
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import NodeDescription, Registration
+from hitless_cloud.services import messages
+from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport
+from hitless_cloud.services.retry import repeat_forever
+
+
+def build_guest_report(host: str, guest: GuestSpec) -> GuestReport:
+    """Return what `host` would report once it has done what `guest` asks for."""
+    if (migration := guest.migration) is None:
+        return GuestReport(guest.guest_id, "deleted" if guest.state == "deleted" else "running")
+    is_source, migration_id = migration.source == host, migration.migration_id
+    has_switched = migration.phase in ("switched", "completed")
+    match migration.phase:
+        case "preparing" | "copying" | "aborting" if not is_source:
+            report = MigrationReport(migration_id, "listening")
+            return GuestReport(guest.guest_id, "incoming", migration=report)
+        case "preparing":
+            return GuestReport(guest.guest_id, "running")
+        case "copying" | "switched":
+            report, has_switched = MigrationReport(migration_id, "switched"), True
+        case "aborting":
+            report = MigrationReport(migration_id, "aborted", reason="cancelled")
+        case _:
+            report = MigrationReport(migration_id, "finished")
+    has_departed = is_source == has_switched
+    return GuestReport(guest.guest_id, "departed" if has_departed else "running", migration=report)
+
+
+class HollowMember:
+    def __init__(
+        self,
+        node: NodeDescription,
+        component: str,
+        codec: Codec,
+        conductors: dict[str, str],
+        context: ssl.SSLContext,
+    ) -> None:
+        self.release = str(codec.newest_version)
+        self.incarnation = f"{node.name}:{secrets.token_hex(8)}:{self.release}"
+        registration = Registration(node, component, self.incarnation, codec.newest_version, False)
+        self.link = ConductorLink(conductors, context, registration, codec)
+        self.link.start()
+        self._host, self._component = node.name, component
+        self._is_serving = False
+        self._revision = -1
+        self._guest_reports: set[GuestReport] = set()
+        self._rules_revisions: set[tuple[str, int]] = set()
+        self._tasks = TaskSet()
+
+    def get_status(self) -> ProcessStatus:
+        fields = (self._component, self.release, self.incarnation, 0)
+        return ProcessStatus(*fields, "serving" if self._is_serving else "idle")
+
+    def start_serving(self) -> None:
+        self._is_serving = True
+        if self._component == "compute_agent":
+            self._tasks.spawn(repeat_forever(self._report_guests))
+        elif self._component == "network_agent":
+            self._tasks.spawn(repeat_forever(self._report_ports))
+        else:
+            self._revision = 0  # It watches nothing.
+
+    async def find_problems(self) -> list[str]:
+        return ["no conductor has sent the desired state"] if self._revision < 0 else []
+
+    async def close(self) -> None:
+        await self._tasks.cancel()
+        await self.link.close()
+
+    async def _report_guests(self) -> None:
+        state = await self.link.call(messages.WatchHost(self._revision))
+        if state.revision > self._revision:
+            reports = {build_guest_report(self._host, guest) for guest in state.guests}
+            volume_ids = tuple(volume.volume_id for volume in state.erased_volumes)
+            if (changed := tuple(reports - self._guest_reports)) or volume_ids:
+                await self.link.call(messages.ReportGuests(changed, volume_ids))
+            self._revision, self._guest_reports = state.revision, reports
+
+    async def _report_ports(self) -> None:
+        state = await self.link.call(messages.WatchPorts(self._revision))
+        if state.revision > self._revision:
+            revisions = {(port.guest_id, port.rules_revision) for port in state.ports}
+            if changed := dict(revisions - self._rules_revisions):
+                await self.link.call(messages.ReportPorts(changed))
+            self._revision, self._rules_revisions = state.revision, revisions
