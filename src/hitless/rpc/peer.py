@@ -35,7 +35,7 @@ class FrameKind(enum.IntEnum):
     ABANDON = 3  # The caller no longer waits, so no reply is sent. The handler still finishes.
 
 
-class Frame(msgspec.Struct, array_like=True):
+class Frame(msgspec.Struct, array_like=True, gc=False):
     kind: FrameKind
     call_id: int
     method: str
@@ -52,16 +52,24 @@ class RemoteError(Exception):
 
 
 Handler = Callable[["Peer", Frame], Awaitable[bytes]]
+# Sees each request first, without a task. If it returns True, it owes the peer a `send_reply`.
+InlineHandler = Callable[["Peer", Frame], bool]
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
 
 
 class Peer(asyncio.Protocol):
     """One connection. Requests run concurrently, and continue if their caller disconnects."""
 
-    def __init__(self, handler: Handler | None = None, peers: set["Peer"] | None = None) -> None:
+    def __init__(
+        self,
+        handler: Handler | None = None,
+        peers: set["Peer"] | None = None,
+        inline_handler: InlineHandler | None = None,
+    ) -> None:
         self.identity: Identity | None = None
         self.closed = asyncio.Event()
         self._handler = handler
+        self._inline_handler = inline_handler
         self._peers = set() if peers is None else peers
         self._close_cause = ""
         self._buffer = bytearray()
@@ -100,6 +108,12 @@ class Peer(asyncio.Protocol):
         if reply.kind is FrameKind.ERROR:
             raise RemoteError(*msgspec.msgpack.decode(reply.body, type=tuple[str, str]))
         return reply.body
+
+    def send_reply(self, request: Frame, result: bytes | RemoteError) -> None:
+        if isinstance(result, RemoteError):
+            self._send_error(request, result.code, str(result))
+        else:
+            self._send_reply(request, FrameKind.REPLY, result)
 
     def close(self) -> None:
         self.closed.set()
@@ -151,6 +165,8 @@ class Peer(asyncio.Protocol):
                 future.set_result(frame)
         else:
             self._awaited_call_ids.add(frame.call_id)
+            if self._inline_handler and self._inline_handler(self, frame):
+                return
             if self._handler is None or len(self._requests) >= MAX_CONCURRENT_REQUESTS:
                 self._send_error(frame, "overloaded", "this connection accepts no more requests")
                 return
@@ -199,18 +215,24 @@ class Listener:
         self._server = server
         self.peers = peers
 
-    def close(self) -> None:
+    def stop_accepting(self) -> None:
         self._server.close()
+
+    def close(self) -> None:
+        self.stop_accepting()
         for peer in list(self.peers):
             peer.close()
 
 
 async def serve(
-    listening_socket: socket.socket, handler: Handler, context: ssl.SSLContext | None
+    listening_socket: socket.socket,
+    handler: Handler,
+    context: ssl.SSLContext | None,
+    inline_handler: InlineHandler | None = None,
 ) -> Listener:
     """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
     peers: set[Peer] = set()
-    create_peer = functools.partial(Peer, handler, peers)
+    create_peer = functools.partial(Peer, handler, peers, inline_handler)
     if context is not None:
         acceptor = Acceptor(listening_socket, create_peer, context, HANDSHAKE_TIMEOUT_S)
         return Listener(acceptor, peers)

@@ -1,5 +1,6 @@
 """Gives agents, which have no database access, the registry through a conductor."""
 
+import functools
 import weakref
 
 import msgspec
@@ -16,10 +17,15 @@ from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
 
 # Requests with this prefix change nothing, so an idle successor may send them unregistered.
 READ_ONLY_PREFIX = "Watch"
+_heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
+
+
+def _is_owner(node: str, incarnation: str) -> bool:
+    return incarnation.partition(":")[0] == node
 
 
 def _check_owner(node: str, incarnation: str) -> None:
-    if incarnation.partition(":")[0] != node:
+    if not _is_owner(node, incarnation):
         raise RemoteError("refused", f"incarnation {incarnation!r} is not one of node {node}")
 
 
@@ -27,9 +33,35 @@ class MembershipGateway:
     def __init__(self, database: Database) -> None:
         self._registry = Registry(database)
         self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
+        self._waiting_peers: set[Peer] = set()
 
     async def close(self) -> None:
         await self._registry.close()
+
+    def accept_heartbeat(self, peer: Peer, frame: Frame) -> bool:
+        """An inline handler, since heartbeats are most of a conductor's work.
+
+        It leaves an invalid heartbeat, and a peer's second concurrent one, to `wrap`.
+        """
+        if frame.method != "heartbeat" or frame.version or peer in self._waiting_peers:
+            return False
+        try:
+            heartbeat = _heartbeat_decoder.decode(frame.body)
+        except (ValueError, RecursionError):
+            return False
+        if peer.identity is None or not _is_owner(peer.identity.name, heartbeat.incarnation):
+            return False
+        self._waiting_peers.add(peer)
+        send_reply = functools.partial(self._answer_heartbeat, peer, frame, heartbeat.incarnation)
+        self._registry.record_heartbeat(heartbeat, send_reply)
+        return True
+
+    def _answer_heartbeat(self, peer: Peer, frame: Frame, incarnation: str) -> None:
+        self._waiting_peers.remove(peer)
+        try:
+            peer.send_reply(frame, msgspec.msgpack.encode(self._registry.build_reply(incarnation)))
+        except RegistryIsolatedError as error:
+            peer.send_reply(frame, RemoteError("isolated", str(error)))
 
     def wrap(self, handler: Handler) -> Handler:
         """Serve membership frames, and pass the others to `handler` if their sender may act."""

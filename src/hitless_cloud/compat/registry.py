@@ -101,7 +101,7 @@ class Registry:
         self._database = database
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()
-        self._reply_slots: dict[int, asyncio.Event] = {}
+        self._reply_slots: dict[int, list[Callable[[], None]]] = {}
         self._received: dict[str, int] = {}
         self._unregistered: set[str] = set()
         self._fenced: set[str] = set()
@@ -137,13 +137,24 @@ class Registry:
         return incarnation in self._fenced
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        reply_due = asyncio.Event()
+        self.record_heartbeat(heartbeat, reply_due.set)
+        await reply_due.wait()
+        return self.build_reply(heartbeat.incarnation)
+
+    def record_heartbeat(self, heartbeat: Heartbeat, on_reply_due: Callable[[], None]) -> None:
+        """Call `on_reply_due` within `HEARTBEAT_INTERVAL_S`, or once the version state is newer."""
         incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
         self._received[incarnation] = epoch
         if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
             self._acknowledged_epochs[incarnation] = epoch
             self._flush_requested.set()
         if self._state is None or self._state.epoch <= heartbeat.known_epoch or self._is_isolated():
-            await self._get_reply_slot().wait()
+            self._get_reply_slot().append(on_reply_due)
+        else:
+            on_reply_due()
+
+    def build_reply(self, incarnation: str) -> HeartbeatReply:
         if self._state is None or self._is_isolated():
             raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
         if incarnation in self._fenced:
@@ -156,14 +167,18 @@ class Registry:
     def _is_isolated(self) -> bool:
         return time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S
 
-    def _get_reply_slot(self) -> asyncio.Event:
-        """Return an event that is set within `HEARTBEAT_INTERVAL_S`, or by a new version state."""
-        loop = asyncio.get_running_loop()
-        index = int((loop.time() + HEARTBEAT_INTERVAL_S) / _REPLY_SLOT_S)
+    def _get_reply_slot(self) -> list[Callable[[], None]]:
+        now = time.monotonic()
+        index = int((now + HEARTBEAT_INTERVAL_S) / _REPLY_SLOT_S)
         if index not in self._reply_slots:
-            self._reply_slots[index] = asyncio.Event()
-            loop.call_at(index * _REPLY_SLOT_S, lambda: self._reply_slots.pop(index).set())
+            self._reply_slots[index] = []
+            delay_s = index * _REPLY_SLOT_S - now
+            asyncio.get_running_loop().call_later(delay_s, self._release_slot, index)
         return self._reply_slots[index]
+
+    def _release_slot(self, index: int) -> None:
+        for on_reply_due in self._reply_slots.pop(index, ()):
+            on_reply_due()
 
     async def _flush_heartbeats(self) -> None:
         while True:
@@ -184,6 +199,5 @@ class Registry:
         self._fenced.update(fenced)
         if (state := VersionState(*fields)) != self._state:
             self._state = state
-            for index, slot in self._reply_slots.items():
-                slot.set()
-                self._reply_slots[index] = asyncio.Event()
+            for index in list(self._reply_slots):
+                self._release_slot(index)
