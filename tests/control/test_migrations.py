@@ -12,7 +12,7 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store import operations
 from hitless_cloud.services.store.migrations import MigrationRow
-from tests.support.control_plane import cordon_node, get_guests, report_guest
+from tests.support.control_plane import cordon_node, get_guests, report_guest, start_migration
 
 
 class Fleet:
@@ -34,7 +34,7 @@ class Fleet:
         )
 
     async def begin_copy(self):
-        await self.cloud.run_operation(operations.start_migration, "move", 100, 0)
+        await self.cloud.run_operation(start_migration, "move", 100, 0)
         await self.report(self.destination, "listening")
 
     async def report(self, link, status, **fields):
@@ -78,7 +78,7 @@ async def test_administrator_pins_and_unpins_a_guest(cloud, fleet):
     assert response.json() == {"id": fleet.guest_id, "migratable": False, "handoff": True}
     host = await cloud.run_operation(operations.get_host, "source")
     assert (host.revision > revision, host.guests[0].migratable) == (True, False)
-    await cloud.run_operation(operations.start_migration, "move", 100, 0)
+    await cloud.run_operation(start_migration, "move", 100, 0)
     assert await fleet.get_state() == "aborted"
 
     await cloud.admin.patch(path, json={"migratable": True})

@@ -26,6 +26,7 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.service import LISTENER_KEY
 from hitless_cloud.services.store import operations
+from hitless_cloud.services.store.ledger import change_ledger
 from tests.support.postgres import find_free_port
 
 ADMIN_TOKEN = "the-administrator-token"
@@ -50,6 +51,11 @@ async def cordon_node(connection, node, owner):
 
 async def uncordon_node(connection, node, owner, *, preferred=None):
     await connection.execute(operations.SET_CORDON_SQL, node, owner, False, preferred)
+
+
+async def start_migration(connection, migration_id, *limits):
+    async with change_ledger(connection) as change:
+        await operations.start_migrations(change, {migration_id: limits})
 
 
 class ControlPlane:

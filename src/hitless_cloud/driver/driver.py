@@ -44,6 +44,7 @@ from hitless_cloud.driver.probes.measurements import METRICS
 from hitless_cloud.driver.schema_runner import SchemaRunner
 from hitless_cloud.failover.client import AgentClient, SwitchoverError
 from hitless_cloud.services.store import ledger, operations
+from hitless_cloud.services.store.group_commit import GroupCommitter
 
 DRAIN_TIMEOUT_S = 20.0
 _TRANSACTION_TIMEOUT_S = 10.0
@@ -82,6 +83,9 @@ class BuiltinDriver:
         self._database_agents = AgentClient(
             config.database_agents, create_context(tls, server_side=False)
         )
+        self._starts = GroupCommitter(
+            self._change, operations.MigrationLimits, operations.start_migrations
+        )
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -92,10 +96,12 @@ class BuiltinDriver:
 
     async def close(self) -> None:
         await self._probes.close()
+        await self._starts.wait_until_idle()
         await self._http.aclose()
         await self._database.close()
 
     async def fence(self, epoch: int) -> None:
+        await self._starts.wait_until_idle()  # A cancelled start must not commit afterwards.
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(
@@ -214,10 +220,8 @@ class BuiltinDriver:
     async def start_migration(
         self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
     ) -> None:
-        async with self._change() as connection:
-            await operations.start_migration(
-                connection, migration_id, link_mib_per_s, max_throttle_ratio
-            )
+        limits = (link_mib_per_s, max_throttle_ratio)
+        await self._starts.commit_change(lambda batch: batch.setdefault(migration_id, limits))
 
     async def cancel_migration(self, migration_id: str) -> None:
         async with self._change() as connection:

@@ -1,4 +1,4 @@
-"""Assigns hosts to pending guests. Any number of schedulers may run: they keep no state."""
+"""Assigns hosts to pending guests. Any number of schedulers may run: they only cache."""
 
 import asyncio
 import logging
@@ -16,22 +16,37 @@ from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL, change_ledger
 RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification was lost.
 # Lets creates accumulate into batches, and leaves the ledger's lock to others.
 _ROUND_INTERVAL_S = 0.05
+_MAX_CONFLICT_COUNT = 3  # In one round. The next round considers the guests again.
 _PRUNE_INTERVAL_S = 10.0
 _log = logging.getLogger(__name__)
 
 
-async def schedule_guests(database: Database, node: str = "") -> None:
-    """Consider each pending guest once."""
+async def schedule_guests(
+    database: Database, node: str = "", view: scheduling.FleetView | None = None
+) -> None:
+    """Consider each pending guest. The lock covers only the hosts that were chosen before it."""
     if not (await database.fetch(scheduling.HAS_WORK_SQL))[0][0]:
         return
-    after_key: int | None = 0
-    while after_key is not None:
+    view, after_key, conflict_count = view or scheduling.FleetView(), 0, 0
+    while True:
         async with database.transaction() as connection:
-            hosts = await scheduling.list_responsive_hosts(connection)  # Needs no lock.
+            await view.refresh_responsive_hosts(connection)
+            pending = await scheduling.list_pending_guests(connection, after_key, node)
+            capacity = await view.load_capacity(connection, pending) if pending else None
+        proposals = view.propose_hosts(capacity, pending) if capacity else {}
+        async with database.transaction() as connection:
+            needs_cleanup = await connection.fetchval(scheduling.NEEDS_CLEANUP_SQL)
             async with change_ledger(connection) as change:
-                after_key = await scheduling.place_pending_guests(change, hosts, after_key, node)
-                await scheduling.release_deleted_resources(change, hosts)
+                is_accepted = await scheduling.place_guests(change, proposals)
+                if needs_cleanup:
+                    await scheduling.release_deleted_resources(change, view.responsive_hosts)
                 await routes.mark_routed_guests(change)
+        if not is_accepted and conflict_count < _MAX_CONFLICT_COUNT:
+            conflict_count += 1
+        elif len(pending) == scheduling.BATCH_SIZE:
+            after_key = pending[-1].key
+        else:
+            return
 
 
 class Scheduler(ControlBase):
@@ -46,12 +61,12 @@ class Scheduler(ControlBase):
         return b"" if name == PROBE_QUERY else await super().answer_query(name, argument)
 
     async def _schedule_forever(self) -> None:
-        work_arrived = asyncio.Event()
+        work_arrived, view = asyncio.Event(), scheduling.FleetView()
         self.database.listen(SCHEDULER_CHANNEL, lambda _: work_arrived.set())
         while True:
             work_arrived.clear()
             try:
-                await schedule_guests(self.database, self.context.node)
+                await schedule_guests(self.database, self.context.node, view)
             except ConnectionError as error:
                 _log.warning("scheduling is delayed: %s", error)
             except Exception:

@@ -1,7 +1,5 @@
 """Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
 
-import asyncio
-import contextlib
 import weakref
 
 from hitless.database.client import Database
@@ -12,7 +10,7 @@ from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
 from hitless_cloud.services.store import desired_state
-from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.reports import (
     Report,
     ReportBatch,
@@ -31,9 +29,8 @@ class AgentRequests:
     def __init__(self, database: Database, tasks: TaskSet) -> None:
         self._database = database
         self._tracker = RevisionTracker(database)
-        self._open_batch: tuple[ReportBatch, asyncio.Task[None]] | None = None
+        self._reports = GroupCommitter(database.transaction, ReportBatch, record_reports)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
-        self._commit_lock = asyncio.Lock()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
             messages.WatchHost: self._watch_host,
@@ -78,19 +75,5 @@ class AgentRequests:
                 return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
-        batch, commit = self._open_batch or (ReportBatch(), None)
-        batch.add_report(node, report)
-        if commit is None:
-            commit = asyncio.create_task(self._commit_batch(batch))
-            self._open_batch = (batch, commit)
-        await asyncio.shield(commit)
+        await self._reports.commit_change(lambda batch: batch.add_report(node, report))
         return Acknowledgement()
-
-    async def _commit_batch(self, batch: ReportBatch) -> None:
-        async with self._commit_lock, contextlib.AsyncExitStack() as stack:
-            try:
-                connection = await stack.enter_async_context(self._database.transaction())
-                change = await stack.enter_async_context(change_ledger(connection))
-            finally:
-                self._open_batch = None  # Only now: under load, most time is spent on the lock.
-            await record_reports(change, batch)

@@ -22,10 +22,14 @@ class RevisionTracker:
     async def follow_revisions(self) -> None:
         notified = asyncio.Event()
         self._database.listen(DESIRED_STATE_CHANNEL, lambda _: notified.set())
+        cursor, reload_at = None, 0.0
         while True:
             notified.clear()
+            if time.monotonic() >= reload_at:  # A restored database reuses transaction IDs.
+                cursor, reload_at = None, time.monotonic() + RECHECK_INTERVAL_S
             with contextlib.suppress(ConnectionError):
-                for topic, revision in (await desired_state.load_revisions(self._database)).items():
+                revisions, cursor = await desired_state.load_revisions(self._database, cursor)
+                for topic, revision in revisions.items():
                     if revision != self._revisions.get(topic):
                         self._revisions[topic] = revision
                         self._signals[topic].notify()

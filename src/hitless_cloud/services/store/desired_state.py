@@ -75,16 +75,24 @@ SELECT json_build_object(
     'gateways', {_GATEWAYS_JSON})
 FROM route_clock"""
 
+# A row version that the previous snapshot missed was written by its oldest running transaction, $1,
+# or by a later one. So no column has to record the order of the changes.
 _REVISIONS_SQL = """
-SELECT json_object_agg(name, revision) FROM (
-    SELECT name, desired_revision FROM node_state UNION ALL SELECT '', revision FROM route_clock
+SELECT json_object_agg(name, revision), pg_snapshot_xmin(pg_current_snapshot())::text FROM (
+    SELECT name, desired_revision FROM node_state
+    WHERE $1::text IS NULL OR age(xmin) <= (SELECT age($1::xid8::xid))
+    UNION ALL SELECT '', revision FROM route_clock
 ) revisions (name, revision)"""
 
 ROUTES_TOPIC = ""  # The key of the route revision, beside the node names.
 
 
-async def load_revisions(database: Database) -> dict[str, int]:
-    return msgspec.json.decode((await database.fetch(_REVISIONS_SQL))[0][0], type=dict[str, int])
+async def load_revisions(
+    database: Database, cursor: str | None = None
+) -> tuple[dict[str, int], str]:
+    """Return at least the revisions changed since `cursor` (None for all), and a new cursor."""
+    [(content, next_cursor)] = await database.fetch(_REVISIONS_SQL, cursor)
+    return msgspec.json.decode(content, type=dict[str, int]), next_cursor
 
 
 async def load_host_state(database: Database, host: str) -> HostState:

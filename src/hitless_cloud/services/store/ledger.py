@@ -61,6 +61,9 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
 WHERE role = 'host' AND NOT removed AND ($1::text[] IS NULL OR name = ANY ($1))
 ORDER BY name"""
 
+_GROUP_HOSTS_SQL = """
+SELECT ARRAY(SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($1))"""
+
 _UPDATE_ROUTES_SQL = """
 WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
 written AS (
@@ -152,14 +155,14 @@ class Capacity:
         return best.name
 
 
-async def load_capacity(
-    change: LedgerChange, guests: Sequence[Guest], host_names: Collection[str] | None
-) -> Capacity:
-    """Load what placing `guests` on `host_names` (None for any host) depends on."""
-    group_ids = {guest.group_id for guest in guests if guest.group_id}
-    # Another member of a group can be on any host.
-    names = None if group_ids else host_names
-    return Capacity(await load_hosts(change.connection, names, group_ids))
+async def load_relevant_hosts(
+    connection: Connection, guests: Collection[Guest], host_names: Collection[str]
+) -> list[Host]:
+    """Load what placing `guests` on `host_names` depends on: those, and their groups' hosts."""
+    names = set(host_names)
+    if group_ids := {guest.group_id for guest in guests if guest.group_id}:
+        names.update(filter(None, await connection.fetchval(_GROUP_HOSTS_SQL, list(group_ids))))
+    return await load_hosts(connection, names, group_ids) if names else []
 
 
 async def update_routes(

@@ -11,7 +11,7 @@ The transitions are pure; `edit_migration` stores their result and its effects o
 
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Literal
 
 from hitless_cloud.services.messages import MigrationReport
@@ -128,12 +128,19 @@ async def edit_migration(
         yield migrations.get(migration_id)
 
 
+def edit_migrations(
+    change: LedgerChange, migration_ids: Iterable[str]
+) -> contextlib.AbstractAsyncContextManager[dict[str, MigrationRow]]:
+    """Like `edit_migration`, for the unfinished ones among `migration_ids`."""
+    return _edit_migrations(change, "id = ANY ($1)", list(migration_ids))
+
+
 async def apply_reports(
     change: LedgerChange, reports: Sequence[tuple[str, MigrationReport]]
 ) -> None:
     """Apply each host's report, in order."""
     migration_ids = [report.migration_id for _, report in reports]
-    async with _edit_migrations(change, "id = ANY ($1)", migration_ids) as migrations:
+    async with edit_migrations(change, migration_ids) as migrations:
         unswitched = [item for item in migrations.values() if item.phase != "switched"]
         for host, report in reports:
             if (migration := migrations.get(report.migration_id)) and not migration.finished:

@@ -13,9 +13,10 @@ from hitless.database.client import Connection
 from hitless.placement.model import Guest, Host
 from hitless_cloud.services.store import ledger, migrations
 from hitless_cloud.services.store.ledger import LEDGER_CHANNEL, LedgerChange, change_ledger
-from hitless_cloud.services.store.migrations import MigrationRow, edit_migration
+from hitless_cloud.services.store.migrations import MigrationRow, edit_migration, edit_migrations
 
 CHANGE_CHANNEL = LEDGER_CHANNEL  # Notified when a host or a migration's phase changes.
+MigrationLimits = dict[str, tuple[float, float]]  # link_mib_per_s and max_throttle_ratio, by ID.
 
 
 class Move(Protocol):
@@ -39,6 +40,10 @@ SELECT json_build_array(
 _MOVABLE_GUESTS_SQL = f"""
 SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
 WHERE id = ANY ($1) AND state = 'running' AND NOT deleted AND migration_id IS NULL"""
+
+_IMMOVABLE_SQL = """
+SELECT id::text, deleted OR state <> 'running' OR NOT migratable FROM guests WHERE id = ANY ($1)
+FOR NO KEY UPDATE"""
 
 _INSERT_MIGRATION_SQL = """
 WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $2)
@@ -87,17 +92,18 @@ async def get_host(connection: Connection, name: str) -> Host | None:
 
 
 async def list_hosts(
-    connection: Connection, known_revisions: Mapping[str, int]
+    connection: Connection, known_revisions: Mapping[str, int], *, with_guests: bool = True
 ) -> dict[str, Host | None]:
     """Return the hosts that differ from `known_revisions`; None for a removed host."""
-    rows = await connection.fetch(
-        "SELECT name, ledger_revision FROM nodes JOIN node_state USING (name)"
+    content = await connection.fetchval(
+        "SELECT json_object_agg(name, ledger_revision) FROM nodes JOIN node_state USING (name)"
         " WHERE role = 'host' AND NOT removed"
     )
-    revisions = {row["name"]: row["ledger_revision"] for row in rows}
+    revisions = msgspec.json.decode(content or "{}", type=dict[str, int])
     hosts: dict[str, Host | None] = dict.fromkeys(known_revisions.keys() - revisions.keys())
     if changed := [name for name in revisions if revisions[name] != known_revisions.get(name)]:
-        hosts.update((host.name, host) for host in await ledger.load_hosts(connection, changed))
+        loaded = await ledger.load_hosts(connection, changed, None if with_guests else ())
+        hosts.update((host.name, host) for host in loaded)
     return hosts
 
 
@@ -128,19 +134,15 @@ async def reserve(
     return True
 
 
-async def start_migration(
-    connection: Connection, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
-) -> None:
-    async with change_ledger(connection) as change, edit_migration(change, migration_id) as row:
-        if row is None:
-            return
-        sql = (
-            "SELECT deleted OR state <> 'running' OR NOT migratable FROM guests WHERE id = $1"
-            " FOR NO KEY UPDATE"
-        )
-        if row.phase == "reserved" and await connection.fetchval(sql, row.guest_id):
-            row.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
-        row.start(link_mib_per_s, max_throttle_ratio)
+async def start_migrations(change: LedgerChange, limits: MigrationLimits) -> None:
+    connection = change.connection
+    async with edit_migrations(change, limits) as rows:
+        guest_ids = [row.guest_id for row in rows.values()]
+        is_immovable = {row[0]: row[1] for row in await connection.fetch(_IMMOVABLE_SQL, guest_ids)}
+        for row in rows.values():
+            if row.phase == "reserved" and is_immovable.get(row.guest_id):
+                row.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
+            row.start(*limits[row.id])
 
 
 async def cancel_migration(connection: Connection, migration_id: str) -> None:
@@ -205,7 +207,8 @@ async def _can_reserve(change: LedgerChange, moves: Sequence[Move]) -> bool:
     if len(guests) < len(moves):  # A guest cannot move, or is listed twice.
         return False
     destinations = {move.destination for move in moves}
-    capacity = await ledger.load_capacity(change, list(guests.values()), destinations)
+    hosts = await ledger.load_relevant_hosts(change.connection, guests.values(), destinations)
+    capacity = ledger.Capacity(hosts)
     return all(
         sources[move.guest_id] == move.source != move.destination
         and guests[move.guest_id].migratable

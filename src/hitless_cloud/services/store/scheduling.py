@@ -1,13 +1,19 @@
 """The scheduler's transactions."""
 
+import time
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
 import msgspec
 
 from hitless.database.client import Connection
-from hitless.placement.model import Guest
-from hitless_cloud.services.store import ledger, routes
+from hitless.placement.model import Guest, Host
+from hitless_cloud.services.store import ledger, operations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
+# The query reads every member. This keeps its share of a CPU constant: 1 s at 4,000 hosts.
+_RESPONSIVE_TTL_S_PER_HOST = 0.00025
 
 _UNASSIGNED_VOLUMES = """volumes WHERE deleted
     AND (erasing_host IS NULL OR erasing_host IN (SELECT name FROM nodes WHERE removed))"""
@@ -17,14 +23,19 @@ SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND (state = 'pending' OR d
     OR EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})
     OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
 
+NEEDS_CLEANUP_SQL = f"""
+SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND deleted)
+    OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
+
 PRUNE_KEYS_SQL = """
 DELETE FROM idempotency_keys WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM idempotency_keys WHERE created_at < now() - interval '24 hours'
     LIMIT 10000 FOR UPDATE SKIP LOCKED))"""
 
 _RESPONSIVE_HOSTS_SQL = """
-SELECT name FROM nodes WHERE role = 'host' AND NOT removed
-EXCEPT SELECT node FROM member_status GROUP BY node, component HAVING NOT bool_or(reachable)"""
+SELECT ARRAY(
+    SELECT name FROM nodes WHERE role = 'host' AND NOT removed
+    EXCEPT SELECT node FROM member_status GROUP BY node, component HAVING NOT bool_or(reachable))"""
 
 _PENDING_GUESTS_SQL = f"""
 SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
@@ -32,6 +43,10 @@ SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
     AND (NOT {ledger.IS_PROBE} OR pool = $2)
     ORDER BY key LIMIT {BATCH_SIZE}
 ) g"""
+
+_STILL_PENDING_SQL = """
+SELECT id::text FROM guests
+WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted"""
 
 _ASSIGN_HOSTS_SQL = """
 UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
@@ -44,40 +59,81 @@ WHERE id IN (SELECT id FROM {_UNASSIGNED_VOLUMES} LIMIT {BATCH_SIZE}) RETURNING 
 _guest_decoder = msgspec.json.Decoder(Guest)
 
 
-async def list_responsive_hosts(connection: Connection) -> list[str]:
-    return [row["name"] for row in await connection.fetch(_RESPONSIVE_HOSTS_SQL)]
+class PendingGuest(NamedTuple):
+    key: int
+    requested_host: str | None
+    guest: Guest
 
 
-async def place_pending_guests(
-    change: LedgerChange, responsive_hosts: list[str], after_key: int, node: str
-) -> int | None:
-    """Place one batch in order of arrival, and return the `after_key` of the next, if any.
+class FleetView:
+    """A scheduler's cache, from which it proposes hosts without the ledger's lock."""
 
-    A guest that fits nowhere stays pending, and does not hold up those behind it. Of the probe
-    guests, the scheduler of `node` places only its own.
-    """
-    probe_pool = ledger.PROBE_POOL_PREFIX + node
-    rows = await change.connection.fetch(_PENDING_GUESTS_SQL, after_key, probe_pool)
-    if not rows:
-        return None
-    guests = [_guest_decoder.decode(row["guest"]) for row in rows]
-    requested_hosts = {row["requested_host"] for row in rows}
-    capacity = await ledger.load_capacity(
-        change, guests, None if None in requested_hosts else requested_hosts
-    )
-    placements = {}
-    for row, guest in zip(rows, guests, strict=True):
-        candidates = [row["requested_host"]] if row["requested_host"] else responsive_hosts
-        if guest.pool == probe_pool and (requested := capacity.hosts.get(row["requested_host"])):
-            guest = msgspec.structs.replace(guest, pool=requested.pool, memory_mib=0)
-        if host := capacity.claim_best_host(guest, candidates):
-            placements[guest.guest_id] = host
+    def __init__(self) -> None:
+        self.responsive_hosts: list[str] = []
+        self._responsive_until = 0.0
+        self._hosts: dict[str, Host] = {}  # Without their guests.
+
+    async def refresh_responsive_hosts(self, connection: Connection) -> None:
+        if time.monotonic() >= self._responsive_until:
+            self.responsive_hosts = await connection.fetchval(_RESPONSIVE_HOSTS_SQL)
+            self._responsive_until = (
+                time.monotonic() + len(self.responsive_hosts) * _RESPONSIVE_TTL_S_PER_HOST
+            )
+
+    async def load_capacity(
+        self, connection: Connection, pending: Sequence[PendingGuest]
+    ) -> ledger.Capacity:
+        revisions = {name: host.revision for name, host in self._hosts.items()}
+        changes = await operations.list_hosts(connection, revisions, with_guests=False)
+        self._hosts = {name: host for name, host in (self._hosts | changes).items() if host}
+        guests = [item.guest for item in pending]
+        group_hosts = await ledger.load_relevant_hosts(connection, guests, ())
+        return ledger.Capacity([*self._hosts.values(), *group_hosts])
+
+    def propose_hosts(
+        self, capacity: ledger.Capacity, pending: Sequence[PendingGuest]
+    ) -> dict[Guest, str]:
+        """A guest that fits nowhere stays pending, and does not hold up those behind it."""
+        proposals = {}
+        for _, requested_host, guest in pending:
+            candidates = [requested_host] if requested_host else self.responsive_hosts
+            is_probe = guest.pool.startswith(ledger.PROBE_POOL_PREFIX)
+            if is_probe and (requested := capacity.hosts.get(requested_host or "")):
+                guest = msgspec.structs.replace(guest, pool=requested.pool, memory_mib=0)
+            if host := capacity.claim_best_host(guest, candidates):
+                proposals[guest] = host
+        return proposals
+
+
+async def list_pending_guests(
+    connection: Connection, after_key: int, node: str
+) -> list[PendingGuest]:
+    """Return one batch in order of arrival. Of the probe guests, only those of `node`."""
+    rows = await connection.fetch(_PENDING_GUESTS_SQL, after_key, ledger.PROBE_POOL_PREFIX + node)
+    return [PendingGuest(key, host, _guest_decoder.decode(guest)) for key, host, guest in rows]
+
+
+async def place_guests(change: LedgerChange, proposals: Mapping[Guest, str]) -> bool:
+    """Place each guest that is still pending. Return False if the ledger refused some proposal."""
+    if not proposals:
+        return True
+    connection = change.connection
+    rows = await connection.fetch(_STILL_PENDING_SQL, [guest.guest_id for guest in proposals])
+    pending_ids = {row[0] for row in rows}
+    proposals = {guest: host for guest, host in proposals.items() if guest.guest_id in pending_ids}
+    hosts = await ledger.load_relevant_hosts(connection, proposals, proposals.values())
+    capacity = ledger.Capacity(hosts)
+    placements = {
+        guest.guest_id: host
+        for guest, host in proposals.items()
+        if capacity.claim_best_host(guest, [host])
+    }
     if placements:
         guest_ids = list(placements)
-        await change.connection.execute(_ASSIGN_HOSTS_SQL, guest_ids, list(placements.values()))
+        await connection.execute(_ASSIGN_HOSTS_SQL, guest_ids, list(placements.values()))
         await ledger.update_routes(change, guest_ids)
         change.notified_hosts.update(placements.values())
-    return rows[-1]["key"] if len(rows) == BATCH_SIZE else None
+    return len(placements) == len(proposals)
 
 
 async def release_deleted_resources(change: LedgerChange, responsive_hosts: list[str]) -> None:
