@@ -4,7 +4,8 @@
 
 upgrade  a handoff upgrade from release 1 to 2, from `apply` until it is finalized
 loss     the power loss of a control node that does not have the database primary
-ledger   migrations through the driver, each source host's guests in one reservation
+ledger   migrations through the driver, each source host's guests in one reservation, two at a time
+burst    the same, eight at a time
 
 With --machines, run it on each machine. The first has the hollow hosts and the load.
 """
@@ -51,7 +52,6 @@ FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"""
 LOSS_DURATION_S = 25
 LEDGER_DURATION_S = 20
 LEDGER_SOURCE_COUNT = 400
-MIGRATIONS_PER_SOURCE = 2
 
 
 def load_scaled_scenario(host_count, requests_per_s):
@@ -184,7 +184,7 @@ def plan_moves(hosts):
         yield moves
 
 
-async def run_migrations(lab, database):
+async def run_migrations(lab, database, count_per_source=2):
     directory = Path(lab.directory)
     authority = load_credentials(directory / CREDENTIALS_FILE).authority
     credential = issue_certificate(authority, "benchmark", ORCHESTRATOR_ROLE, [])
@@ -215,7 +215,7 @@ async def run_migrations(lab, database):
                 counts["refusal_count"] += 1  # A create has taken a destination's memory.
                 continue
             remaining = iter(moves)
-            await asyncio.gather(*(migrate_guests(remaining) for _ in range(MIGRATIONS_PER_SOURCE)))
+            await asyncio.gather(*(migrate_guests(remaining) for _ in range(count_per_source)))
 
     started_at, limit = time.monotonic(), lab.scenario.upgrade.max_hosts_in_maintenance
     drains = asyncio.gather(*(drain_hosts() for _ in range(limit)))
@@ -234,6 +234,10 @@ async def run_migrations(lab, database):
     if dict(await database.fetch(sql, list(expected))) != expected:
         raise RuntimeError("a migrated guest or its route is not at the destination")
     return {"migrations_per_s": round(len(completed) / duration_s, 1), **counts}
+
+
+async def run_many_migrations(lab, database):
+    return await run_migrations(lab, database, count_per_source=8)
 
 
 async def serve_machine(scenario, options):
@@ -260,7 +264,12 @@ async def run_benchmark(scenario, operations, options):
 
 
 if __name__ == "__main__":
-    operations = {"upgrade": run_upgrade, "loss": power_off_control_node, "ledger": run_migrations}
+    operations = {
+        "upgrade": run_upgrade,
+        "loss": power_off_control_node,
+        "ledger": run_migrations,
+        "burst": run_many_migrations,
+    }
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
@@ -271,6 +280,8 @@ if __name__ == "__main__":
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
     arguments = parser.parse_args()
+    if arguments.machines and "loss" in arguments.operations:
+        parser.error("loss cannot power off a node on another machine; omit --machines")
     scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         launch_options = LaunchOptions(
