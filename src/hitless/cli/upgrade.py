@@ -64,6 +64,12 @@ _upgrade_options = _combine_options(
     click.option(
         "--canary", "canary_hosts", multiple=True, metavar="HOST", help="A host of the first wave."
     ),
+    click.option(
+        "--max-deferred-hosts",
+        type=_HOST_LIMIT,
+        metavar="N",
+        help="Defer up to N unreachable hosts instead of pausing.",
+    ),
     click.option("--finalize", is_flag=True, help="Also contract, which ends rollback."),
 )
 _attach_options = _combine_options(
@@ -102,7 +108,7 @@ async def _build_policy(
 ) -> Policy:
     await _check_pools(client, options)
     defaults = ApplyRequest("_").policy if direction == "upgrade" else RollbackRequest().policy
-    fields = msgspec.structs.asdict(defaults) | _select_given(options)
+    fields = msgspec.to_builtins(defaults) | _select_given(options)
     if window := fields.pop("window", None):
         fields |= {"window_s": window.duration_s, "window_end": window.end}
     try:

@@ -13,6 +13,7 @@ from hitless.orchestrator.calls import flatten_blockers, run_concurrently
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.decisions.pauses import list_findings, merge_failures
+from hitless.orchestrator.deferrals import list_hosts_to_defer
 from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.environment import Environment, RefusedError, ServerChecks, Transition
@@ -397,6 +398,10 @@ class Orchestrator:
                 blockers += (item for item in failures if item.subject not in excused_signals)
             if policy.soak_s and not is_hitless_release(new.release):
                 nodes = await add_hardware_classes(environment, survey, nodes)
+        if transition.direction == "upgrade" and list_hosts_to_defer(
+            state, policy, nodes, blockers
+        ):
+            blockers = []
         plan = build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
         return msgspec.structs.replace(
             plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from hitless.protocol.configuration import Strict
 
@@ -31,6 +31,9 @@ class Policy(Strict, frozen=True):
     max_throttle_ratios: dict[str, ThrottleRatio] = {}
     # A Unix time that replaces `window_s`, so that a saved plan keeps its end time.
     window_end: Annotated[float, Meta(gt=0, le=1e11)] | None = None
+    # Unreachable hosts are deferred until this many are. Unset, the first one pauses the upgrade,
+    # which suits a small fleet; set it where some host is always down (journal/scale.md).
+    max_deferred_hosts: HostCount | UnsetType = UNSET
 
     def get_window_end(self, now: float) -> float:
         return self.window_end or now + self.window_s

@@ -302,6 +302,10 @@ def get_format_version(record: Record) -> int:
             return 2
         case OperationStarted(plan) if plan.services:
             return 2
+        case OperationStarted(Plan(policy=policy)) | PolicyChanged(policy) if (
+            policy.max_deferred_hosts
+        ):
+            return 2
         case OperationStarted(plan):
             blockers = plan.blockers
         case MaintenanceStarted():

@@ -8,6 +8,7 @@ from hitless.orchestrator.decisions.actions import CheckHealth, Health
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import has_active_job
 from hitless.orchestrator.decisions.observations import Failure, JobObservations, PassObservations
+from hitless.orchestrator.deferrals import list_hosts_to_defer
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.planner import build_rollback_steps
 from hitless.orchestrator.state import JournalState, Operation
@@ -127,7 +128,12 @@ def decide_pause(draft: Draft, jobs: JobObservations) -> records.Record | None:
         findings = health.blockers[:MAX_BLOCKER_COUNT]
     if findings or draft.blockers or observed.failures:
         failures = [*observed.failures, Failure((*findings, *draft.blockers))]
-        if pause := merge_failures(operation, failures):
+        pause = merge_failures(operation, failures)
+        if (merged := pause or operation.pause) and not merged.needs_resume:
+            policy, nodes = operation.policy, operation.plan.nodes
+            if hosts := list_hosts_to_defer(draft.state, policy, nodes, merged.blockers):
+                return records.HostDeferred(hosts[0], True)  # The next pass finds the others again.
+        if pause:
             return pause
     if health and operation.pause and health.checked_pause is operation.pause:
         return _decide_transient_pause(draft, operation.pause, health, jobs)
