@@ -1,435 +1,223 @@
-"""Real Nova on loopback: its backing services, node agents and a hitless server."""
+"""Installs and starts a real OpenStack 2025.2 on the lab's nodes, without hitless."""
 
-import concurrent.futures
+import base64
 import contextlib
-import hashlib
 import json
-import os
 import secrets
-import shutil
-import socket
 import subprocess
-import sys
-import time
-import types
-from pathlib import Path
+import uuid
 
-import msgspec
 import openstack
 import openstack.config
 
-from hitless.node import certificates
-from hitless.protocol.bundle import pack_bundle
-from hitless_openstack.config import OpenStackConfig, OpenStackNode
-from hitless_openstack.driver import OpenStackDriver
-from tests.deployment.machines import REPOSITORY, create_control_group
-from tests.openstack.nodes import prepare_boot_loop
-from tests.support.postgres import PostgresServer
+from tests.openstack import settings
+from tests.openstack.nodes import (
+    ADDRESSES,
+    COMPUTE_NODES,
+    CONTROL_NODES,
+    INFRA_NODE,
+    INSTALL_DIRECTORY,
+    OLD_RELEASE,
+    OVN_NODE,
+    SYSTEM_PATH,
+    UNIT_DIRECTORY,
+    Node,
+    create_networks,
+)
+from tests.openstack.settings import INFRA_ADDRESS, format_ini
+from tests.openstack.units import NEUTRON_OPTIONS, OLD_ENVIRONMENT, build_units
+from tests.openstack.waiting import map_concurrently, run_concurrently, wait_until
 
-NOVA_ROOT = (REPOSITORY / ".openstack").resolve()
-HITLESS = Path(sys.executable).with_name("hitless")
-OLD_RELEASE, NEW_RELEASE = "32", "33"
-OLD_RPC_VERSION = "6.4"
-CONTROL_NODES = ["control-0", "control-1"]
-COMPUTE_NODES = [f"compute-{index}" for index in range(6)]
-REBOOTING_NODES = ["compute-1", "compute-2"]
-KEYSTONE_PORT, PLACEMENT_PORT, STUB_PORT, API_PORT, SERVER_PORT = 5000, 8778, 9292, 8774, 7003
-CELL_DATABASE_PORT = 3307  # Of the same server, so that a test can cut off the cell alone.
-AUTH_URL = f"http://127.0.0.1:{KEYSTONE_PORT}/v3"
-PASSWORD = secrets.token_hex(8)
-CREDENTIALS = {
-    "auth_url": AUTH_URL,
-    "username": "admin",
-    "password": PASSWORD,
-    "project_name": "admin",
-    "user_domain_name": "Default",
-    "project_domain_name": "Default",
+_SCHEMA_COMMANDS = {
+    "keystone": [
+        "keystone-manage db_sync",
+        f"keystone-manage bootstrap --bootstrap-password={settings.CREDENTIALS['password']}"
+        f" --bootstrap-region-id=RegionOne --bootstrap-public-url={settings.ENDPOINTS['identity']}"
+        f" --bootstrap-internal-url={settings.ENDPOINTS['identity']}",
+    ],
+    "placement": ["placement-manage db sync"],
+    "glance": ["glance-manage db sync"],
+    "cinder": ["cinder-manage db sync"],
+    "neutron": [f"neutron-db-manage {NEUTRON_OPTIONS} upgrade heads"],
+    "nova": [
+        "nova-manage api_db sync",
+        "nova-manage cell_v2 map_cell0",
+        "nova-manage cell_v2 create_cell --name=cell1",
+        "nova-manage db sync",
+    ],
 }
-AUTHENTICATION = {"auth_type": "password", "region_name": "RegionOne", **CREDENTIALS}
-# The scheduler and the conductor are children of the node agent, so that one run covers both kinds.
-UNIT_OPTIONS = ("--unit=nova-api", "--unit=nova-compute")
-REBOOT_TABLE = f"""
-[reboot]
-nodes = {json.dumps(REBOOTING_NODES)}
-install = ["touch", "{{state_directory}}/kernel"]
-reboot = ["systemctl", "--force", "--force", "reboot"]
-verify = ["test", "-e", "{{state_directory}}/kernel"]
-undo = ["rm", "{{state_directory}}/kernel"]
-expected_duration_s = 20
-"""
 
 
-def wait_until(condition, timeout_s=300):
-    deadline = time.monotonic() + timeout_s
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"{condition} is still false after {timeout_s} s"
-        time.sleep(0.2)
-    return result
-
-
-def wait_for_port(port):
-    def is_listening():
-        with socket.socket() as connection:
-            return connection.connect_ex(("127.0.0.1", port)) == 0
-
-    wait_until(is_listening)
-
-
-def run_together(*functions):
-    with concurrent.futures.ThreadPoolExecutor(len(functions)) as executor:
-        for future in [executor.submit(function) for function in functions]:
-            future.result()
-
-
-def write_ini(path, sections):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_text(
-        "".join(
-            f"[{name}]\n" + "".join(f"{key} = {value}\n" for key, value in options.items())
-            for name, options in sections.items()
-        )
-    )
-
-
-def get_database_url(name):
-    port = CELL_DATABASE_PORT if name == "nova" else 3306
-    return f"mysql+pymysql://root@127.0.0.1:{port}/{name}"
+def enable_units(node, *names):
+    directory = f"{UNIT_DIRECTORY}/multi-user.target.wants"
+    links = "".join(f"ln -s ../{name}.service {directory}\n" for name in names)
+    node.run_script(f"mkdir -p {directory}\n{links}systemctl start {' '.join(names)}")
 
 
 class Cloud:
-    """Every process ends with the PID namespace that `make test-openstack` creates."""
+    """It holds no state but its directory, so a second process can use a running lab."""
 
     def __init__(self, directory):
-        assert os.getppid() == 1, "run this through `make test-openstack`"
         self.directory = directory
-        self.authority = certificates.create_authority()
-        self.keys = certificates.create_release_keys()
-        self.postgres = PostgresServer()
-        self.server = None
-        self.cleanups = contextlib.ExitStack()
-        self.cleanups.callback(self.postgres.remove)
-        (directory / "release.pub").write_bytes(self.keys.public)
-        clouds = {"clouds": {"lab": {"auth": CREDENTIALS, "region_name": "RegionOne"}}}
-        (directory / "clouds.yaml").write_text(json.dumps(clouds))
+        self.clouds_file = directory / "clouds.yaml"
+        self.image_file = directory / "guest.raw"
+        self.nodes = {name: Node(directory, name) for name in ADDRESSES}
+        self.infra = self.nodes[INFRA_NODE]
+        self.controls = [self.nodes[name] for name in CONTROL_NODES]
+        self.computes = [self.nodes[name] for name in COMPUTE_NODES]
 
-    def start(self):
-        run_together(self._start_database, self._start_broker, self._build_bundles)
-        for name in (*CONTROL_NODES, *COMPUTE_NODES):
-            self._configure_node(name)
-        run_together(self._start_keystone, self._start_placement, self._create_nova_databases)
-        self._register_endpoints()
-        self.spawn("stubs", sys.executable, Path(__file__).with_name("stubs.py"), STUB_PORT)
-        tap = Path(__file__).with_name("tap.py")
-        self.spawn("tap", NOVA_ROOT / f"nova-{OLD_RELEASE}/bin/python", tap, "amqp://127.0.0.1")
-        self._start_proxy()
-        for name in (*CONTROL_NODES, *COMPUTE_NODES):
-            group = self.cleanups.enter_context(create_control_group())
-            command = prepare_boot_loop(self.directory / name, group, [self.directory, NOVA_ROOT])
-            self.cleanups.callback(self.spawn(name, *command, cwd=self.directory / name).kill)
-        self._wait_for_computes(*COMPUTE_NODES)
-        wait_until(self._is_api_ready)
-        self._configure_server()
-        self.start_server()
+    @contextlib.contextmanager
+    def boot_nodes(self):
+        create_networks()
+        self.directory.chmod(0o755)
+        (self.directory / "disks").mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.directory / "disks"], check=True)
+        with contextlib.ExitStack() as stack:
+            for node in self.nodes.values():
+                stack.enter_context(node.boot())
+            yield
 
-    async def create_driver(self, names):
-        """Return a driver with a database of its own, which can only read the node agents."""
-
-        async def get_status(node):
-            return types.SimpleNamespace(**self.query_hitless("node", "status", node))
-
-        nodes = tuple(OpenStackNode(name, name.split("-")[0], "") for name in names)
-        clouds_file = str(self.directory / "clouds.yaml")
-        config = OpenStackConfig("openstack", clouds_file, "lab", OLD_RELEASE, nodes)
-        node_api = types.SimpleNamespace(get_status=get_status)
-        driver = OpenStackDriver(config, node_api, self.postgres.create_database())
-        await driver.fence(1)
-        return driver
-
-    def connect(self):
-        loader = openstack.config.OpenStackConfig([str(self.directory / "clouds.yaml")])
-        return openstack.connection.Connection(config=loader.get_one("lab", api_timeout=60))
-
-    def spawn(self, name, *command, cwd=None, **environment):
-        with open(self.directory / f"{name}.log", "ab") as log:
-            return subprocess.Popen(
-                list(map(str, command)),
-                stdout=log,
-                stderr=log,
-                cwd=cwd,
-                env=os.environ | environment,
-            )
-
-    def run(self, name, *command):
-        assert self.spawn(name, *command).wait() == 0, (self.directory / f"{name}.log").read_text()
-
-    def start_server(self):
-        self.server = self.spawn(
-            "server", HITLESS, "server", "--config", self.directory / "hitless.toml"
+    def install_openstack(self):
+        cloud = {"auth": settings.CREDENTIALS, "region_name": "RegionOne"}
+        self.clouds_file.write_text(json.dumps({"clouds": {"lab": cloud}}))
+        fernet_key = base64.urlsafe_b64encode(secrets.token_bytes(32)).decode()
+        entity = {f"caps {name}": '"allow *"' for name in ("mon", "mgr", "osd")}
+        entity["key"] = self.infra.run_script("ceph-authtool --gen-print-key")
+        keyring = dict.fromkeys(("mon.", "mgr.a", "osd.0", "client.admin"), entity)
+        for node in self.nodes.values():
+            node.write_file("/etc/ceph/keyring", format_ini(keyring))
+        map_concurrently(lambda node: self._configure_node(node, fernet_key), self.nodes.values())
+        self._start_backing_services()
+        run_concurrently(
+            lambda: self.infra.run_script("create-ceph"),
+            lambda: self.infra.run_script(f"build-guest-image {self.image_file}"),
+            self._start_data_plane,
+            lambda: map_concurrently(self._start_project, settings.PROJECTS),
         )
-
-    def start_unmanaged_compute(self, name, **settings):
-        [release] = set(self.find_processes(CONTROL_NODES[0], "nova-conductor").values())
-        sections = self._build_nova_settings(name)
-        sections["DEFAULT"] |= settings
-        write_ini(self.directory / name / "nova.conf", sections)
-        program = NOVA_ROOT / f"nova-{release}/bin/nova-compute"
-        self.spawn(name, program, f"--config-dir={self.directory / name}")
-        self._wait_for_computes(name)
-
-    def run_hitless(self, *arguments, expected_code=0):
-        command = [HITLESS, "--config", self.directory / "hitless.toml", *arguments]
-        result = subprocess.run(command, capture_output=True, text=True)
-        assert result.returncode == expected_code, result.stdout + result.stderr
-        return result.stdout + result.stderr
-
-    def query_hitless(self, *arguments):
-        return json.loads(self.run_hitless(*arguments, "--json"))
-
-    def query_database(self, sql):
-        command = ["mariadb", "--no-defaults", "-h127.0.0.1", "-uroot", "-N", "-e", sql]
-        return [
-            line.split("\t") for line in subprocess.check_output(command, text=True).splitlines()
-        ]
-
-    def find_processes(self, node, program):
-        """Return the Nova release of each process of `program` on `node`, by PID."""
-        releases = {}
-        for path in (entry / "cmdline" for entry in Path("/proc").glob("[0-9]*")):
-            with contextlib.suppress(OSError):
-                command = path.read_text()
-                if f"/bin/{program}\0" in command and f"/{node}/" in command:
-                    releases[int(path.parent.name)] = command.split("/nova-")[1][:2]
-        return releases
-
-    def read_attached_volume_ids(self):
-        return set((self.directory / "stubs.log").read_text().split())
-
-    def read_compute_requests(self):
-        return [json.loads(line) for line in (self.directory / "tap.log").read_text().splitlines()]
-
-    def _start_database(self):
-        options = ["--no-defaults", "--user=root", f"--datadir={self.directory / 'mariadb'}"]
-        self.run("mariadb", "mariadb-install-db", *options, "--skip-test-db")
-        options += ["--bind-address=127.0.0.1", f"--socket={self.directory / 'mariadb.sock'}"]
-        options += [f"--extra-port={CELL_DATABASE_PORT}", "--extra-max-connections=150"]
-        self.spawn("mariadb", "mariadbd", *options, "--skip-grant-tables", "--skip-networking=0")
-        wait_for_port(3306)
-        names = ("keystone", "placement", "nova_api", "nova", "nova_cell0")
-        self.query_database("".join(f"CREATE DATABASE {n} CHARACTER SET utf8;" for n in names))
-        self.postgres.initialize()
-        self.postgres.start()
-
-    def _start_broker(self):
-        directory = self.directory / "rabbitmq"
-        directory.mkdir()
-        self.spawn(
-            "rabbitmq",
-            "/usr/lib/rabbitmq/bin/rabbitmq-server",
-            HOME=str(directory),
-            RABBITMQ_NODENAME="rabbit@localhost",
-            RABBITMQ_MNESIA_BASE=str(directory),
-            RABBITMQ_LOG_BASE=str(directory),
-            RABBITMQ_ENABLED_PLUGINS_FILE=str(directory / "plugins"),
-            RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS="+S 2:2",
-        )
-        wait_for_port(5672)
-
-    def _start_wsgi(self, name, port, module, **environment):
-        gunicorn = NOVA_ROOT / "identity/bin/gunicorn"
-        # In a script, because Keystone would parse gunicorn's arguments as its own.
-        (self.directory / f"{name}_app.py").write_text(
-            f"import sys\ndel sys.argv[1:]\nfrom {module} import application\n"
-        )
-        options = ("--workers=3", f"--bind=127.0.0.1:{port}", f"--chdir={self.directory}")
-        self.spawn(name, gunicorn, *options, f"{name}_app", **environment)
-        wait_for_port(port)
-
-    def _start_keystone(self):
-        directory = self.directory / "keystone"
-        repository = {"key_repository": directory / "keys"}
-        sections = {"database": {"connection": get_database_url("keystone")}}
-        sections |= dict.fromkeys(("fernet_tokens", "fernet_receipts", "credential"), repository)
-        sections |= {"identity": {"password_hash_rounds": 4}, "token": {"expiration": 86400}}
-        write_ini(directory / "keystone.conf", sections)
-        manage = (NOVA_ROOT / "identity/bin/keystone-manage", f"--config-dir={directory}")
-        self.run("keystone", *manage, "db_sync")
-        self.run("keystone", *manage, "fernet_setup", "--keystone-user=0", "--keystone-group=0")
-        urls = [f"--bootstrap-{kind}-url={AUTH_URL}" for kind in ("public", "internal")]
-        options = (f"--bootstrap-password={PASSWORD}", "--bootstrap-region-id=RegionOne")
-        self.run("keystone", *manage, "bootstrap", *options, *urls)
-        environment = {"OS_KEYSTONE_CONFIG_DIR": str(directory)}
-        self._start_wsgi("keystone", KEYSTONE_PORT, "keystone.wsgi.api", **environment)
-
-    def _start_placement(self):
-        directory = self.directory / "placement"
-        sections = {
-            "placement_database": {"connection": get_database_url("placement")},
-            "keystone_authtoken": AUTHENTICATION,
-        }
-        write_ini(directory / "placement.conf", sections)
-        manage = NOVA_ROOT / "identity/bin/placement-manage"
-        self.run("placement", manage, f"--config-dir={directory}", "db", "sync")
-        environment = {"OS_PLACEMENT_CONFIG_DIR": str(directory)}
-        self._start_wsgi("placement", PLACEMENT_PORT, "placement.wsgi.api", **environment)
-
-    def _create_nova_databases(self):
-        manage = NOVA_ROOT / f"nova-{OLD_RELEASE}/bin/nova-manage"
-        commands = [
-            "api_db sync",
-            f"cell_v2 map_cell0 --database_connection={get_database_url('nova_cell0')}",
-            "cell_v2 create_cell --name=cell1",
-            "db sync",
-        ]
-        for command in commands:
-            option = f"--config-dir={self.directory / CONTROL_NODES[0] / 'nova'}"
-            self.run("nova-manage", manage, option, *command.split())
-
-    def _register_endpoints(self):
-        identity = self.connect().identity
-        urls = {"compute": f"{API_PORT}/v2.1", "placement": PLACEMENT_PORT}
-        for service_type, suffix in urls.items():
-            service = identity.create_service(type=service_type, name=service_type)
-            for interface in ("public", "internal"):
-                identity.create_endpoint(
-                    service_id=service.id,
-                    interface=interface,
-                    region_id="RegionOne",
-                    url=f"http://127.0.0.1:{suffix}",
-                )
-
-    def _start_proxy(self):
-        servers = [
-            f"server {name} 127.0.0.1:{API_PORT + 100 + index} check"
-            for index, name in enumerate(CONTROL_NODES)
-        ]
-        lines = [
-            *("global", "nbthread 1", "maxconn 500"),
-            f"stats socket {self.directory}/haproxy.sock level admin",
-            *("listen nova", "mode http", f"bind 127.0.0.1:{API_PORT}", "retries 0"),
-            *("timeout connect 2s", "timeout client 1h", "timeout server 90s", *servers, ""),
-        ]
-        (self.directory / "haproxy.cfg").write_text("\n".join(lines))
-        self.spawn("haproxy", "haproxy", "-f", self.directory / "haproxy.cfg")
-        wait_for_port(API_PORT)
-
-    def _build_bundles(self):
-        (self.directory / "bundles").mkdir()
-        for release in (OLD_RELEASE, NEW_RELEASE):
-            directory = self.directory / f"release-{release}"
-            arguments = (release, int(release) - 1, OLD_RPC_VERSION, directory, *UNIT_OPTIONS)
-            self.run("build", sys.executable, REPOSITORY / "deploy/openstack/build.py", *arguments)
-            files = {path.name: path.read_bytes() for path in directory.iterdir()}
-            files["manifest.toml"] += REBOOT_TABLE.encode()
-            bundle = pack_bundle(files, self.keys.private)
-            (self.directory / f"bundles/{release}.bundle").write_bytes(bundle)
-
-    def _issue_certificate(self, name, role):
-        credential = certificates.issue_certificate(self.authority, name, role, ["127.0.0.1"])
-        directory = self.directory / name
-        return certificates.write_credential(
-            directory, "node", credential, self.authority.certificate
-        )
-
-    def _describe_node(self, name):
-        port = 7100 + [*CONTROL_NODES, *COMPUTE_NODES].index(name)
-        return {"name": name, "role": name.split("-")[0], "agent_address": f"127.0.0.1:{port}"}
-
-    def _configure_node(self, name):
-        directory, node = self.directory / name, self._describe_node(name)
-        write_ini(directory / "nova/nova.conf", self._build_nova_settings(name))
-        shutil.copy(NOVA_ROOT / f"nova-{OLD_RELEASE}/etc/nova/api-paste.ini", directory / "nova")
-        config = {
-            "name": name,
-            "role": node["role"],
-            "listen": node["agent_address"],
-            "tls": self._issue_certificate(name, node["role"]),
-            "release_key": str(self.directory / "release.pub"),
-            "initial_bundle": str(self.directory / f"bundles/{OLD_RELEASE}.bundle"),
-            "boot_id_file": str(directory / "boot_id"),
-            "variables": {
-                "nova_root": str(NOVA_ROOT),
-                "nova_config": str(directory / "nova"),
-                "api_address": f"127.0.0.1:{API_PORT + 100 + int(name[-1])}",
-                "proxy_socket": str(self.directory / "haproxy.sock"),
-            },
-        }
-        (directory / "node.toml").write_bytes(msgspec.toml.encode(config))
-
-    def _build_nova_settings(self, name):
-        stub = {"endpoint_override": f"http://127.0.0.1:{STUB_PORT}", **AUTHENTICATION}
-        sections = {
-            "DEFAULT": {
-                "host": name,
-                "my_ip": "127.0.0.1",
-                "state_path": self.directory / name,
-                "transport_url": "rabbit://guest:guest@127.0.0.1/",
-                "compute_driver": "persistent_fake.Driver",
-                "rpc_ping_enabled": True,
-                "max_concurrent_live_migrations": 8,
-                "periodic_fuzzy_delay": 1,  # The default delays host discovery by up to 60 s.
-                "report_interval": 3,
-                "service_down_time": 30,
-                "manager_shutdown_timeout": 2,
-            },
-            "oslo_concurrency": {"lock_path": self.directory / name},
-            "keystone_authtoken": AUTHENTICATION,
-            "placement": AUTHENTICATION,
-            "service_user": {"send_service_user_token": True, **AUTHENTICATION},
-            "neutron": stub,
-            "glance": stub,
-            "cinder": {
-                "endpoint_template": f"http://127.0.0.1:{STUB_PORT}/volume/v3",
-                **{key: value for key, value in AUTHENTICATION.items() if key != "region_name"},
-            },
-            "conductor": {"workers": 1},
-            "scheduler": {"workers": 1, "discover_hosts_in_cells_interval": 2},
-            "quota": {"driver": "nova.quota.NoopQuotaDriver"},
-            "vnc": {"enabled": False},
-        }
-        if name in CONTROL_NODES:
-            sections["database"] = {"connection": get_database_url("nova")}
-            sections["api_database"] = {"connection": get_database_url("nova_api")}
-        return sections
-
-    def _is_api_ready(self):
-        with contextlib.suppress(Exception):
-            return list(self.connect().compute.hypervisors())
-        return False
-
-    def _wait_for_computes(self, *names):
-        """A compute reports its traits last, and the scheduler also needs its host mapping."""
-        sql = """SELECT host FROM nova_api.host_mappings
+        # A compute reports its traits last, and the scheduler also needs its host mapping.
+        sql = """SELECT DISTINCT host FROM nova_api.host_mappings
             JOIN placement.resource_providers AS providers ON name = host
             JOIN placement.resource_provider_traits ON resource_provider_id = providers.id"""
-        wait_until(lambda: {host for [host] in self.query_database(sql)} >= set(names))
+        wait_until(lambda: len(self.query_database(sql)) == len(COMPUTE_NODES))
 
-    def _configure_server(self):
-        token, url = secrets.token_hex(16), f"https://127.0.0.1:{SERVER_PORT}"
-        (self.directory / "token").write_text(token)
-        tls = self._issue_certificate("server", "orchestrator")
-        digest = hashlib.sha256(token.encode()).hexdigest()
-        server = {
-            "name": "server",
-            "listen": url.removeprefix("https://"),
-            "url": url,
-            "tls": tls,
-            "journal": self.postgres.create_database(),
-            "release_key": str(self.directory / "release.pub"),
-            "bundle_directory": str(self.directory / "bundles"),
-            "users": [{"name": "operator", "role": "operator", "token_sha256": digest}],
-            "driver": {
-                "kind": "openstack",
-                "clouds_file": str(self.directory / "clouds.yaml"),
-                "cloud": "lab",
-                "initial_release": OLD_RELEASE,
-                "max_unpinning_hosts": 3,
-                "nodes": [self._describe_node(name) for name in (*CONTROL_NODES, *COMPUTE_NODES)],
-            },
-        }
-        client = {
-            "urls": [url],
-            "authority": tls.authority,
-            "token_file": str(self.directory / "token"),
-        }
-        config = msgspec.toml.encode({"server": server, "client": client})
-        (self.directory / "hitless.toml").write_bytes(config)
+    def connect(self):
+        loader = openstack.config.OpenStackConfig([str(self.clouds_file)])
+        return openstack.connection.Connection(config=loader.get_one("lab", api_timeout=120))
+
+    def query_database(self, sql):
+        return [line.split("\t") for line in self.infra.run_script("mariadb -N", sql).splitlines()]
+
+    def run_manage_command(self, release, command):
+        user = command.split("-")[0]
+        self.controls[0].run_script(
+            f"runuser -u {user} -- {INSTALL_DIRECTORY}/{release}/bin/{command}"
+        )
+
+    def wait_for_api(self, component):
+        for node in (*self.controls, self.infra):
+            url = f"http://{node.address}:{settings.API_PORTS[component]}/"
+            self.infra.wait_until_succeeds(f"curl --silent --fail {url}")
+
+    def _configure_node(self, node, fernet_key):
+        for name, sections in build_units(node).items():
+            node.write_file(f"{UNIT_DIRECTORY}/{name}.service", format_ini(sections))
+        node.write_file("/etc/ceph/ceph.conf", format_ini(settings.CEPH))
+        node.run_script("systemctl daemon-reload")
+        if node in self.controls:
+            node.write_file("/etc/uwsgi.ini", format_ini(settings.UWSGI))
+            for project in settings.PROJECTS:
+                self._configure_project(node, project)
+            for index in range(2):
+                node.write_file(f"/etc/keystone/keys/{index}", fernet_key)
+        elif node in self.computes:
+            self._configure_project(node, "nova")
+            self._configure_libvirt(node)
+
+    def _configure_project(self, node, project):
+        node.run_script(f"""
+            useradd --system --create-home --home-dir /var/lib/{project} {project}
+            [ ! -e {OLD_ENVIRONMENT}/etc/{project} ] || cp -r {OLD_ENVIRONMENT}/etc/{project} /etc
+        """)
+        for path, sections in settings.build_project_files(project, node.name).items():
+            node.write_file(f"/etc/{project}/{path}", format_ini(sections))
+        if project in ("cinder", "nova"):
+            programs = f"{INSTALL_DIRECTORY}/*/bin"
+            node.write_file(
+                f"/etc/sudoers.d/{project}",
+                f'Defaults:{project} secure_path="{OLD_ENVIRONMENT}/bin:{SYSTEM_PATH}"\n'
+                f"{project} ALL=NOPASSWD: {programs}/privsep-helper, {programs}/*-rootwrap\n",
+            )
+            node.run_script(
+                f"sed -i 's|^exec_dirs=|&{OLD_ENVIRONMENT}/bin,|' /etc/{project}/rootwrap.conf"
+            )
+
+    def _configure_libvirt(self, node):
+        node.write_file("/etc/libvirt/qemu.conf", settings.QEMU)
+        node.write_file(
+            "/etc/libvirt/libvirtd.conf",
+            'listen_tls = 0\nlisten_tcp = 1\nauth_tcp = "none"\nauth_unix_rw = "none"\n'
+            'auth_unix_ro = "none"\nunix_sock_group = "nova"\nunix_sock_rw_perms = "0770"\n'
+            f'host_uuid = "{uuid.uuid4()}"\n',
+        )
+        prefix = f"/etc/libvirt/secrets/{settings.CEPH_ID}"
+        node.write_file(
+            f"{prefix}.xml",
+            f"<secret><uuid>{settings.CEPH_ID}</uuid>"
+            "<usage type='ceph'><name>lab</name></usage></secret>",
+        )
+        node.run_script(f"""
+            printf %s "$(ceph-authtool --print-key /etc/ceph/keyring)" >{prefix}.base64
+            rm -rf /etc/libvirt/qemu/networks
+            install -d -o nova /var/lib/nova/instances
+        """)
+
+    def _start_backing_services(self):
+        self.infra.write_file("/etc/haproxy/haproxy.cfg", settings.format_haproxy())
+        self.infra.write_file("/etc/rabbitmq/rabbitmq.conf", "loopback_users = none\n")
+        enable_units(self.infra, "mariadb", "rabbitmq", "memcached", "haproxy")
+        self.infra.wait_until_succeeds("mariadb-admin status")
+        for name in (*settings.PROJECTS, "nova_api", "nova_cell0"):
+            self.query_database(f"CREATE DATABASE {name} CHARACTER SET utf8")
+
+    def _start_data_plane(self):
+        self.nodes[OVN_NODE].run_script("""
+            mkdir -p /var/lib/ovn
+            for name in nb sb; do
+                ovsdb-tool create /var/lib/ovn/ovn${name}_db.db /usr/share/ovn/ovn-$name.ovsschema
+            done
+            systemctl start ovn-nb ovn-sb ovn-northd
+        """)
+        enable_units(self.infra, "ovsdb-server", "ovs-vswitchd", "ovn-controller")
+        for node in self.computes:
+            enable_units(node, "ovsdb-server", "ovs-vswitchd", "virtlogd")
+            node.run_script("systemctl start ovn-controller libvirtd")
+
+    def _start_project(self, project):
+        for command in _SCHEMA_COMMANDS[project]:
+            self.run_manage_command(OLD_RELEASE, command)
+        if project in ("glance", "cinder"):
+            self.infra.wait_until_succeeds("test -e /run/ceph/pools-created")
+        if project == "nova":  # Its services exit if Placement is not in the catalog.
+            wait_until(lambda: len(self.query_database("SELECT id FROM keystone.endpoint")) == 12)
+            self.wait_for_api("placement-api")
+        for node in (*self.controls, *self.computes):
+            if names := [name for name in build_units(node) if name.startswith(project)]:
+                node.run_script(f"systemctl start {' '.join(names)}")
+        self.wait_for_api(next(name for name in settings.API_PORTS if name.startswith(project)))
+        if project == "keystone":
+            self._register_endpoints()
+
+    def _register_endpoints(self):
+        connection = self.connect()
+        identity = connection.identity
+        # Nova needs this role to bind ports in a live migration.
+        identity.assign_project_role_to_user(
+            connection.current_project_id, connection.current_user_id, identity.find_role("service")
+        )
+        for service_type, url in settings.ENDPOINTS.items():
+            if service_type != "identity":
+                service = identity.create_service(type=service_type, name=service_type)
+                for interface in ("public", "internal"):
+                    identity.create_endpoint(
+                        service_id=service.id, interface=interface, region_id="RegionOne", url=url
+                    )
