@@ -139,7 +139,7 @@ def _build_glance(node_name):
     return {
         "DEFAULT": {"enabled_backends": "ceph:rbd", "show_image_direct_url": True},
         "glance_store": {"default_backend": "ceph"},
-        "ceph": {"rbd_store_pool": "images", "rbd_store_ceph_conf": "/etc/ceph/ceph.conf"},
+        "ceph": {"rbd_store_pool": "images", "rbd_store_user": "admin", "rbd_store_ceph_conf": "/etc/ceph/ceph.conf"},
         "paste_deploy": {"flavor": "keystone"},
     }
 
