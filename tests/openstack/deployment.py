@@ -28,6 +28,7 @@ from tests.openstack.units import POSTGRES_PROGRAMS
 from tests.openstack.waiting import map_concurrently, wait_until
 
 OLD_RPC_VERSION = "6.4"
+APPLY = ("apply", f"--to={NEW_RELEASE}", "--soak=0s", "--max-hosts-in-maintenance=1", "--yes")
 _SERVER_ADDRESS = f"{INFRA_ADDRESS}:7003"
 
 
@@ -51,7 +52,6 @@ class Deployment:
         keys = certificates.create_release_keys()
         (self.directory / "release.pub").write_bytes(keys.public)
         (self.directory / "release.key").write_bytes(keys.private)
-        (self.directory / "hitless.toml").touch()
         self.generate_releases()
         for release in (OLD_RELEASE, NEW_RELEASE):
             self.pack_release(release)
@@ -63,6 +63,8 @@ class Deployment:
             wait_until(lambda node=node: self._is_serving(node["name"]), 300, node["name"])
 
     def generate_releases(self, target=NEW_RELEASE, **release_options):
+        self.directory.mkdir(exist_ok=True)
+        (self.directory / "hitless.toml").touch()
         connection = self.cloud.connect()
         new_release = _build_release(NEW_RELEASE, "13", {"openvswitch": "3.5", "qemu": "10.0"})
         new_release |= {"compute_rpc_pin": OLD_RPC_VERSION, **release_options}
@@ -122,8 +124,7 @@ class Deployment:
         }
 
     def _issue_certificate(self, authority, node, role):
-        hosts = [node.name, node.address]
-        credential = certificates.issue_certificate(authority, node.name, role, hosts)
+        credential = certificates.issue_certificate(authority, node.name, role, [node.address])
         return certificates.write_credential(
             self.directory / node.name, "node", credential, authority.certificate
         )

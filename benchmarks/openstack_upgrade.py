@@ -1,0 +1,111 @@
+"""Usage: tests/openstack/isolate.sh python -m benchmarks.openstack_upgrade hitless|kolla-order
+
+Upgrades a new OpenStack lab under its clients, and prints what they saw. `kolla-order` is not
+Kolla-Ansible: it follows that project's order and defaults, with none of Ansible's overhead.
+"""
+
+import json
+import shlex
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+from tests.openstack.cloud import Cloud
+from tests.openstack.deployment import APPLY, Deployment
+from tests.openstack.guests import create_guests
+from tests.openstack.nodes import MANAGED_NODES, NEW_RELEASE, OVN_NODE, REBOOTING_NODES
+from tests.openstack.observer import observe_cloud
+from tests.openstack.settings import API_PORTS
+from tests.openstack.units import build_units
+from tests.openstack.waiting import map_concurrently
+
+
+class KollaOrder:
+    """Restarts the replicas of a service together, and drains no proxy and no host."""
+
+    def __init__(self, cloud, manifest):
+        self._cloud = cloud
+        self._manifest = manifest  # Supplies the same environments and schema commands.
+        self._nodes = [cloud.nodes[name] for name in MANAGED_NODES]
+
+    def upgrade_cloud(self):
+        for project in ("keystone", "glance", "cinder", "placement"):
+            self._upgrade_project(project)
+        script = (
+            "select-platform 13; cp /etc/platform /run;"
+            " rm -rf /var/cache/libvirt/qemu/capabilities;"
+            " systemctl restart ovsdb-server ovs-vswitchd"
+        )
+        map_concurrently(lambda name: self._cloud.nodes[name].run_script(script), REBOOTING_NODES)
+        self._restart_components("ovn-controller")
+        self._restart_components(("ovn-nb", "ovn-sb"))
+        self._cloud.nodes[OVN_NODE].wait_until_succeeds("ovn-nbctl show && ovn-sbctl show")
+        self._run_schema_steps("ovn", "expand")
+        self._restart_components(("ovn-northd", "libvirtd"))
+        for project in ("nova", "neutron"):
+            self._upgrade_project(project)
+
+    def _upgrade_project(self, project):
+        self._run_schema_steps(project, "expand")
+        self._restart_components(project)
+        if project == "nova":
+            for node in self._nodes:
+                text = f"HITLESS_UNPINNED={NEW_RELEASE}\n"
+                node.write_file("/var/lib/hitless/units/unpinned.env", text)
+        if project in ("cinder", "nova"):
+            self._restart_components(project)
+        self._run_schema_steps(project, "contract")
+
+    def _run_schema_steps(self, project, phase):
+        node = self._cloud.nodes[OVN_NODE] if project == "ovn" else self._cloud.controls[0]
+        for step in self._manifest["schema_steps"]:
+            if step["name"].startswith(project) and step["phase"] == phase:
+                node.run_script(shlex.join(step["command"]))
+
+    def _restart_components(self, name_prefix):
+        for component in self._manifest["components"]:
+            if component["name"].startswith(name_prefix):
+                self._restart_component(component["name"], component["environment"])
+
+    def _restart_component(self, name, environment):
+        text = "".join(f"{key}={json.dumps(value)}\n" for key, value in environment.items())
+
+        def restart_unit(node):
+            node.write_file(f"/var/lib/hitless/units/{name}.env", text)
+            node.run_script(f"systemctl restart {name}")
+
+        map_concurrently(restart_unit, [node for node in self._nodes if name in build_units(node)])
+        if name in API_PORTS:
+            self._cloud.wait_for_api(name)
+
+
+def measure_hitless(cloud):
+    deployment = Deployment(cloud)
+    deployment.install()
+    with observe_cloud(cloud):
+        deployment.run_command(*APPLY, "--finalize")
+
+
+def measure_kolla_order(cloud):
+    deployment = Deployment(cloud)
+    deployment.generate_releases()
+    manifest = tomllib.loads((deployment.directory / NEW_RELEASE / "manifest.toml").read_text())
+    with observe_cloud(cloud):
+        KollaOrder(cloud, manifest).upgrade_cloud()
+
+
+def main():
+    methods = {"hitless": measure_hitless, "kolla-order": measure_kolla_order}
+    if len(sys.argv) != 2 or sys.argv[1] not in methods:
+        sys.exit(__doc__)
+    cloud = Cloud(Path(tempfile.mkdtemp(prefix="hitless-openstack-")))
+    print(f"The logs are in {cloud.directory}/logs.")
+    with cloud.boot_nodes():
+        cloud.install_openstack()
+        create_guests(cloud)
+        methods[sys.argv[1]](cloud)
+
+
+if __name__ == "__main__":
+    main()
