@@ -66,14 +66,19 @@ class KollaOrder:
     def _restart_components(self, name_prefix):
         for component in self._manifest["components"]:
             if component["name"].startswith(name_prefix):
-                self._restart_component(component["name"], component["environment"])
+                self._restart_component(component)
 
-    def _restart_component(self, name, environment):
+    def _restart_component(self, component):
+        name, environment = component["name"], component["environment"]
         text = "".join(f"{key}={json.dumps(value)}\n" for key, value in environment.items())
 
         def restart_unit(node):
             node.write_file(f"/var/lib/hitless/units/{name}.env", text)
             node.run_script(f"systemctl restart {name}")
+            # Nova hangs in a stop that arrives during its start.
+            if name.startswith(("cinder", "nova")) and name not in API_PORTS:
+                command = shlex.join(component["readiness_command"])
+                node.wait_until_succeeds(command.replace("{node}", node.name))
 
         map_concurrently(restart_unit, [node for node in self._nodes if name in build_units(node)])
         if name in API_PORTS:

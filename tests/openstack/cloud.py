@@ -116,7 +116,7 @@ class Cloud:
     def wait_for_api(self, component):
         for node in (*self.controls, self.infra):
             url = f"http://{node.address}:{settings.API_PORTS[component]}/"
-            self.infra.wait_until_succeeds(f"curl --silent --fail {url}")
+            self.infra.wait_until_succeeds(f"curl --silent --fail --max-time 30 {url}")
 
     def _configure_node(self, node, fernet_key):
         for name, sections in build_units(node).items():
@@ -189,7 +189,7 @@ class Cloud:
         """)
         enable_units(self.infra, "ovsdb-server", "ovs-vswitchd", "ovn-controller")
         for node in self.computes:
-            enable_units(node, "ovsdb-server", "ovs-vswitchd", "virtlogd")
+            enable_units(node, "ovsdb-server", "ovs-vswitchd", "virtlogd", "keep-taps-up")
             node.run_script("systemctl start ovn-controller libvirtd")
 
     def _start_project(self, project):

@@ -31,7 +31,8 @@ def observe_cloud(cloud):
 
 def assert_unnoticed(report):
     keys = ("lost_pings", "lost_writes", "restarted_guests", "connection_failures", "api_failures")
-    assert {key: report[key] for key in keys} == dict.fromkeys(keys, 0)
+    violations = {key: report[key] for key in keys if report[key]}
+    assert not violations, violations
     assert report["pings"] and report["min_writes_per_guest"] and report["new_connections"]
     assert all(report["completed_cycles"].values())
 

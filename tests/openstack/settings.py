@@ -205,7 +205,7 @@ def _build_nova(node_name):
 
 
 _ML2 = {
-    "ml2": {"mechanism_drivers": "ovn", "type_drivers": "geneve", "tenant_network_types": "geneve"},
+    "ml2": {"mechanism_drivers": "ovn", "type_drivers": "geneve", "tenant_network_types": "geneve", "extension_drivers": "port_security"},
     "ml2_type_geneve": {"vni_ranges": "1:1000", "max_header_size": 38},
     "ovn": {
         "ovn_nb_connection": NORTHBOUND,

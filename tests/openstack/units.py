@@ -84,9 +84,10 @@ def _build_control_units(node):
 
 def _build_compute_units():
     return {
+        "keep-taps-up": _build_unit("run-on-platform keep-taps-up"),
         "virtlogd": _build_unit(
-            # libvirt cannot see that the QEMU behind the wrapper has changed.
             "run-on-platform virtlogd",
+            # libvirt cannot see that the QEMU behind the wrapper has changed.
             ExecStartPre="/bin/rm -rf /var/cache/libvirt/qemu/capabilities",
         ),
         **_build_component("libvirtd", "libvirtd --listen", after="virtlogd", KillMode="process"),
