@@ -24,7 +24,7 @@ from tests.openstack.nodes import (
     Node,
     create_networks,
 )
-from tests.openstack.settings import INFRA_ADDRESS, format_ini
+from tests.openstack.settings import format_ini
 from tests.openstack.units import NEUTRON_OPTIONS, OLD_ENVIRONMENT, build_units
 from tests.openstack.waiting import map_concurrently, run_concurrently, wait_until
 

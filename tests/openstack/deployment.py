@@ -36,8 +36,8 @@ def _build_release(name, debian_version, versions):
     projects = ("keystone", "placement", "glance", "cinder", "neutron", "nova")
     prefix = ["/usr/local/bin/run-on-debian", debian_version]
     return {
-        "projects": dict.fromkeys(projects, {"path": f"{INSTALL_DIRECTORY}/{name}/bin"})
-        | dict.fromkeys(("ovn", "libvirt"), {"prefix": prefix}),
+        "projects": {key: {"path": f"{INSTALL_DIRECTORY}/{name}/bin"} for key in projects}
+        | {key: {"prefix": prefix} for key in ("ovn", "libvirt")},
         "platform": {"versions": versions},
     }
 
@@ -158,7 +158,12 @@ class Deployment:
             "listen": _SERVER_ADDRESS,
             "url": f"https://{_SERVER_ADDRESS}",
             "tls": tls,
-            "journal": {"addresses": ["127.0.0.1:5432"], "user": "postgres", "name": "postgres", "password_file": str(self.directory / "token")},
+            "journal": {
+                "addresses": ["127.0.0.1:5432"],
+                "user": "postgres",
+                "name": "postgres",
+                "password_file": str(self.directory / "token"),
+            },
             "release_key": str(self.directory / "release.pub"),
             "bundle_directory": str(self.directory / "bundles"),
             "users": [{"name": "operator", "role": "operator", "token_sha256": digest}],

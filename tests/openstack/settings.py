@@ -139,7 +139,11 @@ def _build_glance(node_name):
     return {
         "DEFAULT": {"enabled_backends": "ceph:rbd", "show_image_direct_url": True},
         "glance_store": {"default_backend": "ceph"},
-        "ceph": {"rbd_store_pool": "images", "rbd_store_user": "admin", "rbd_store_ceph_conf": "/etc/ceph/ceph.conf"},
+        "ceph": {
+            "rbd_store_pool": "images",
+            "rbd_store_user": "admin",
+            "rbd_store_ceph_conf": "/etc/ceph/ceph.conf",
+        },
         "paste_deploy": {"flavor": "keystone"},
     }
 
@@ -205,7 +209,12 @@ def _build_nova(node_name):
 
 
 _ML2 = {
-    "ml2": {"mechanism_drivers": "ovn", "type_drivers": "geneve", "tenant_network_types": "geneve", "extension_drivers": "port_security"},
+    "ml2": {
+        "mechanism_drivers": "ovn",
+        "type_drivers": "geneve",
+        "tenant_network_types": "geneve",
+        "extension_drivers": "port_security",
+    },
     "ml2_type_geneve": {"vni_ranges": "1:1000", "max_header_size": 38},
     "ovn": {
         "ovn_nb_connection": NORTHBOUND,
