@@ -42,7 +42,7 @@ class OpenStackConfig(Strict, frozen=True):
     nodes: tuple[OpenStackNode, ...]
     migration_mib_per_s: Annotated[float, Meta(gt=0)] = 1100
     # For the forecast: a migration's duration without its copy, and the computes' option.
-    migration_overhead_s: Annotated[float, Meta(gt=0)] = 15
+    migration_overhead_s: Annotated[float, Meta(gt=0)] = 30
     max_concurrent_live_migrations: Annotated[int, Meta(ge=1)] = 1
     # A migration that has copied this multiple of its server's memory is aborted.
     max_copy_ratio: Annotated[float, Meta(gt=1)] = 4
