@@ -31,6 +31,8 @@ The first forecast for drains was 8.52 h. It added a quarter of a migration's ov
 1,100 MiB/s, and omitted the checks. But while one of four migrations prepares, the others have the whole
 link. With a closed queueing network for that, Morrow's own 1,192 MiB/s and the checks, it is 7.93 h.
 A soak for each control component, added later, raised it to 9.94 h, which misses the window.
+The overhead of 15 s was a wrong guess: real guests of 128 MiB took 21 to 36 s each. With 30 s the forecast
+is 10.29 h, computed on a synthetic copy of the benchmark's hosts, which gives the same 9.94 h with 15 s.
 None of this makes a drain faster: copies and reboots alone take 5.6 h at a limit of 12.
 
 ## Canaries
