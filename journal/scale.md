@@ -1,0 +1,48 @@
+# Thousands of hosts on one control plane
+
+All figures are of **hollow** hosts (`python -m benchmarks.scale`), at 500 requests/s unless stated. "One VM" has 8 vCPUs for
+everything. "Four VMs" has the hollow hosts and the load on one and a control node on each other, 2.2 to 2.5 ms apart.
+These are all runs. Old and new were not alternated, and the changes were measured only together.
+
+| Run | Before | After |
+|---|---|---|
+| Upgrade of 400, one VM | 13.4 s | 13.5 and 12.7 s |
+| Its read p99, and before it | 59, 11 ms | 106, 8 ms; 40, 9 ms |
+| Upgrade of 2,000, one VM | 125 s, 9 pause records, 1,999 hosts unreachable at once | 93 and 122 s, no pause, 96 and 275 unreachable |
+| Its read p99 | 0.5 s | **0.8 and 2.0 s** |
+| 4,000, one VM | All unreachable with no upgrade, twice | The same, once |
+| Upgrade of 4,000, four VMs | Not run | 136 s, no pause, 79 unreachable, read p99 87 ms (16 before it) |
+| The same at 5,000 requests/s | Not run | 180 s, no pause, none unreachable, **150,820 of 929,593 operations failed** |
+| Migrations a second at 2,000, one VM | 8.4 | 87 and 53 |
+| The same at 4,000, four VMs, 80 in flight | 0, with 107 retried calls | 42 and 55; 64 with 320 in flight |
+| Create until running at 4,000, four VMs, p50 | 2.2 s; 6.4 s beside migrations | 0.3 to 0.4 s; 0.9 to 2.0 s |
+| One conductor at 4,000, four VMs | 0.5 to 0.7 cores | 0.17; 0.36 after the upgrade |
+| Hosts unreachable after a control node's loss, one VM | Not run | 0 of 400, 882 of 2,000; slowest request 5.0 s |
+
+The ledger runs before the change planned to fill destinations, and had 14 and 32 reservations refused; later ones leave 4 MiB.
+One `loss` run on four VMs is discarded: it asked the wrong machine to cut the power. The benchmark now refuses that.
+
+## Changes, none of a cloud format
+
+- Heartbeats are answered without a task, and the conductor collects garbage less often.
+- A stopping conductor closes 640 connections at once and then 400 a second. That costs 13 s a control node at 4,000 hosts, and changes nothing at 400.
+- The scheduler and reservations no longer load every host under the ledger's lock.
+- Concurrent migration starts share a transaction.
+- Conductors read revisions as a delta by `xmin`, and all of them once a second.
+- `max_deferred_hosts` is omitted when unset, so journal format 1 still expresses other policies. An upgraded host is never deferred
+  automatically, since the release may be the cause. Each deferral starts a new pass, which confirms the other hosts again.
+
+## What limits now
+
+1. **API at 5,000 requests/s.** The median is 48 ms with no upgrade and 4.3 s in one. The two failures that were printed are 30 s timeouts;
+   the others were not classified. The cause is not isolated: the load and its balancer share 8 vCPUs with all hollow hosts, and each API is one process.
+   Give the load a machine of its own, and count the failures by type.
+2. **Makespan.** Of 136 s, staging took 25, the control nodes 39 and the hosts 64. Activation took about 1.
+3. **Ledger.** A mean of 4.3 sessions wait for the lock. By the code, a conductor's batch holds it for up to 15 round trips and a reservation for 9.
+   More migrations in flight barely helped, against the guess. Next: one SQL function for each in release 4, and one scheduler for each guest instead of three.
+4. **A lost control node.** By estimate, 2.5 s of detection and 2,667 handshakes of 1.5 ms for each survivor exceed the 5 s of reachability.
+   That needs one connection for each host, or several conductor processes.
+5. **Overload does not end by itself**, as on one VM at 4,000. The likely cause is that a member answers a timeout with another handshake.
+
+Not done: routes in several frames, 10,000 hosts, 2,000 hosts of real processes, `morrow.toml` against the release, and the checker on hollow runs.
+The load checks only each response's server and revision. Hollow hosts cannot reboot or soak, and the router answers their guests' probes.
