@@ -18,6 +18,8 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.handoff_pause
 	$(BIN)/python -m benchmarks.handoff_pause --guests 200
 	$(BIN)/python -m benchmarks.handoff_pause --busy
+	$(BIN)/python -m benchmarks.packet_path
+	$(BIN)/python -m benchmarks.migration_traffic
 	$(BIN)/python -m benchmarks.migration_throughput
 	$(BIN)/python -m benchmarks.reconnection
 	$(BIN)/python -m benchmarks.drain_scale
