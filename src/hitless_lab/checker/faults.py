@@ -16,6 +16,7 @@ from hitless_lab.checker.timeline import (
     get_lifetime,
     overlaps_any,
 )
+from hitless_lab.defects.model import resolve_defect
 from hitless_lab.scenario_faults import REPLICATION_ACTIONS
 
 HYPERVISOR_WATCHDOG_S = 3.0
@@ -54,7 +55,7 @@ class FaultModel:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
             elif fault.action in _API_LOAD_ACTIONS:
                 self.refusal_windows.append(get_fault_window(fault, API_RECOVERY_S))
-        if timeline.run.scenario.upgrade.defect == "drops_packets":
+        if resolve_defect(timeline.run.scenario.upgrade.defect) == resolve_defect("drops_packets"):
             self._add_defective_canary()
 
     def get_network_windows(self, guest_id: str) -> list[Interval]:

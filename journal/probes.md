@@ -1,0 +1,25 @@
+# Evidence that no tenant controls
+
+**Problem.** The gates pinged tenants' guests. Guests without an ICMP rule left the baseline, an empty baseline passed,
+and one tenant's flood paused a good upgrade. Nothing tested the API's tenant routes, restarts or leaks.
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| What to probe | Guests of the driver's own tenant, placed by SQL where the scheduler is the released one | Tenants' guests: their rules and load decide the result |
+| Which network node lost a probe | A capture in each node agent | Loss against the past: six nodes dilute 0.5% to 0.17%. The network agent's trace, now deleted: the release under test reported on itself |
+| Which scheduler works | The probe guest's pool names the one that may place it | Ordinary creates: any healthy scheduler hides a broken one |
+| Which conductor works | A query that runs its codec and handlers | Agents' own requests: they leave a conductor that restarts |
+| The gate with `--soak 0s` | A TCP ACK to an ephemeral port, which the reply rule admits | A probe guest on each host: a boot takes 50 to 100 ms |
+
+With httpx for the API probes, the prober of a 3-host lab used 0.58 cores. It now uses the lab's small HTTP client; the gain was not measured.
+
+## What the catalogue found
+
+The first full run had two labs on each 8-core machine, which saturated them.
+
+- All three leaks before activation passed their canaries, and were found after 85 to 167 s on every node. The analysis compared a canary's
+  growth with the other nodes' *level*.
+- A busy loop reached a second host. An allowance of 40 µs for each packet left only 0.37 cores of it; it is now 15 µs.
+- A trigger that adds 80 ms to each update was missed, and one run paused in the expansion's soak, before its defect ran: read latency rose from 29 to 134 ms.
+- With two hardware classes, each canary is restored on its own evidence. In two runs the second still ran the release 12 s after the pause.
+- The checker passed a run whose defect never ran, and took a canary's restoration for maintenance during a pause. Both are fixed.
