@@ -37,3 +37,11 @@ The audit needed up to 0.5 s, and an agent that is down repairs nothing.
 | **A second table with the flag `owner`, which requires the mark** | Ends with the socket that the node agent stores. An agent of 0.1.0 replaces that socket too |
 
 The agent creates it one audit delay after its start, so a node that has just booted is without it for 1 s (3 s on a network node).
+
+## What the first version got wrong
+
+| Finding | Fix |
+|---|---|
+| The agent of 0.1.0 could not start in a rollback: libnftables 1.0.6 truncates the JSON of an owned table | The guard is in the family `ip`, which that agent does not list. So it does not cover IPv6 to the node's own sockets |
+| In `drain.toml`, two UDP flows outlived their rules. A test reproduced that with a first datagram that the source forwards | The destination records the direction of forwarded datagrams |
+| A successor for 200 guests took 0.91 s of CPU time instead of 0.19, in transactions of 90 ms | Only guests that ever had a rule for an ephemeral port get the direction rules: 0.37 s. One run each |

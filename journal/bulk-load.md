@@ -1,0 +1,50 @@
+# Bulk load in the lab, and stalled CPUs
+
+## The load
+
+iperf3 and fio cannot follow a migration, so the guest program carries the load. It echoes TCP by peeking, which
+leaves no data outside its sockets, and verifies numbered datagrams and whole extents itself. The clients are Python,
+one process for each flow: a sender's system call runs the lab's whole packet path, and that dominates.
+
+The full probes of 1,200 guests are 264,000 exchanges a second. With them an 8-core machine reached a load average of 1,800
+and missed the deadline. So 195 guests of each dense host get only a ping every 50 ms. **That is weaker evidence.**
+The first `traffic.toml` also had 100,000 small packets a second and a second TCP guest. It saturated 8 cores, lost 28,028
+datagrams and paused for 233 ms, and was made lighter.
+
+## Runs
+
+All are without control groups, and on successive commits. No run was set aside.
+
+| Scenario | Cores | Passed | Failures |
+|---|---|---|---|
+| `chaos`, before the kernel's packet path | 8 | Seeds 12, 13, 21, 22, 23 | 11 was invalid: 8 of 300 guests of the network sample lacked probes. The sample had no spares and replaced no deleted guest |
+| `chaos`, with that path and a complete sample | 8 | Seeds 11 to 14, 21, 111 to 114, 211, 213, 214 | None |
+| `drain` | 8 | 5 of 7 | One [G8 fault](reply-filter.md#what-the-first-version-got-wrong), since fixed. One took 344 s with 0.6 idle CPUs, under `perf`: disk reads broke G4, a migration paused for 536 ms, and a lock timeout paused the upgrade |
+| `traffic` | 16 | 1 of 1: p99 5.3 ms, neighbours 17.8 ms | None |
+| `traffic` | 8 | 3 of 13: p99 8.7, 3.2, 6.9 ms | p99 of 11.6, 11.7, 12.4, 13.2, 13.3, 24.7, 55.7 and 76.3 ms; neighbours at 21 to 23 ms five times; one G4 violation of 309 ms. Two runs lost 1,182 and 4,779 datagrams, the first of them in the guest's full socket |
+| `dense` | 16 | 1 of 2: 50.8 ms, no loss | 124.6 ms, no loss, while the dense hosts were in three waves. The passing run had pings of 127 ms outside the handoffs |
+| `dense` | 8 | 0 of 9 | No idle CPU. Pauses of up to 2.3 s, lost pings, API timeouts and missed heartbeats |
+
+`traffic` uses 6.4 to 7.2 of 8 cores. It has about 56 handoff samples, so its p99 is its maximum.
+
+## Stalls
+
+**The stall of many CPUs at once was not reproduced**, on 8-core virtual machines that boot with `preempt=none`.
+`benchmarks.stall_suspects` ran each suspect on all CPUs of three of them, for 12 s.
+
+| Suspect | Stalls over 20 ms |
+|---|---|
+| nftables transactions and flushes; 2,400 exits at once; touching 16 GiB of new memory | None |
+| Deleting namespaces with links | 3 to 5 in each run, of up to 26 ms, one CPU at a time |
+
+`benchmarks.cpu_stalls --stacks` beside labs showed these kinds:
+
+| Kernel stack | Duration | Note |
+|---|---|---|
+| `nf_tables_newrule` | 30 to 41 ms in those inspected | The network agent, on a host of 200 guests, before its rules were reduced |
+| `unregister_netdevice_many_notify` | Up to 87 ms | `ip`, while the lab stops |
+| A new page's first access | 40 ms, once | 1 of 8 timer samples arrived, so the CPU probably did not run. No stolen period of that run exceeded 20 ms |
+| An expedited RCU grace period, waiting for another CPU's interrupt | 32 ms, once | |
+
+The last two suggest a hypothesis: the physical host blocks one CPU in a page fault, which is not counted as stolen time,
+and each CPU that then interrupts it or needs its lock spins. It needs stacks from a machine of 32 CPUs.
