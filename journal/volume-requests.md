@@ -1,0 +1,24 @@
+# Large and parallel volume requests
+
+A volume carried 9 to 19% of its server's sequential rate, and 16 writers were no faster than one. The kernel split each
+request into serial pieces of 128 KiB, and locked the file for each write. [The manual](../docs/performance.md#volumes) has the results.
+
+| Change | Gain |
+|---|---|
+| Reads of 1 MiB, received without intermediate copies (not measured apart) | From 9% to 52-64% |
+| Writes of 1 MiB | From 23-28% to 66-81%; two earlier runs had 54% and 81% |
+| `FOPEN_PARALLEL_DIRECT_WRITES` | 76-92% with `O_DSYNC`; serialized writers have 13-15% |
+| At most 4 MiB in flight for a volume, and 2 MiB in a handoff's snapshot; the rest is fenced and queued again | Bounds the pause; not timed |
+
+Large writes wait for the contract of release 4. A mount's `max_write` is permanent, and the kernel refuses a reader with a
+smaller buffer, so a rollback to 0.1.0 could not serve such a guest.
+
+## Wrong guesses and misses
+
+- The flag for parallel writes had no effect at first. The kernel took the file's size as 0 until a `stat`, and serializes
+  writes that extend a file. The launcher now calls `fstat`.
+- Writers that call `fsync` stay serial. Presumably the cause is that `fuse_fsync` takes the inode's lock exclusively, even when it
+  sends no request; that was not traced. A loop device in front might avoid it, but changes the guest's contract. Not built.
+- Unsynced writes stay at the synced rate. A write-back cache would break the promise that a returned write is durable.
+- QEMU still uses the FUSE file. A direct NBD connection was not built: QEMU has no network in its sandbox, so it could not reconnect,
+  and its replacement and a migration's destination would be second writers.
