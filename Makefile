@@ -1,6 +1,6 @@
 BIN := .venv/bin
 
-.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-openstack
+.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -57,9 +57,14 @@ test-upgrade:
 	@scripts/setup.sh etcd-client etcd-server systemd
 	$(BIN)/pytest -q tests/upgrade
 
-# In its own namespaces, with no uplink, so that its servers use fixed ports and all end with it.
+# Each file gets a new cloud.
 test-openstack:
 	@scripts/setup-openstack.sh
-	unshare --net --pid --kill-child --mount-proc sh -c 'ip link set lo up && \
-		mount -t tmpfs tmpfs /dev/shm && $(BIN)/pytest -s \
-		tests/openstack/test_upgrade.py tests/openstack/test_driver.py; exit $$?'
+	@code=0; for file in tests/openstack/test_*.py; do \
+		tests/openstack/isolate.sh $(BIN)/pytest -s $$file || code=1; \
+	done; exit $$code
+
+# Runs until it is interrupted.
+openstack-lab:
+	@scripts/setup-openstack.sh
+	tests/openstack/isolate.sh $(BIN)/python -m tests.openstack.lab $$(mktemp -d)

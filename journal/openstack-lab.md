@@ -34,3 +34,12 @@ guests.
 | `test_upgrade` 1 | Failed: 12 lost pings, one server without network. 609 s |
 | `test_upgrade` 2, same code | Failed: 9 lost pings. 602 s |
 | Peer's order 1, before its fix | 569 lost pings, 24 failed requests, 274 s |
+| `test_upgrade` 3, after the changes above | Failed: 10 lost pings. 613 s |
+| `test_stopped_compute` 1 | Failed: 7 lost pings. Its other assertions held |
+| `test_rollback` 1 | Failed: 1 lost ping, with no migration. Its other assertions held |
+| Peer's order 2 | 424 lost pings, 17 failed requests, 178 s |
+
+The static route did not remove the loss, so that guess is unconfirmed. In run 3, three of the four moments with
+loss were in the second in which the destination added a tap or claimed a port. Next: measure the clients alone,
+with no upgrade, and capture at the tap and the tunnel. The assertions of `test_upgrade` that follow the one on
+pings (QEMU's version, the pin, boot IDs, hosts, leaks) have not run, nor has `test_messaging`.
