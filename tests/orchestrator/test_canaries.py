@@ -113,6 +113,15 @@ async def test_soak_pauses_while_evidence_is_missing():
 
 
 @on_virtual_loop
+async def test_later_host_without_a_probe_causes_no_pause():
+    async with Cloud() as cloud:
+        set_loss(cloud, None, cloud.hosts[-1])
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert cloud.list_pause_reasons() == set()
+
+
+@on_virtual_loop
 async def test_loss_that_predates_the_upgrade_is_no_harm_for_the_next_leader():
     async with Cloud() as cloud:
         cloud.world.nodes["host-0"].loss_ratios = {"1": 0.05, "2": 0.05}

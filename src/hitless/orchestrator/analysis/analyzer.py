@@ -82,7 +82,16 @@ class Analyzer:
         return sorted(comparisons, key=lambda c: (-c.score, -c.worse_count, -c.block_count))
 
     def list_missing(self) -> list[tuple[str, str]]:
-        """Return each tested node and required metric that has no current sample."""
+        """Return each tested node and required metric that has no current sample.
+
+        A cordoned or full host takes no probe, so another tested node of its role may stand for it,
+        unless it is a canary.
+        """
+        sampled_groups = {
+            subject.group
+            for subject in self._subjects.values()
+            if subject.state.phase != "unchanged" and self._is_current(subject)
+        }
         return [
             (node, metric.name)
             for metric in self.metrics.values()
@@ -90,6 +99,7 @@ class Analyzer:
             for node, state in self._latest.nodes.items()
             if state.phase != "unchanged"
             and state.role in metric.roles
+            and (state.phase == "canary" or (state.role, metric.name) not in sampled_groups)
             and not self._is_current(self._subjects.get((node, metric.name)))
         ]
 
