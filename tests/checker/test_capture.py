@@ -26,7 +26,7 @@ async def test_every_node_of_a_small_fleet_is_captured(message_capture, monkeypa
         names.add(node.name)
         raise FileNotFoundError
 
-    monkeypatch.setattr(message_capture, "_get_socket", record_node)
+    monkeypatch.setattr(message_capture._sources, "_get_socket", record_node)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(message_capture.keep_capturing(), 0.01)
     assert len(names) == 24 + 2
