@@ -333,8 +333,8 @@ class Orchestrator:
         problems = list(find_replacement_problems(self.state, transition))
         if problems := problems or await self.environment.driver.find_release_problems(new):
             raise RefusedError(
-                f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise the upgrade or"
-                " `hitless rollback` must finish first"
+                f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise"
+                " `hitless finalize` or `hitless rollback` must finish first"
             )
         return transition
 

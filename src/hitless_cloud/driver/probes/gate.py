@@ -23,6 +23,7 @@ _EPHEMERAL_PORT = 60999
 _FIRST_TIMEOUT_S, _BASELINE_TIMEOUT_S, _CONFIRMATION_TIMEOUT_S = 0.05, 0.25, 1.0
 _CONFIRMATION_PROBE_COUNT = 10
 _MIN_FAILURE_COUNT = 3  # Of guests on one node, or of consecutive hosts.
+_MAX_NAMED_GUEST_COUNT = 5
 _STOPPED_REVISION = -1  # Marks a baseline's guest that may have exited before the maintenance.
 
 _RUNNING_GUESTS_SQL = f"""
@@ -190,8 +191,9 @@ def _judge_passages(
     culprit = losses[0].node
     if not (_is_widespread(affected, guests) or (culprit == node and len(losses) == len(passages))):
         return None
+    names = ", ".join(guest.guest_id for guest in sorted(affected)[:_MAX_NAMED_GUEST_COUNT])
     detail = (
         f"{len(affected)} of {len(guests)} guests that answered before the maintenance of {node}"
-        f" now lose packets: {culprit} lost {len(losses)} of {len(passages)}"
+        f" now lose packets: {culprit} lost {len(losses)} of {len(passages)}, including to {names}"
     )
     return Blocker("guest_probe_failed", f"{culprit}/{min(affected).guest_id}", detail)
