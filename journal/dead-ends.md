@@ -79,10 +79,11 @@ otherwise a host that lost power would keep its claims until every tenant had de
 Writing every entry as version 2 would end each standby of 0.1.0 at the first entry of a new leader. Each entry has the oldest version that
 can express it instead, so an ordinary upgrade and rollback stay readable while servers are replaced one at a time.
 
-## Not fixed: an empty disk during activation
+## An empty disk during activation
 
-A control node that loses its disk 10 to 30 ms after `all_members_upgraded` returns on the old release, which can no longer
-register. `needs_update` leaves the node to the plan, and the plan stays paused for that node. It reproduced at both delays, and
-not at 60 or 100 ms; `gap-and-empty-primary.toml` hits it by chance. Letting a job update the node in that pause finalized both
-runs, but the checker then reported O4, a maintenance during a pause. That change was dropped. It needs an independently
-reviewed rule for repairs during a pause.
+A control node that lost its disk 10 to 30 ms after `all_members_upgraded` returned on the old release, which could no longer
+register, and the upgrade stayed paused for it. The health check looked for reverted nodes only once the journal had the end of
+the activation, while the cloud refuses the old release from its own commit on. It now looks from the step's start, so the pause
+ends and the plan switches the node again. `empty-primary-in-activation.toml` has the sequence.
+
+The first diagnosis blamed `needs_update`, and let a job update the node during the pause. That finalized, and broke O4.

@@ -98,3 +98,11 @@ These failures are time limits that were exceeded with far less CPU than `make t
 - With six hosts under 1 ms pings on 8 cores, a predecessor once missed the handoff's 110 ms.
 - Four copies of the `crash` lab on 8 cores failed in 11 of 12 runs, with late probes, missed fault
   events and slow elections, and still failed with the lock above.
+
+## Two races with the election
+
+- A self-upgrade kills the leader when it reaches the leader's node. If the next leader repeated the switch after a defective
+  node agent had started, it reported that agent's refusal and not the step's outcome. `switch` and `cancel` now wait for the
+  node's own restore.
+- `test_control_reboots.py` assumed that the rebooted node is a standby afterwards. When it leads, the pause names its HAProxy's
+  address in another sentence, which is as right. The test now accepts both.

@@ -7,6 +7,7 @@ from tests.support.lab import SCENARIO_DIRECTORY, run_scenario_file
 pytestmark = pytest.mark.lab
 ROUTINE_NAMES = (
     "all-lost-and-one-late",
+    "empty-primary-in-activation",
     "gap-and-empty-primary",
     "old-standby-and-lost-primary",
     "unreachable-primary-port",

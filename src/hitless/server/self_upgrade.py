@@ -5,9 +5,8 @@ other. The cloud's driver still supplies the nodes and the checks, and nothing i
 """
 
 import asyncio
-import contextlib
 import dataclasses
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from typing import Any, cast
 
 from msgspec.structs import replace
@@ -41,6 +40,7 @@ from hitless.protocol.node_api import (
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 
 _POLL_INTERVAL_S = 0.1
+_AGENT_ERRORS = (NodeUnreachableError, NodeRefusedError, ValueError)
 
 
 def create_environment(nodes: InstallationApi, cloud: Environment) -> Environment:
@@ -216,14 +216,17 @@ class _Nodes:
     async def switch(
         self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
     ) -> StepOutcome:
-        with contextlib.suppress(NodeUnreachableError):  # A repeated call may meet the restart.
+        error: Exception = NodeUnreachableError(f"{node} did not receive step {step_id}")
+        try:
             await self._nodes.switch_installation(node, step_id, release)
+        except _AGENT_ERRORS as cause:  # A repeated call may meet the new node agent.
+            error = cause
         if (outcome := await self._wait_for_outcome(node, step_id)).state == "unknown":
-            raise NodeUnreachableError(f"the node agent of {node} did not receive step {step_id}")
+            raise error
         return outcome
 
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
-        await self._nodes.cancel(node, step_id)
+        await _retry_until_restored(lambda: self._nodes.cancel(node, step_id))
         return await self._wait_for_outcome(node, step_id)
 
     async def _load_roles(self) -> None:
@@ -231,15 +234,23 @@ class _Nodes:
             await list_hosts(self._cloud)
 
     async def _wait_for_outcome(self, node: str, step_id: str) -> StepOutcome:
-        """A defective node agent may fail in any way, until its node has restored the old one."""
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + MAX_DURATION_S
-        while True:
-            try:
-                await self.get_status(node)  # Must work before `observe` confirms the step.
-                if (outcome := await self._nodes.observe(node, step_id)).state != "running":
-                    return outcome
-            except (NodeUnreachableError, NodeRefusedError, ValueError):
-                if loop.time() > deadline:
-                    raise
+        async def observe_step() -> StepOutcome:
+            await self.get_status(node)  # Must work before `observe` confirms the step.
+            return await self._nodes.observe(node, step_id)
+
+        while (outcome := await _retry_until_restored(observe_step)).state == "running":
             await asyncio.sleep(_POLL_INTERVAL_S)
+        return outcome
+
+
+async def _retry_until_restored(call: Callable[[], Awaitable[StepOutcome]]) -> StepOutcome:
+    """A defective node agent may fail in any way, until its node has restored the old one."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + MAX_DURATION_S
+    while True:
+        try:
+            return await call()
+        except _AGENT_ERRORS:
+            if loop.time() > deadline:
+                raise
+        await asyncio.sleep(_POLL_INTERVAL_S)

@@ -45,7 +45,8 @@ async def _check_health(
             return Health(tuple(describe_unreachable(members)), has_failed_dependency=True)
     members = [item for item in members if not is_exempt(state, operation, item, changing_nodes)]
     reverted_nodes: frozenset[str] = frozenset()
-    if members and operation.is_activated:
+    # The cloud refuses the source release from its own commit on, which precedes the step's end.
+    if members and "activate" in operation.started_steps:
         reverted_nodes = await _find_reverted_nodes(environment, operation, members)
         members = [member for member in members if member.node not in reverted_nodes]
     member_blockers = await add_causes(environment.nodes, describe_unreachable(members))
