@@ -37,6 +37,8 @@ class CapacityChecker:
         self._admitted_rates: dict[tuple[str, str], float] = collections.defaultdict(float)
         self._admissions: dict[str, tuple[list[tuple[str, str]], float]] = {}
         self._claim_counts: collections.Counter[str] = collections.Counter()
+        self._emptied_hosts: set[str] = set()
+        self._early_hosts: dict[str, str] = {}  # By pool, the last that lacked destinations.
         self.claims: dict[str, dict[str, PlannedGuest]] = collections.defaultdict(dict)
         self.cordons: dict[str, set[str]] = collections.defaultdict(set)
 
@@ -71,10 +73,35 @@ class CapacityChecker:
             self._group_members[guest.group].remove((guest.name, self._hosts[name]))
 
     def observe_drain_start(self, name: str, is_reboot: bool) -> None:
-        for guest in self.claims[name].values():
-            has_destination = self._claim_counts[guest.name] == 2
-            detail = f"the drain of {name} began without a destination for {guest.name}"
-            self._require(has_destination or (guest.handoff and not is_reboot), "O5", detail)
+        """Guests without a destination must fit on a host that is sure to come back empty."""
+        guests = [item for item in self._list_unreserved(name) if is_reboot or not item.handoff]
+        self._emptied_hosts = {other for other in self._emptied_hosts if self.cordons[other]}
+        if guests:
+            pool = self._hosts[name].pool
+            others = [self._hosts[n] for n in self._emptied_hosts - {name}]
+            others = [other for other in others if other.pool == pool]
+            needed_mib = sum(guest.memory_mib for guest in guests)
+            has_destination = is_reboot and any(
+                other.memory_mib >= needed_mib and not self._list_unreserved(other.name)
+                for other in others
+            )
+            has_destination |= is_reboot and any(  # It has returned since the planner's read.
+                other.pool == pool
+                and other.memory_mib >= needed_mib
+                and not (self.claims[other.name] or self.cordons[other.name])
+                for other in self._hosts.values()
+            )
+            detail = f"the drain of {name} began without a destination for {guests[0].name}"
+            self._require(has_destination, "O5", detail)
+            rival = self._early_hosts.get(pool, name)
+            is_waiting = rival in self._emptied_hosts - {name} and self._list_unreserved(rival)
+            self._require(not is_waiting, "O5", f"{name} and {rival} wait for the same memory")
+            self._early_hosts[pool] = name
+        if is_reboot:
+            self._emptied_hosts.add(name)
+
+    def _list_unreserved(self, name: str) -> list[PlannedGuest]:
+        return [item for item in self.claims[name].values() if self._claim_counts[item.name] != 2]
 
     def observe_migration_start(
         self, guest: PlannedGuest, source: str, destination: str, rate: float, throttle: float

@@ -5,12 +5,13 @@ import collections
 import pytest
 
 from hitless.orchestrator import records
-from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.drain.early_start import EarlyStarts
+from hitless.orchestrator.drain.planner import Planner, create_planner
 from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
 from hitless_lab.layout import expand_scenario
 from hitless_lab.simulator.loop import run_virtual
-from hitless_lab.simulator.run import Simulation
+from hitless_lab.simulator.run import Simulation, simulate_scenario
 from tests.support.simulation import (
     build_scenario,
     list_entries,
@@ -51,7 +52,32 @@ def test_lowers_a_limit_that_capacity_cannot_support():
         expected={"min_first_attempt_success_ratio": 1.0},
     )
     _, report = run_passing_simulation(scenario)
-    assert report.extra["peak_hosts_in_maintenance"] == 2
+    assert report.extra["peak_hosts_in_maintenance"] == 3  # Two whole drains and an early one.
+
+
+def simulate_full_fleet():
+    scenario = build_scenario(
+        20,
+        upgrade={"max_hosts_in_maintenance": 20},
+        guests={"sizes": [{"memory_mib": 64, "count": 272}]},
+    )
+    return simulate_scenario(scenario)
+
+
+def test_early_starts_shorten_a_drain_that_memory_limits(monkeypatch):
+    early = simulate_full_fleet()
+    monkeypatch.setattr(EarlyStarts, "plan_start", lambda *_: None)
+    assert early.result == "pass"
+    assert early.makespan_s < 0.9 * simulate_full_fleet().makespan_s
+
+
+def test_checker_rejects_an_early_start_without_a_returning_host(monkeypatch):
+    def reserve_first_guest(planner, host, assignments, cordon=None):
+        return reserve_moves(planner, host, assignments[:1], cordon)
+
+    reserve_moves = Planner._reserve_moves
+    monkeypatch.setattr(Planner, "_reserve_moves", reserve_first_guest)
+    assert "began without a destination" in simulate_full_fleet().violations[0].detail
 
 
 def test_respects_rack_bandwidth_and_anti_affinity_under_churn():

@@ -54,12 +54,14 @@ def plan_drain(
     *,
     allow_evictions: bool = False,
     avoided_hosts: Collection[str] = (),
+    keeps_reserve: bool = False,
 ) -> DrainPlan:
-    """Place `guests` by best fit in decreasing size, on preferred hosts first.
+    """Place `guests` by best fit in decreasing size, on preferred hosts and with headroom first.
 
     `backlog_mib` is what other drains have yet to send on each link. A destination is passed over
     if sharing a link with them would make this drain longer than its own link does.
-    `avoided_hosts` are used only for a guest that fits nowhere else.
+    `avoided_hosts` are used only for a guest that fits nowhere else. With `keeps_reserve`, a guest
+    that would take from the reserve for creates stays unplaced.
     """
     copy_s = sum(guest.memory_mib for guest in guests) / get_drain_rate(source)
     draft = _Draft(fleet, source, backlog_mib, copy_s)
@@ -70,7 +72,7 @@ def plan_drain(
             destination = draft.find_destination(guest, source, ())
         if destination is None and allow_evictions:
             destination = draft.evict_for(guest, plan.evictions)
-        if destination is None:
+        if destination is None or (keeps_reserve and draft.needs_reserve(guest, destination)):
             plan.unplaced.append(guest)
         else:
             plan.moves.append(draft.claim(guest, source, destination))
@@ -133,12 +135,14 @@ class _Draft:
         self, guest: Guest, source: Host, excluded_hosts: Collection[str]
     ) -> Host | None:
         domains = self._find_occupied_domains(guest)
-        for preferred in (True, False):
+        ratio = self._fleet.get_headroom_ratio(source.pool, source.memory_mib)
+        for preferred, headroom_ratio in ((True, ratio), (True, 0), (False, 0)):
             options = []
             for host in self._fleet.iterate_best_fits(guest, preferred):
                 if host is source or host is self._source or host.name in excluded_hosts:
                     continue
-                if find_refusal(guest, host, self._get_free_mib(host), domains):
+                free_mib = self._get_free_mib(host) - int(headroom_ratio * host.memory_mib)
+                if find_refusal(guest, host, free_mib, domains):
                     continue
                 if not self._can_reach(guest, source, host):
                     continue
@@ -179,6 +183,12 @@ class _Draft:
                 return host
             self._claimed_mib, self._planned_mib, self._occupied_domains = saved
         return None
+
+    def needs_reserve(self, guest: Guest, destination: Host) -> bool:
+        self._claimed_mib[destination.name] += guest.memory_mib
+        missing_mib = self.compute_missing_reserve_mib()
+        self._claimed_mib[destination.name] -= guest.memory_mib
+        return missing_mib > 0
 
     def compute_missing_reserve_mib(self) -> int:
         pool = self._fleet.pools[self._source.pool]

@@ -17,6 +17,7 @@ class Pool:
 
     block_mib: int  # The median guest. Smaller fragments do not count toward the reserve.
     memory_mib: int = 0
+    open_memory_mib: int = 0
     free_mib: int = 0
     preferred_free_mib: int = 0
     free_block_count: int = 0
@@ -60,6 +61,16 @@ class Fleet:
         totals = self.pools[pool]
         reserve_mib = int(totals.memory_mib * self.create_reserve_ratio)
         return reserve_mib - reserve_mib % totals.block_mib
+
+    def get_headroom_ratio(self, pool: str, drained_mib: int) -> float:
+        """Return the share of its memory that a destination keeps free if it can: the average.
+
+        Spreading fragments the spare memory, so it stops once maintenance occupies half of that.
+        """
+        totals = self.pools[pool]
+        if totals.memory_mib - totals.open_memory_mib + drained_mib > totals.free_mib - drained_mib:
+            return 0
+        return totals.free_mib / max(totals.open_memory_mib, 1)
 
     def find_occupied_domains(self, guest: Guest) -> set[str]:
         names = self._hosts_by_group.get(guest.group_id, ())
@@ -121,6 +132,7 @@ class Fleet:
         if host.cordons:
             return
         free_mib = get_free_mib(host)
+        pool.open_memory_mib += sign * host.memory_mib
         pool.free_mib += sign * free_mib
         pool.preferred_free_mib += sign * free_mib * host.preferred
         pool.free_block_count += sign * (free_mib // pool.block_mib)

@@ -46,7 +46,8 @@ class HostQueue:
 
         def get_priority(pool: str) -> tuple[float, float]:
             entries = self._entries[pool]
-            return max(entries[0][0] - budget_s, 0), (active_counts[pool] + 0.5) / len(entries)
+            remaining_s = len(entries) * max(entries[len(entries) // 2][0], 1e-3)
+            return max(entries[0][0] - budget_s, 0), (active_counts[pool] + 0.5) / remaining_s
 
         return sorted(
             (pool for pool, entries in self._entries.items() if entries), key=get_priority

@@ -11,6 +11,7 @@ from hitless.orchestrator.drain.destinations import (
     describe_shortage,
     plan_drain,
 )
+from hitless.orchestrator.drain.early_start import EarlyStarts
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import (
     QUIET_WAIT_S,
@@ -45,7 +46,8 @@ class Planner:
         self._fleet = Fleet(context.policy.create_reserve_ratio)
         self._busy_guests = BusyGuests(context.policy.max_throttle_ratios)
         self._migrations = Migrations(context, self._fleet, self._busy_guests)
-        self._selector = HostSelector(context, self._fleet, self._busy_guests)
+        self._early_starts = EarlyStarts(self._fleet)
+        self._selector = HostSelector(context, self._fleet, self._busy_guests, self._early_starts)
         self._refresh_lock = asyncio.Lock()
         self._stall_time: float | None = None  # Since when only busy guests are left to move.
         self._refusal_counts: dict[str, collections.Counter[tuple[str, ...]]] = {}  # By host, plan.
@@ -167,11 +169,21 @@ class Planner:
                     for item in transfers
                     if item.move.destination == host and item.state == "reserved"
                 )
-                if not guests or any(item.move.source == host for item in transfers):
+                is_waiting = host in self._early_starts.waiting_hosts
+                if not guests or is_waiting or any(item.move.source == host for item in transfers):
                     break
             backlog_mib = self._migrations.compute_backlog_mib()
             plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
-            if guests or scope == "all_guests":
+            may_start_early = scope == "all_guests" and not is_cordoned
+            if (
+                may_start_early
+                and (plan.evictions or not plan.is_feasible)
+                and (first_part := self._early_starts.plan_start(source, backlog_mib))
+            ):
+                plan = first_part
+                self._early_starts.waiting_hosts.add(host)
+            elif guests or scope == "all_guests":
+                self._early_starts.waiting_hosts.discard(host)
                 if plan.evictions or not plan.is_feasible:
                     plan = search_drain(self._fleet, source, guests, scope, plan)
                 if not plan.is_feasible:
@@ -263,13 +275,14 @@ class Planner:
         progress_time, completed_count = loop.time(), 0
         while True:
             is_moving = any(item.state != "reserved" for item in migrations.list_transfers(host))
-            if drain.has_aborted or not is_moving:
+            if drain.has_aborted or not is_moving or host in self._early_starts.waiting_hosts:
                 drain.has_aborted = False
                 await self._context.wait_until_running()
                 await migrations.refresh_host(host)
                 source = self._fleet.hosts.get(host)
                 if source is None or not (list_guests(source, scope) or source.incoming):
                     self._stall_time = None
+                    self._early_starts.waiting_hosts.discard(host)
                     return []
                 _check_failures(drain)
                 blockers = await self._reserve_remaining(source, scope, drain)
@@ -300,9 +313,12 @@ class Planner:
             for guest in guests
             if guest.guest_id not in reserved_ids and guest.running and guest.migratable
         ]
+        if all(guest.guest_id in reserved_ids for guest in guests):
+            self._early_starts.waiting_hosts.discard(source.name)
         if missing:
             await self._synchronize()
-            # The reserve for creates is not checked: finishing the drain restores it soonest.
+            # Unless a host is returning, finishing the drain restores the reserve soonest.
+            can_wait = self._can_wait(source)
             source = self._fleet.hosts.get(source.name, source)
             plan = plan_drain(
                 self._fleet,
@@ -310,8 +326,11 @@ class Planner:
                 missing,
                 self._migrations.compute_backlog_mib(),
                 avoided_hosts={failure.move.destination for failure in drain.failures},
+                keeps_reserve=can_wait,
             )
-            if plan.unplaced:
+            if can_wait:
+                plan.unplaced.clear()
+            elif plan.unplaced:
                 plan = search_drain(
                     self._fleet, source, missing, scope, plan, allow_evictions=False
                 )
@@ -328,6 +347,10 @@ class Planner:
                 )
         can_move = any(guest.guest_id not in blockers for guest in guests)
         return [] if can_move else list(dict.fromkeys(blockers.values()))
+
+    def _can_wait(self, source: Host) -> bool:
+        returning = self._early_starts.iterate_returning_hosts(source.pool)
+        return source.name in self._early_starts.waiting_hosts and any(returning)
 
     async def _start_admitted(self, host: str) -> None:
         admitted = [

@@ -7,6 +7,7 @@ import itertools
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from hitless.orchestrator.drain.destinations import DrainPlan, describe_shortage, plan_drain
+from hitless.orchestrator.drain.early_start import EarlyStarts
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.guests import BusyGuests, estimate_drain_s, list_guests
 from hitless.orchestrator.drain.links import Link, get_drain_rate
@@ -21,6 +22,8 @@ from hitless.placement.rules import get_free_mib
 _MAX_PLAN_COUNT = 12
 # A pause repeats the search every second, so it stops after this many inconclusive hosts of a pool.
 _MAX_INCOMPLETE_SEARCH_COUNT = 2
+# Hosts of one rack return together, and would then fill its uplink in the other direction too.
+_BUSY_RATIO = 0.5
 
 
 @dataclasses.dataclass
@@ -43,7 +46,14 @@ class Obstacles:
 
 
 class HostSelector:
-    def __init__(self, context: DrainContext, fleet: Fleet, busy_guests: BusyGuests) -> None:
+    def __init__(
+        self,
+        context: DrainContext,
+        fleet: Fleet,
+        busy_guests: BusyGuests,
+        early_starts: EarlyStarts,
+    ) -> None:
+        self._early_starts = early_starts
         self._context = context
         self._fleet = fleet
         self._busy_guests = busy_guests
@@ -72,9 +82,12 @@ class HostSelector:
         duration_s = estimate_drain_s(self._fleet.hosts[name], scope) + reboot_s
         self._expected_end_times[name] = asyncio.get_running_loop().time() + duration_s
         self._skipped_hosts.pop(name, None)
+        if scope == "all_guests":
+            self._early_starts.mark_started(name)
 
     def mark_ended(self, name: str) -> None:
         self._expected_end_times.pop(name, None)
+        self._early_starts.mark_ended(name)
 
     def find_host(
         self,
@@ -84,8 +97,11 @@ class HostSelector:
     ) -> str | None:
         """Search a bounded number of hosts for the one whose drain wastes the least time."""
         now, fragmented = asyncio.get_running_loop().time(), []
-        for order in (list(self._skipped_hosts), *self._iterate_pool_orders()):
-            eligible = self._filter_eligible(order, candidates, full_racks)
+        busy_racks = self._find_busy_racks()
+        for names in (list(self._skipped_hosts), *self._iterate_pool_orders()):
+            order, second_order = itertools.tee(self._postpone_racks(names, busy_racks))
+            fitting = (n for n in order if n in candidates and self._fits(n, candidates[n]))
+            eligible = self._filter_eligible(fitting, candidates, full_racks)
             options = []
             for index, host in enumerate(itertools.islice(eligible, _MAX_PLAN_COUNT)):
                 guests = list_guests(host, candidates[host.name])
@@ -100,6 +116,11 @@ class HostSelector:
                     return host.name
             if options:
                 return min(options)[2]
+            eligible = self._filter_eligible(second_order, candidates, full_racks)
+            whole = (host for host in eligible if candidates[host.name] == "all_guests")
+            hosts = itertools.islice(whole, _MAX_PLAN_COUNT)
+            if name := self._early_starts.find_host(hosts, backlog_mib):
+                return name
         if not fragmented:
             return None
         # Evictions are worth a second move if they end well before the next empty host returns.
@@ -166,6 +187,27 @@ class HostSelector:
                 obstacles.add_shortage(self._fleet, host, plan)
         return None
 
+    def _find_busy_racks(self) -> set[str]:
+        """Return the racks whose uplink the running drains fill."""
+        rates: collections.Counter[Link] = collections.Counter()
+        for host in filter(None, map(self._fleet.hosts.get, self._context.hosts_in_maintenance)):
+            if host.guests and host.rack_uplink_mib_per_s:
+                uplink = Link("rack_out", host.rack, host.rack_uplink_mib_per_s)
+                rates[uplink] += round(get_drain_rate(host))
+        return {link.name for link, rate in rates.items() if rate >= _BUSY_RATIO * link.mib_per_s}
+
+    def _postpone_racks(self, names: Iterable[str], racks: Collection[str]) -> Iterator[str]:
+        postponed = []
+        for host in filter(None, map(self._fleet.hosts.get, names)):
+            if host.rack in racks:
+                postponed.append(host.name)
+            else:
+                yield host.name
+        yield from postponed
+
+    def _fits(self, name: str, scope: DrainScope) -> bool:
+        return self._has_pool_capacity(self._fleet.hosts[name], scope)
+
     def _is_last(self, name: str) -> bool:
         """A host that stays cordoned takes no guest back, so its drain uses up memory for good.
 
@@ -189,7 +231,10 @@ class HostSelector:
         active_counts = collections.Counter(
             hosts[name].pool for name in context.hosts_in_maintenance if name in hosts
         )
+        waiting_pools = self._early_starts.list_waiting_pools()
         for pool in self._queue.list_pools(active_counts, time_budget_s):
+            if pool in waiting_pools:
+                continue
             memory_budget_s = compute_memory_budget_s(
                 self._fleet.pools[pool].preferred_free_mib,
                 get_drain_rate(hosts[self._queue.get_shortest_host(pool)]),
@@ -202,6 +247,7 @@ class HostSelector:
         candidates: Mapping[str, DrainScope],
         full_racks: Collection[str],
     ) -> Iterator[Host]:
+        waiting_pools = self._early_starts.list_waiting_pools()
         for name in names:
             host = self._fleet.hosts.get(name)
             if host is None or name not in candidates or host.rack in full_racks or host.incoming:
@@ -209,7 +255,7 @@ class HostSelector:
             scope = candidates[name]
             if (
                 not self._is_last(name)
-                and self._has_pool_capacity(host, scope)
+                and host.pool not in waiting_pools
                 and not self._add_guest_blockers(host, scope, Obstacles())
                 and _is_ready(host, scope)
             ):
