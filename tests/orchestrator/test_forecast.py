@@ -60,3 +60,8 @@ def test_names_what_will_block():
         ("migration_not_converging", "busy-0"),
         ("insufficient_capacity", "db"),
     }
+
+
+@pytest.mark.parametrize(("limit", "expected_pool"), [(1, ""), (30, "general")])
+def test_names_the_pool_whose_memory_limits_the_makespan(limit, expected_pool):
+    assert forecast_scenario(build_fleet(limit)).limiting_pool == expected_pool

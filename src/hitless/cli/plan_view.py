@@ -178,6 +178,8 @@ def _format_forecast(plan: Plan, forecast: Forecast) -> list[str]:
     lines = [duration]
     if forecast.effective_host_limit < min(plan.policy.max_hosts_in_maintenance, len(plan.nodes)):
         lines.append(f"spare capacity supports {forecast.effective_host_limit} hosts at a time")
+    if plan.nodes:
+        lines.append(f"limited by {_describe_limit(plan, forecast)}")
     if forecast.fits_window:
         lines.append(style("fits the window", "green"))
     else:
@@ -188,3 +190,12 @@ def _format_forecast(plan: Plan, forecast: Forecast) -> list[str]:
         *lines,
         f"smallest --max-hosts-in-maintenance that fits: {forecast.smallest_host_limit}",
     ]
+
+
+def _describe_limit(plan: Plan, forecast: Forecast) -> str:
+    if forecast.soak_s > forecast.duration_s / 2:
+        return "--soak"
+    if forecast.limiting_pool:
+        return f"the spare memory of pool {forecast.limiting_pool}"
+    is_limit_reached = forecast.effective_host_limit == plan.policy.max_hosts_in_maintenance
+    return "--max-hosts-in-maintenance" if is_limit_reached else "the waves"

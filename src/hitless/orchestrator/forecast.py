@@ -44,6 +44,7 @@ class _Schedule:
     soak_s: float = 0
     migrated_mib: float = 0
     peak_host_count: int = 0
+    limiting_pool: str = ""
 
 
 def compute_forecast(
@@ -87,6 +88,7 @@ def compute_forecast(
         effective_host_limit=max(schedule.peak_host_count, 1),
         migrated_mib=schedule.migrated_mib,
         blockers=tuple(blockers),
+        limiting_pool=schedule.limiting_pool,
     )
 
 
@@ -215,6 +217,7 @@ class _Scheduler:
         }
         self._running: list[tuple[float, str]] = []  # A heap of (end time, host).
         self._schedule = _Schedule()
+        self._memory_wait_s: dict[str, float] = collections.defaultdict(float)  # By pool.
 
     def run(self, wave_ends: Sequence[int]) -> _Schedule:
         for first, last in itertools.pairwise([0, *wave_ends]):
@@ -240,8 +243,11 @@ class _Scheduler:
             self._schedule.migrated_mib += moved_mib
         self._queue.discard(job.host.name)
         self._spare_mib[pool] -= job.needed_mib
-        end_time = self._schedule.duration_s + job.drain_s * growth + job.fixed_s
-        heapq.heappush(self._running, (end_time, job.host.name))
+        end_time = self._schedule.duration_s + job.drain_s * growth
+        if job.moved_mib and self._spare_mib[pool] < 0:  # An early start.
+            rest_s = job.drain_s * -self._spare_mib[pool] / job.moved_mib
+            end_time = max(end_time, min(self._list_end_times(pool)) + rest_s)
+        heapq.heappush(self._running, (end_time + job.fixed_s, job.host.name))
         self._schedule.peak_host_count = max(self._schedule.peak_host_count, len(self._running))
         return True
 
@@ -258,14 +264,30 @@ class _Scheduler:
                 get_drain_rate(self._jobs[self._queue.get_shortest_host(pool)].host),
             )
             names = self._queue.iterate_hosts(pool, min(time_budget_s, memory_budget_s))
-            for name in itertools.islice(names, 64 if self._running else None):
-                if self._jobs[name].needed_mib <= self._spare_mib[pool]:
-                    return self._jobs[name]
+            jobs = [self._jobs[n] for n in itertools.islice(names, 64 if self._running else None)]
+            spare_mib = self._spare_mib[pool]
+            fitting = [job for job in jobs if job.needed_mib <= spare_mib]
+            if not fitting and self._list_end_times(pool):
+                fitting = [job for job in jobs if job.needed_mib - job.moved_mib < spare_mib]
+            if fitting:
+                return fitting[0]
         return None
 
+    def _list_end_times(self, pool: str) -> list[float]:
+        jobs = ((end_time, self._jobs[name]) for end_time, name in self._running)
+        return [end_time for end_time, job in jobs if job.host.pool == pool and job.needed_mib]
+
+    def _add_memory_waits(self, duration_s: float) -> None:
+        for pool in self._queue.list_pools(collections.Counter(), 0):
+            if self._jobs[self._queue.get_shortest_host(pool)].needed_mib > self._spare_mib[pool]:
+                self._memory_wait_s[pool] += duration_s
+
     def _finish_job(self) -> None:
-        self._schedule.duration_s, name = heapq.heappop(self._running)
-        job = self._jobs[name]
+        end_time, name = heapq.heappop(self._running)
+        job, schedule = self._jobs[name], self._schedule
+        self._add_memory_waits(end_time - schedule.duration_s)
+        is_limiting = self._memory_wait_s[job.host.pool] > end_time / 2
+        schedule.duration_s, schedule.limiting_pool = end_time, job.host.pool if is_limiting else ""
         self._spare_mib[job.host.pool] += job.needed_mib
         free_mib = job.host.memory_mib - job.host.claimed_mib
         self._preferred_mib[job.host.pool] += job.needed_mib or free_mib

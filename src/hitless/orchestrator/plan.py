@@ -66,6 +66,7 @@ class Forecast(msgspec.Struct, frozen=True):
     effective_host_limit: int  # The policy's limit, lowered to what spare capacity supports.
     migrated_mib: float = 0
     blockers: tuple[Blocker, ...] = ()  # Guests and pools that are expected to pause the drain.
+    limiting_pool: str = ""  # Its spare memory delays the end more than the host limit does.
 
 
 class Plan(msgspec.Struct, frozen=True):

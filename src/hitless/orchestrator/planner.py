@@ -49,9 +49,7 @@ def build_plan(
         policy=policy,
         steps=steps,
         nodes=tuple(order_nodes(nodes, policy.canary_hosts)),
-        wave_sizes=compute_wave_sizes(
-            len(host_names), policy, _count_canary_classes(nodes, policy)
-        ),
+        wave_sizes=_plan_waves(len(host_names), nodes, policy),
         components=tuple(
             ComponentPlan(item.name, item.roles, item.switch)
             for item in transition.target.manifest.components
@@ -139,6 +137,14 @@ def build_rollback_steps(
     applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")
     _append_chain(steps, "undo_schema", applied[::-1], ("verify",))
     return _sort_steps(steps)
+
+
+def _plan_waves(host_count: int, nodes: Sequence[NodePlan], policy: Policy) -> tuple[int, ...]:
+    sizes = compute_wave_sizes(host_count, policy, _count_canary_classes(nodes, policy))
+    has_drains = any(node.runs_guests and node.strategy != "switch" for node in nodes)
+    if has_drains and policy.soak_s == 0 and policy.max_hosts_in_maintenance > 1:
+        return sizes[:1] + sizes[1:][-1:]  # A wave's end would only wait for its longest drain.
+    return sizes
 
 
 def _count_canary_classes(nodes: Sequence[NodePlan], policy: Policy) -> int:
