@@ -89,7 +89,7 @@ class SlidingWindow:
         domains = self.fleet.find_occupied_domains(guest)
         return [
             host
-            for host in self.fleet.list_emptiest_hosts(guest.pool, 64)
+            for host in itertools.islice(self.fleet.iterate_emptiest(guest.pool), 64)
             if host is not source and not find_refusal(guest, host, get_free_mib(host), domains)
         ]
 
@@ -132,10 +132,10 @@ class Batches(SlidingWindow):
 POLICIES = {"planner": create_planner, "sliding window": SlidingWindow, "batches": Batches}
 
 
-def simulate_policy(path: Path, seed: int, policy: str) -> Report:
+def simulate_policy(path: Path, seed: int, policy: str, limits: dict) -> Report:
     scenario = load_scenario(path)
     # A peer may need longer than the window.
-    upgrade = msgspec.structs.replace(scenario.upgrade, window_s=86400)
+    upgrade = msgspec.structs.replace(scenario.upgrade, window_s=86400, **limits)
     scenario = msgspec.structs.replace(scenario, seed=seed, deadline_s=86400, upgrade=upgrade)
     return simulate_scenario(scenario, POLICIES[policy])
 
@@ -151,10 +151,16 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=list(range(101, 111)))
     parser.add_argument("--policies", nargs="+", choices=POLICIES, default=list(POLICIES))
     parser.add_argument("--jobs", type=int, default=None)
+    parser.add_argument("--limit", type=int, help="hosts in maintenance; default: the scenario's")
+    parser.add_argument("--soak", type=float, help="seconds; default: the scenario's")
     options = parser.parse_args()
+    limits = {"max_hosts_in_maintenance": options.limit, "soak_s": options.soak}
+    limits = {key: value for key, value in limits.items() if value is not None}
     keys = list(itertools.product(options.seeds, options.policies))
     with concurrent.futures.ProcessPoolExecutor(options.jobs) as executor:
-        futures = {key: executor.submit(simulate_policy, options.scenario, *key) for key in keys}
+        futures = {
+            key: executor.submit(simulate_policy, options.scenario, *key, limits) for key in keys
+        }
     print("Simulated; median (minimum to maximum) over the seeds", options.seeds)
     for policy in options.policies:
         reports = [futures[seed, policy].result() for seed in options.seeds]

@@ -2,6 +2,8 @@
 
 import contextlib
 import datetime
+import functools
+import hashlib
 import ssl
 from pathlib import Path
 
@@ -13,7 +15,7 @@ from hitless.rpc.tls import TlsConfig, load_context
 def find_certificate_problems(config: TlsConfig, valid_for_s: float, name: str | None) -> list[str]:
     """`name` is the one that clients expect in the certificate."""
     try:
-        server_context = load_context(config, server_side=True)
+        server_context = _load_server_context(config, _hash_files(config))
         certificate = _load_certificates(config.certificate)[0]
         expiry_times = {config.certificate: certificate.not_valid_after_utc}
         authorities = _load_certificates(config.authority)
@@ -44,10 +46,25 @@ def describe_expiry(subject: str, expires_at: datetime.datetime, valid_for_s: fl
     return ""
 
 
+def _hash_files(config: TlsConfig) -> bytes:
+    digest = hashlib.sha256()
+    for path in (config.authority, config.certificate, config.key):
+        with contextlib.suppress(OSError):  # `load_context` names the cause.
+            digest.update(Path(path).read_bytes())
+    return digest.digest()
+
+
+@functools.lru_cache(maxsize=8)
+def _load_server_context(config: TlsConfig, _content_digest: bytes) -> ssl.SSLContext:
+    """`plan`, `apply` and each pass repeat the check, whose cost is this and the handshake."""
+    return load_context(config, server_side=True)
+
+
 def _load_certificates(path: str) -> list[x509.Certificate]:
     return x509.load_pem_x509_certificates(Path(path).read_bytes())
 
 
+@functools.lru_cache(maxsize=8)
 def _verify_as_client(server_context: ssl.SSLContext, authority: str, name: str | None) -> None:
     client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     client_context.load_verify_locations(authority)

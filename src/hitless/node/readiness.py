@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import os
 import shutil
 import tempfile
@@ -40,11 +41,16 @@ def check_readiness(
         return ReadinessReport((*problems, f"cannot read release_key: {error}"))
 
 
+@functools.lru_cache(maxsize=4)
+def _decode_manifest(content: bytes) -> Manifest:
+    return decode_toml(content, Manifest, MANIFEST_PATH)
+
+
 def _find_release_problems(
     releases: ReleaseStore, bundle: BundleSummary, *, reboots: bool
 ) -> Iterator[str]:
     try:
-        manifest = decode_toml(bundle.manifest, Manifest, MANIFEST_PATH)
+        manifest = _decode_manifest(bundle.manifest)
         releases.check_manifest(manifest)
     except ConfigurationError as error:
         yield f"the node agent cannot read release {bundle.release}: {error}"
