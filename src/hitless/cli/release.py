@@ -9,7 +9,7 @@ from hitless.cli.groups import LazyGroup
 from hitless.cli.options import json_option, report_errors
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.linux.files import write_file
-from hitless.protocol.bundle import pack_bundle
+from hitless.protocol.bundle import extract_bundle, load_bundle, pack_bundle
 from hitless.server.client import OperatorClient
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -21,7 +21,7 @@ key_option = click.option(
 
 @click.group(cls=LazyGroup, entry_point_group="hitless.commands.release")
 def release() -> None:
-    """Build and list signed bundles."""
+    """Build, upload and list signed bundles."""
 
 
 @release.command("pack")
@@ -40,6 +40,24 @@ def pack_directory(directory: Path, key: Path, output: Path) -> None:
         }
         write_file(output.absolute(), pack_bundle(files, key.read_bytes()), mode=0o644)
     click.echo(output)
+
+
+@release.command("unpack")
+@click.argument("bundle_path", metavar="BUNDLE", type=INPUT_FILE)
+@click.argument("directory", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
+@click.option(
+    "--release-key", type=INPUT_FILE, required=True, help="The Ed25519 public key, as PEM."
+)
+def unpack_bundle(bundle_path: Path, directory: Path, release_key: Path) -> None:
+    """Verify BUNDLE, and write its files into DIRECTORY, which must be missing or empty."""
+    with report_errors(ValueError):
+        if directory.exists() and any(directory.iterdir()):
+            raise click.ClickException(f"{directory} is not empty")
+        if directory == Path.cwd():
+            raise click.ClickException(f"{directory} is the working directory; name a new one")
+        bundle = load_bundle(bundle_path, release_key)
+        extract_bundle(bundle, directory)
+    print_lines([f"Unpacked release {bundle.manifest.release} into {directory}."])
 
 
 @release.command("list")

@@ -13,9 +13,9 @@ import sys
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from hitless.linux.files import add_path_to_errors, write_file
+from hitless.linux.files import write_file
 from hitless.node.requirements import find_unmet_requirements
-from hitless.protocol.bundle import Bundle, BundleError, load_bundle, open_bundle
+from hitless.protocol.bundle import Bundle, BundleError, extract_bundle, load_bundle, open_bundle
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Component, Manifest
@@ -156,13 +156,7 @@ class ReleaseStore:
     def _extract(self, bundle: Bundle) -> StagedRelease:
         directory = self._runtime_directory / f"{bundle.manifest.release}-{bundle.digest[:16]}"
         if not directory.exists():
-            partial_directory = directory.with_name(f".{directory.name}")
-            shutil.rmtree(partial_directory, ignore_errors=True)
-            for name, content in bundle.files.items():
-                (partial_directory / name).parent.mkdir(parents=True, exist_ok=True)
-                with add_path_to_errors(partial_directory / name):
-                    (partial_directory / name).write_bytes(content)
-            partial_directory.rename(directory)
+            extract_bundle(bundle, directory)
         variables = self._get_node_variables() | {"bundle": str(directory)}
         components = bundle.manifest.get_components(self._config.role)
         release = StagedRelease(

@@ -3,15 +3,19 @@
 import dataclasses
 import hashlib
 import io
+import lzma
+import os
+import shutil
 import zipfile
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path, PurePosixPath
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from hitless.linux.files import add_path_to_errors
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
 
@@ -21,6 +25,10 @@ MAX_BUNDLE_BYTES = 15 << 20
 MAX_EXTRACTED_BYTES = 256 << 20
 MAX_FILE_COUNT = 10_000
 _ARCHIVE_OFFSET = len(MAGIC) + 64
+_ARCHIVE_ERRORS = (
+    *(zipfile.BadZipFile, zlib.error, lzma.LZMAError),
+    *(RuntimeError, ValueError, OSError, EOFError),
+)
 
 
 class BundleError(ValueError):
@@ -42,6 +50,7 @@ def pack_bundle(files: Mapping[str, bytes], private_key_pem: bytes) -> bytes:
     key = serialization.load_pem_private_key(private_key_pem, password=None)
     if not isinstance(key, Ed25519PrivateKey):
         raise BundleError(f"the signing key is a {type(key).__name__}, expected Ed25519")
+    _check_paths(files)
     _check_files(files)
     archive = pack_archive(files, zipfile.ZIP_DEFLATED)
     if (size := _ARCHIVE_OFFSET + len(archive)) > MAX_BUNDLE_BYTES:
@@ -63,7 +72,10 @@ def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
         raise BundleError(f"bundle of {len(content)} bytes exceeds {MAX_BUNDLE_BYTES}")
     if not content.startswith(MAGIC):
         raise BundleError(f"not a bundle: expected the header {MAGIC!r}")
-    key = serialization.load_pem_public_key(public_key_pem)
+    try:
+        key = serialization.load_pem_public_key(public_key_pem)
+    except ValueError:
+        raise BundleError("the release key is not a public key in PEM format") from None
     if not isinstance(key, Ed25519PublicKey):
         raise BundleError(f"the release key is a {type(key).__name__}, expected Ed25519")
     try:
@@ -83,6 +95,21 @@ def load_bundle(path: str | Path, public_key_path: str | Path) -> Bundle:
         raise BundleError(f"{path}: {error}") from None
 
 
+def extract_bundle(bundle: Bundle, directory: Path) -> None:
+    """Create `directory` atomically, with regular files only. It must be missing or empty."""
+    partial_directory = directory.with_name(f".{directory.name}.{os.getpid()}")
+    shutil.rmtree(partial_directory, ignore_errors=True)
+    partial_directory.mkdir(parents=True)
+    try:
+        for name, content in bundle.files.items():
+            with add_path_to_errors(directory / name):
+                (partial_directory / name).parent.mkdir(parents=True, exist_ok=True)
+                (partial_directory / name).write_bytes(content)
+        partial_directory.rename(directory)
+    finally:
+        shutil.rmtree(partial_directory, ignore_errors=True)
+
+
 def _read_archive(content: bytes) -> dict[str, bytes]:
     try:
         with zipfile.ZipFile(io.BytesIO(content)) as archive:
@@ -91,16 +118,27 @@ def _read_archive(content: bytes) -> dict[str, bytes]:
                 raise BundleError(f"{len(entries)} files exceed the limit of {MAX_FILE_COUNT}")
             if (size := sum(entry.file_size for entry in entries)) > MAX_EXTRACTED_BYTES:
                 raise BundleError(f"{size} extracted bytes exceed {MAX_EXTRACTED_BYTES}")
-            return {entry.filename: archive.read(entry) for entry in entries}
-    except (zipfile.BadZipFile, zlib.error, RuntimeError, ValueError, OSError, EOFError) as error:
+            _check_paths([entry.filename for entry in entries])
+            # Without a size, zipfile inflates all data, whatever size the entry declares.
+            return {e.filename: archive.open(e).read(e.file_size + 1) for e in entries}
+    except _ARCHIVE_ERRORS as error:
         raise BundleError(f"invalid archive: {error}") from None
 
 
-def _check_files(files: Mapping[str, bytes]) -> Manifest:
-    for name in files:
+def _check_paths(names: Iterable[str]) -> None:
+    paths: set[PurePosixPath] = set()
+    for name in names:
         path = PurePosixPath(name)
         if path.is_absolute() or ".." in path.parts or not path.parts:
             raise BundleError(f"path {name!r} leaves the bundle's directory")
+        if path in paths:
+            raise BundleError(f"path {name!r} occurs twice")
+        paths.add(path)
+    if conflicts := paths.intersection(parent for path in paths for parent in path.parents):
+        raise BundleError(f"path {str(min(conflicts))!r} is both a file and a directory")
+
+
+def _check_files(files: Mapping[str, bytes]) -> Manifest:
     if MANIFEST_PATH not in files:
         raise BundleError(f"the bundle has no {MANIFEST_PATH}")
     try:
