@@ -48,6 +48,38 @@ def test_failed_step_permits_one_more_switch(repeat_count, reported):
     assert has_violation(history, "release 2 twice") == reported
 
 
+@pytest.mark.parametrize(
+    ("harmed_nodes", "release", "is_repeated", "reported"),
+    [
+        (("host-0",), 1, False, False),
+        (("host-1",), 1, False, True),
+        ((), 1, False, True),
+        (("host-0",), 3, False, True),
+        (("host-0",), 1, True, True),
+    ],
+)
+def test_only_the_restore_of_a_harmed_node_starts_in_a_pause(
+    harmed_nodes, release, is_repeated, reported
+):
+    history = create_history()
+    history.run.scenario = convert_scenario(SCENARIO | {"upgrade": {"releases": [1, 2, 3]}})
+    add_records(
+        history,
+        (16.2, records.HarmFound("wave:1", (), (), harmed_nodes, ())),
+        (16.3, records.Paused((Blocker("step_failed", "host-0", ""),), True)),
+        (19.9, records.Resumed(1e9)),
+    )
+    if is_repeated:
+        started = records.MaintenanceStarted("host-0", "host", "switch")
+        add_records(
+            history, (16.35, started), (16.4, records.MaintenanceEnded("host-0", "restored"))
+        )
+    add_maintenance(history, "host-0", 16.5, 19)
+    replace_agent(history, (17, release))
+
+    assert has_violation(history, "at 16.50 s: host-0 entered maintenance during") == reported
+
+
 @pytest.mark.parametrize(("times", "reported"), [([27.5], False), ([27.5, 27.7], True)])
 def test_failed_step_permits_one_more_reboot(times, reported):
     history = create_history()

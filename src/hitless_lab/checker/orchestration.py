@@ -289,11 +289,12 @@ def _list_active_actions(timeline: Timeline, node: str, time: float) -> list[str
 def _is_restoration(timeline: Timeline, maintenance: Maintenance) -> bool:
     """Whether it only took a canary back from an upgrade's release, as O6 requires of a pause."""
     operations = [item for item in timeline.operations if item.start <= maintenance.start]
-    if not operations or operations[-1].direction != "upgrade":
+    if not (maintenance.follows_harm and operations and operations[-1].direction == "upgrade"):
         return False
     period = maintenance.interval.widen(timeline.tolerance_s)
     are_restored = [
-        item.predecessor.release == operations[-1].release != item.successor.release
+        item.predecessor.release == operations[-1].release
+        and _is_older(timeline, item.successor, item.predecessor)
         for item in timeline.list_service_successions()
         if item.successor.node == maintenance.node and period.contains(item.time)
     ]

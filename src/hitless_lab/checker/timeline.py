@@ -82,6 +82,7 @@ class Maintenance:
     switches: list[Interval] = dataclasses.field(default_factory=list)  # The calls to the node.
     failure_times: list[float] = dataclasses.field(default_factory=list)  # One for each attempt.
     last_action_started: float = 0
+    follows_harm: bool = False  # A soak has named the node, which has not been restored since.
 
     def add_failure(self, time: float) -> None:
         if not self.failure_times or self.failure_times[-1] < self.last_action_started:
@@ -250,11 +251,20 @@ class Timeline:
     def _read_journal(self) -> None:
         end, entries = self.run.finished, list(_correct_clock_skew(self.history))
         self.soak_s = measure_soak_s(entries, end)
+        harmed_nodes = set[str]()
         for entry in entries:
             match entry.record:
+                case records.HarmFound(nodes=nodes):
+                    harmed_nodes.update(nodes)
+                case records.MaintenanceEnded(node=node, result="restored"):
+                    harmed_nodes.discard(node)
+                case records.Resumed():
+                    harmed_nodes.clear()
                 case records.MaintenanceStarted(node=node, role=role):
                     if not self.maintenances[node] or self.maintenances[node][-1].end < end:
-                        self.maintenances[node].append(Maintenance(node, role, entry.time, end))
+                        maintenance = Maintenance(node, role, entry.time, end)
+                        maintenance.follows_harm = node in harmed_nodes
+                        self.maintenances[node].append(maintenance)
                 case records.MigrationStarted(move=move):
                     self.migrating_guest_ids.add(move.guest_id)
                 case records.MigrationFinished(move=move):
