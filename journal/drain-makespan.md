@@ -29,7 +29,12 @@ canary: 1.97 hours by hand, with no stall at all. The rest is stalls, as two dra
 
 Spreading guests fragments the spare memory that parallel drains need, so it applies only while maintenance occupies less than half of it.
 At a limit of 12 it costs no time, and ends with 153 hosts above 97% and 28 nearly empty. At 48 there are still about 340 and 40: the last
-hosts come back empty whatever the order. Only a rebalance afterwards fixes that, and it is not built.
+hosts come back empty whatever the order. Only a rebalance afterwards fixes that.
+
+`host rebalance` reuses the planner's evictions, with one batch for each destination. After one simulated drain at 48, it moved 518 guests
+in 23 minutes. Pool `general` went from 314 hosts above 97% and 45 below 10% to between 66% and 90%. Pool `db` kept 4 of 17 full hosts,
+since its guests are too large for the room below the tolerance. A job of its own for each migration was rejected: the command is
+idempotent, so a repeat is enough after a leader's loss, and the scan releases what that leader had only reserved.
 
 ## The checker
 

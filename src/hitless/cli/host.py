@@ -5,12 +5,15 @@ import click
 from hitless.cli.formatting import format_count, format_memory, format_table
 from hitless.cli.options import json_option, yes_option
 from hitless.cli.session import confirm, pass_client, print_json, print_lines
+from hitless.orchestrator.drain.fleet import Fleet
+from hitless.orchestrator.drain.rebalance import plan_rebalance
+from hitless.placement.model import Host
 from hitless.server.client import OperatorClient
 
 
 @click.group()
 def host() -> None:
-    """List, cordon, drain, defer, reboot and remove hosts."""
+    """List, cordon, drain, rebalance, defer, reboot and remove hosts."""
 
 
 @host.command("list")
@@ -67,6 +70,36 @@ async def drain_host(client: OperatorClient, name: str) -> None:
     """Cordon a host and migrate its guests away."""
     await client.run_host_action(name, "drain")
     click.echo(f"{name} is empty and cordoned. Next: hitless host uncordon {name}")
+
+
+@host.command("rebalance")
+@yes_option
+@pass_client
+async def rebalance_hosts(client: OperatorClient, yes: bool) -> None:
+    """Migrate guests from each pool's fullest hosts to its emptiest."""
+    fleet, hosts = Fleet(create_reserve_ratio=0), await client.get_inventory()
+    fleet.update({item.name: item for item in hosts})
+    print_lines(_format_pool_usage(hosts))
+    if not (moves := plan_rebalance(fleet)):
+        click.echo("No migration would even out a pool.")
+        return
+    memory = format_memory(sum(move.guest.memory_mib for move in moves))
+    confirm(f"This migrates about {format_count(len(moves), 'guest')} with {memory}.", yes=yes)
+    await client.rebalance_hosts()
+    click.echo("Rebalanced.")
+    print_lines(_format_pool_usage(await client.get_inventory()))
+
+
+def _format_pool_usage(hosts: list[Host]) -> list[str]:
+    ratios: dict[str, list[float]] = {}
+    for item in hosts:
+        if not item.cordons:
+            ratios.setdefault(item.pool, []).append(item.claimed_mib / max(item.memory_mib, 1))
+    rows = [
+        (pool, len(values), f"{min(values):.0%}", f"{max(values):.0%}")
+        for pool, values in sorted(ratios.items())
+    ]
+    return format_table(("POOL", "OPEN HOSTS", "EMPTIEST", "FULLEST"), rows)
 
 
 @host.command("defer")

@@ -87,6 +87,12 @@ class DrainPlanner(Protocol):
         Called for every host given to `reserve` or `drain`, right after its uncordon.
         """
 
+    async def rebalance(self) -> None:
+        """Migrate guests until no move evens out a pool. Raises BlockedError."""
+
+    async def cancel_orphans(self) -> None:
+        """Release the reservations whose source is not cordoned. `run` begins with this."""
+
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
         """How long `drain` is expected to take, for the host that `select_host` returned."""
 

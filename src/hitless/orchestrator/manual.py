@@ -65,6 +65,9 @@ class ManualOperations:
         await self._require_host(host)
         await self._jobs.run_request("drain", host, actor=actor)
 
+    async def rebalance_hosts(self, *, actor: str) -> None:
+        await self._jobs.run_request("rebalance", "all", actor=actor)
+
     async def postpone_reboot(self, host: str, *, actor: str) -> None:
         """Have the operation switch `host` in place, and record its reboot as pending."""
         await self._require_host(host)

@@ -158,6 +158,9 @@ class OperatorClient:
         """Return once the action is complete: for "drain", once the host is empty."""
         await self.request("POST", _format_path("hosts", host, action), dict)
 
+    async def rebalance_hosts(self) -> None:
+        await self.request("POST", "/v1/rebalance", dict)
+
     async def remove_host(self, host: str, *, powered_off: bool = False) -> RemoveHostReply:
         path = _format_path("hosts", host, "remove")
         return await self.request("POST", path, RemoveHostReply, RemoveHostRequest(powered_off))

@@ -35,6 +35,11 @@ async def drain_host(call: Call) -> None:
     await call.term.manual.drain_host(call.get_path_parameter("host"), actor=call.actor)
 
 
+async def rebalance_hosts(call: Call) -> None:
+    """Reply once guests have migrated from each pool's fullest hosts to its emptiest."""
+    await call.term.manual.rebalance_hosts(actor=call.actor)
+
+
 async def defer_host(call: Call) -> None:
     """Let the other hosts go on. The deferred host still blocks activation."""
     host = call.get_path_parameter("host")
@@ -112,6 +117,7 @@ async def check_node(call: Call) -> CheckReply:
 ENDPOINTS = (
     Endpoint("GET", "/v1/hosts", "viewer", list_hosts, list[HostStatus]),
     Endpoint("GET", "/v1/inventory", "viewer", get_inventory, list[Host]),
+    Endpoint("POST", "/v1/rebalance", "operator", rebalance_hosts),
     Endpoint("POST", "/v1/hosts/{host}/cordon", "operator", cordon_host),
     Endpoint("POST", "/v1/hosts/{host}/uncordon", "operator", uncordon_host),
     Endpoint("POST", "/v1/hosts/{host}/drain", "operator", drain_host),

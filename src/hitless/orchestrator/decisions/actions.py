@@ -19,7 +19,7 @@ from hitless.protocol.manifest import Role
 
 T = TypeVar("T")
 Done = Literal[True]
-RequestKind = Literal["update", "switch", "reboot", "drain"]
+RequestKind = Literal["update", "switch", "reboot", "drain", "rebalance"]
 DRAIN_SCOPES: dict[Strategy, DrainScope] = {
     "partial_drain": "guests_without_handoff",
     "reboot": "all_guests",
@@ -306,4 +306,9 @@ class RunJob(JobAction):
 
 @dataclasses.dataclass(frozen=True)
 class DrainHost(JobAction):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class RebalanceHosts(JobAction):
     pass

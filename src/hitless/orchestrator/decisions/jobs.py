@@ -38,6 +38,8 @@ def decide_jobs(state: JournalState, jobs: JobObservations, now: Instant) -> Dec
 
 def _serve_request(state: JournalState, jobs: JobObservations, request: JobRequest) -> Decision:
     node, proposal = request.node, jobs.proposal
+    if request.kind == "rebalance":
+        return _serve_rebalance(state, request)
     if proposal is None:
         maintenance = state.maintenances.get(node)
         if maintenance and maintenance.job and request.kind != "drain":
@@ -50,6 +52,14 @@ def _serve_request(state: JournalState, jobs: JobObservations, request: JobReque
         return Decision(command, request.actor, started=(actions.DrainHost(node, request),))
     run = actions.RunJob(node, request, completes_request=True)
     return Decision(proposal, request.actor, started=(run,))
+
+
+def _serve_rebalance(state: JournalState, request: JobRequest) -> Decision:
+    if operation := state.get_unfinished_operation():
+        reason = f"cannot rebalance while {operation.state}; finalize or roll back first"
+        return Decision(refusal=(request, reason))
+    command = records.ManualCommand("host rebalance", request.node)
+    return Decision(command, request.actor, started=(actions.RebalanceHosts("rebalance", request),))
 
 
 def _find_refusal(

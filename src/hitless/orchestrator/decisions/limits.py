@@ -3,7 +3,7 @@
 import collections
 import dataclasses
 
-from hitless.orchestrator.decisions.actions import DrainHost
+from hitless.orchestrator.decisions.actions import DrainHost, RebalanceHosts
 from hitless.orchestrator.decisions.observations import JobObservations
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
@@ -70,7 +70,7 @@ def find_window_blocker(
 
 def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
     """Whether the operation has to wait. A stalled job of a deferred host only holds a slot."""
-    return any(isinstance(action, DrainHost) for action in jobs.running) or any(
+    return any(isinstance(action, DrainHost | RebalanceHosts) for action in jobs.running) or any(
         maintenance.job and not (node in jobs.stalled and node in state.deferred_hosts)
         for node, maintenance in state.maintenances.items()
     )

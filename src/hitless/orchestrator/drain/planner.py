@@ -5,6 +5,7 @@ import collections
 import contextlib
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
+from hitless.orchestrator.calls import run_concurrently
 from hitless.orchestrator.drain.destinations import (
     Assignment,
     DrainPlan,
@@ -21,6 +22,7 @@ from hitless.orchestrator.drain.guests import (
     list_guests,
 )
 from hitless.orchestrator.drain.migrations import Drain, Migrations
+from hitless.orchestrator.drain.rebalance import plan_rebalance
 from hitless.orchestrator.drain.search import search_drain
 from hitless.orchestrator.drain.selection import HostSelector
 from hitless.orchestrator.drain_protocol import DrainContext, DrainPlanner, DrainScope
@@ -33,6 +35,7 @@ MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before the operation pauses.
 _MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan and its reservation.
 # A race with a create changes the plan, so this many refusals of one plan have another cause.
 _MAX_UNEXPLAINED_REFUSAL_COUNT = 3
+_MAX_REBALANCE_ROUND_COUNT = 20
 _POLL_INTERVAL_S = 1.0
 
 
@@ -57,7 +60,7 @@ class Planner:
         while True:
             try:
                 if not has_cleaned_up:
-                    await self._cancel_orphans()
+                    await self.cancel_orphans()
                     has_cleaned_up = True
                 await self._follow_migrations()
             except ConnectionError:
@@ -110,6 +113,24 @@ class Planner:
                 await _wait_for_change(drain)
         await self._migrations.poll()  # Returns once the outcomes are in the journal.
 
+    async def rebalance(self) -> None:
+        for _ in range(_MAX_REBALANCE_ROUND_COUNT):
+            await self._synchronize()
+            # Those of a previous leader change the plan when they end.
+            while any(item.state != "reserved" for item in self._migrations.transfers.values()):
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                await self._synchronize()
+            members = await self._context.driver.list_members(unreachable_only=True)
+            excluded_hosts = {member.node for member in members}
+            plans: dict[str, DrainPlan] = collections.defaultdict(DrainPlan)
+            for move in plan_rebalance(self._fleet, excluded_hosts):
+                plans[move.destination].evictions.append(move)
+            if not plans:
+                return
+            await run_concurrently(*(self._evict(host, plan) for host, plan in plans.items()))
+        detail = f"migrations were refused or failed in {_MAX_REBALANCE_ROUND_COUNT} rounds"
+        raise BlockedError(Blocker("step_failed", "rebalance", f"{detail}; see `hitless history`"))
+
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
         return estimate_drain_s(self._fleet.hosts[host], scope)
 
@@ -132,8 +153,7 @@ class Planner:
         async with self._refresh_lock:
             self._fleet.update(await self._context.driver.list_hosts(self._fleet.revisions))
 
-    async def _cancel_orphans(self) -> None:
-        """Release what a previous planner reserved for an eviction, or for a host it gave up."""
+    async def cancel_orphans(self) -> None:
         await self._migrations.poll()
         for transfer in list(self._migrations.transfers.values()):
             if transfer.state == "reserved" and transfer.drained_host == transfer.move.source:

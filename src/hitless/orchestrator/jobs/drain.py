@@ -1,6 +1,8 @@
-"""Empties one host outside the plan, with a drain planner of its own."""
+"""Migrates guests outside the plan, with a drain planner of its own."""
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 
 from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.drain_protocol import DrainPlanner
@@ -13,13 +15,35 @@ _MAX_ATTEMPT_COUNT = 10
 
 async def empty_host(environment: Environment, host: str, cordon_owner: str) -> None:
     """Return once the cordoned `host` has no guest, or release its reservations and raise."""
-    planner = DrainSupport(environment, None, cordon_owner).planner
+    async with _run_planner(DrainSupport(environment, None, cordon_owner).planner) as planner:
+        try:
+            await _drain(planner, host)
+        except BlockedError:
+            await call_with_retry(lambda: planner.release(host))
+            raise
+
+
+async def rebalance_hosts(environment: Environment) -> None:
+    async def rebalance() -> None:  # A new planner releases what a failed attempt has reserved.
+        planner = DrainSupport(environment, None).planner
+        await planner.cancel_orphans()
+        async with _run_planner(planner):
+            await planner.rebalance()
+
+    await environment.recorder.commit()
+    await call_with_retry(rebalance)
+
+
+async def clean_up_migrations(environment: Environment) -> None:
+    """Journal the end of a previous leader's migrations, and release its reservations."""
+    await DrainSupport(environment, None).planner.cancel_orphans()
+
+
+@contextlib.asynccontextmanager
+async def _run_planner(planner: DrainPlanner) -> AsyncIterator[DrainPlanner]:
     following = asyncio.create_task(planner.run())
     try:
-        await _drain(planner, host)
-    except BlockedError:
-        await call_with_retry(lambda: planner.release(host))
-        raise
+        yield planner
     finally:
         following.cancel()
         await asyncio.gather(following, return_exceptions=True)

@@ -14,7 +14,7 @@ from hitless.orchestrator.decisions.actions import JobRequest
 from hitless.orchestrator.decisions.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, RefusedError
-from hitless.orchestrator.jobs import effects, rules
+from hitless.orchestrator.jobs import drain, effects, rules
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
 from hitless.protocol.node_api import StaleEpochError
 
@@ -109,10 +109,19 @@ class JobQueue:
                 finally:
                     self._invalidate_pass()  # Its planner has to see what this one left.
                 self._reply(request)
+            case actions.RebalanceHosts(request=request) if request:
+                try:
+                    await drain.rebalance_hosts(environment)
+                finally:
+                    self._invalidate_pass()
+                self._reply(request)
 
     async def _scan_nodes(self) -> None:
-        observed = self._observed
+        observed, state = self._observed, self._state
         try:
+            has_planner = state.get_unfinished_operation() or len(observed.running) > 1
+            if state.migrations and not has_planner:
+                await drain.clean_up_migrations(self._environment)
             removed_nodes = await self._environment.driver.list_removed_nodes()
             observed.removed_nodes = frozenset(node.name for node in removed_nodes)
             names = await effects.find_outdated_nodes(self._environment, observed.removed_nodes)
