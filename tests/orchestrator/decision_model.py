@@ -123,7 +123,7 @@ class Model:
             case "defer":
                 self.submit(records.HostDeferred(host, host not in self.state.deferred_hosts))
             case "job":
-                kind = generator.choice(("update", "switch", "reboot", "drain"))
+                kind = generator.choice(("update", "switch", "reboot", "drain", "rebalance"))
                 node = host if kind == "drain" else generator.choice(list(self.nodes))
                 request = actions.JobRequest(kind, node, "", ACTOR, generator.randrange(1, 2**60))
                 self.observed.jobs.add_manual_request(request)
@@ -279,5 +279,5 @@ class Model:
                 self.submit(records.MaintenanceEnded(name, "completed"))
                 if completes_request:
                     jobs.remove_request(request)
-            case actions.DrainHost(request=request):
+            case actions.DrainHost(request=request) | actions.RebalanceHosts(request=request):
                 jobs.remove_request(request)

@@ -55,6 +55,9 @@ def run_model(seed, check_decision):
     model.remove_faults()
     model.run_until_finished()
     assert set(model.releases.values()) == {model.state.operation.plan.target_release}
+    model.observed.jobs.add_manual_request(actions.JobRequest("rebalance", "all", command_id=1))
+    for _ in range(20):
+        model.run_round()
 
 
 def check_limits(model, decision):

@@ -38,6 +38,7 @@ def list_commands(host, release):
         "postpone": run_manual("postpone_reboot"),
         "reboot": run_manual("reboot_host"),
         "drain": run_manual("drain_host"),
+        "rebalance": lambda leader: ManualOperations(leader).rebalance_hosts(actor=ACTOR),
         "uncordon": run_manual("uncordon_host"),
         "switch": run_manual("switch_node", release),
         "update": run_manual("update_node"),
