@@ -14,7 +14,8 @@ from hitless.protocol.configuration import load_toml
 from hitless.rpc.tls import create_anonymous_context
 from hitless.server.client import OperatorClient
 from hitless.server.config import OperatorConfig
-from hitless_lab.description import POSTGRES_PORT, LabDescription, LabError
+from hitless_cloud.deployment.ports import POSTGRES_PORT
+from hitless_lab.description import LabDescription, LabError
 
 
 def create_api_client(description: LabDescription) -> httpx.AsyncClient:

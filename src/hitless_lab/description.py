@@ -14,15 +14,6 @@ from hitless_lab.scenario_values import Network
 DESCRIPTION_FILE = "lab.json"
 PRIVATE_NETWORK = "172.20.0.0/14"
 FLOATING_NETWORK = "100.64.0.0/14"
-NODE_AGENT_PORT = 7000
-CONDUCTOR_PORT = 7001
-API_PORT = 7002
-SERVER_PORT = 7003
-MIGRATION_PORT = 7004
-PROXY_PORT = 443
-POSTGRES_PORT = 5432
-DATABASE_AGENT_PORT = 8008
-FIRST_NBD_PORT = 10809
 
 Role = Literal["control", "network", "host", "storage", "client"]
 

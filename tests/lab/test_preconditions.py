@@ -14,7 +14,8 @@ import pytest
 from hitless.linux.files import write_file
 from hitless.node.certificates import issue_certificate, write_credential
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
-from hitless_lab.description import POSTGRES_PORT, load_description
+from hitless_cloud.deployment.ports import POSTGRES_PORT
+from hitless_lab.description import load_description
 from hitless_lab.launcher.control import ControlRequest, send_request
 from hitless_lab.launcher.credentials import load_credentials
 from hitless_lab.launcher.node_init import HOLD_FILE_PREFIX

@@ -16,7 +16,7 @@ import pytest
 import pytest_asyncio
 
 from hitless.linux.namespaces import enter_network_namespace
-from hitless_lab.description import API_PORT
+from hitless_cloud.deployment.ports import API_PORT
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.scenario import load_scenario
 from tests.support.lab import write_scenario

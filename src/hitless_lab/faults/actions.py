@@ -8,7 +8,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
-from hitless_lab.description import POSTGRES_PORT, LabDescription, LabNode
+from hitless_cloud.deployment.ports import POSTGRES_PORT
+from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.faults import node_faults
 from hitless_lab.faults.events import LabEvent
 from hitless_lab.faults.schedule import Injection

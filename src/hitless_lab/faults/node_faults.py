@@ -13,8 +13,9 @@ from hitless.database.config import DatabaseConfig
 from hitless.node.client import NodeClient
 from hitless.protocol.bundle import load_bundle
 from hitless.rpc.tls import TlsConfig, create_context
+from hitless_cloud.deployment.ports import NODE_AGENT_PORT
 from hitless_lab.clients import connect_to_database_server
-from hitless_lab.description import NODE_AGENT_PORT, LabDescription, LabError, LabNode
+from hitless_lab.description import LabDescription, LabError, LabNode
 from hitless_lab.faults.events import DATABASE_AGENT
 from hitless_lab.faults.targets import ProcessHandles, Victim
 from hitless_lab.launcher.bundles import get_bundle_path

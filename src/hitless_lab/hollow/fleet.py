@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hitless.database.client import Database
 from hitless_cloud.compat.membership import NodeDescription
+from hitless_cloud.deployment import ports
 from hitless_cloud.services.store import ledger
 from hitless_lab import description as constants
 from hitless_lab.description import LabDescription, LabError
@@ -124,14 +125,14 @@ async def _start_shards(
                 host.pool,
                 host.memory_mib,
                 tunnel_address=addresses["tenant"],
-                migration_address=f"{addresses['migration']}:{constants.MIGRATION_PORT}",
+                migration_address=f"{addresses['migration']}:{ports.MIGRATION_PORT}",
                 migration_mib_per_s=host.migration_mib_per_s,
             )
         )
     template = Shard(
         [],
         {
-            node.name: f"{node.addresses['management']}:{constants.CONDUCTOR_PORT}"
+            node.name: f"{node.addresses['management']}:{ports.CONDUCTOR_PORT}"
             for node in lab.get_nodes("control")
         },
         load_credentials(Path(lab.directory, CREDENTIALS_FILE)).authority,
@@ -166,7 +167,7 @@ async def _kill_process(process: asyncio.subprocess.Process) -> None:
 
 async def _insert_guests(database: Database, lab: LabDescription, layout: Layout) -> None:
     """Write the rows of running guests. Creating 90,000 through the API would take minutes."""
-    storage = f"{lab.get_nodes('storage')[0].addresses['storage']}:{constants.FIRST_NBD_PORT}"
+    storage = f"{lab.get_nodes('storage')[0].addresses['storage']}:{ports.FIRST_NBD_PORT}"
     rule = msgspec.json.encode(_RULE).decode()
     guests = sorted(layout.guests, key=lambda guest: guest.host)
     for start in range(0, len(guests), _INSERT_BATCH_SIZE):

@@ -1,6 +1,5 @@
 """Describes a lab, and writes the certificates and configuration files of its nodes."""
 
-import hashlib
 import importlib.metadata
 import os
 from pathlib import Path
@@ -9,19 +8,19 @@ import msgspec
 
 from hitless.database.config import DatabaseConfig
 from hitless.linux.files import write_file
+from hitless.node.authority import hash_token
 from hitless.node.certificates import issue_certificate, write_credential
-from hitless.protocol.configuration import NodeConfig
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, TlsConfig
-from hitless.server.config import ClientConfig, OperatorConfig, ServerConfig, User
-from hitless_cloud.compat.membership import NodeDescription
-from hitless_cloud.driver.config import BuiltinConfig
+from hitless.server.config import ClientConfig, OperatorConfig, User
+from hitless_cloud.deployment.site import (
+    CLOUD_DATABASE,
+    JOURNAL_DATABASE,
+    Site,
+    describe_node_agent,
+)
 from hitless_cloud.services.config import (
     CloudConfig,
-    ConductorAddress,
-    ControlConfig,
-    NetworkConfig,
 )
-from hitless_lab import description as constants
 from hitless_lab.description import LabDescription, LabNode, LabTenant
 from hitless_lab.guest.program import describe_hypervisor, install_guest_files
 from hitless_lab.launcher import (
@@ -43,7 +42,6 @@ from hitless_lab.scenario import Scenario
 from hitless_lab.scenario_values import Release
 
 NODE_AGENT_WATCHDOG_S = 30
-_MAX_POOL_SIZE = 10
 
 
 def describe_lab(
@@ -55,7 +53,7 @@ def describe_lab(
     machine: int,
 ) -> LabDescription:
     nodes = topology.plan_nodes(scenario, layout, directory, max(1, len(machines)))
-    control_nodes = [node for node in nodes if node.role == "control"]
+    site = topology.describe_site(scenario, nodes)
     tenant_ids = [f"tenant-{index}" for index in range(scenario.api.tenant_count)]
     return LabDescription(
         directory=str(directory),
@@ -64,10 +62,10 @@ def describe_lab(
         api_url=f"https://{topology.BALANCER_ADDRESS}",
         authority=str(directory / "authority.crt"),
         admin_token=credentials.derive_token("admin"),
-        server_urls=tuple(_get_server_url(node) for node in control_nodes),
+        server_urls=tuple(node.format_server_url() for node in site.control_nodes),
         operator_token=credentials.derive_token("operator"),
         operator_config=str(directory / "operator.toml"),
-        database=_describe_database(control_nodes, directory, database.CLOUD_DATABASE),
+        database=_describe_database(site, directory, CLOUD_DATABASE),
         bundle_directory=str(directory / "bundles"),
         release_key=str(directory / "release.pub"),
         machines=machines,
@@ -76,24 +74,11 @@ def describe_lab(
     )
 
 
-def _format_endpoint(node: LabNode, port: int) -> str:
-    return f"{node.addresses['management']}:{port}"
-
-
-def _get_server_url(node: LabNode) -> str:
-    return f"https://{_format_endpoint(node, constants.SERVER_PORT)}"
-
-
-def _describe_database(control_nodes: list[LabNode], directory: Path, name: str) -> DatabaseConfig:
-    return DatabaseConfig(
-        addresses=tuple(_format_endpoint(node, constants.POSTGRES_PORT) for node in control_nodes),
-        name=name,
-        user=name,
-        password_file=_get_token_path(directory, name),
-        authority=str(directory / "authority.crt"),
-        # On a small machine, more connections only add backends that start during each burst.
-        pool_size=min(_MAX_POOL_SIZE, count_cpus() + 1),
-    )
+def _describe_database(site: Site, directory: Path, name: str) -> DatabaseConfig:
+    password_file, authority = _get_token_path(directory, name), str(directory / "authority.crt")
+    config = site.describe_database(name, password_file, authority)
+    # On a small machine, more connections only add backends that start during each burst.
+    return msgspec.structs.replace(config, pool_size=min(config.pool_size, count_cpus() + 1))
 
 
 def _get_token_path(directory: Path, purpose: str) -> str:
@@ -117,7 +102,7 @@ def configure_clients(description: LabDescription, credentials: LabCredentials) 
     directory = Path(description.directory)
     Path(description.authority).write_bytes(credentials.authority.certificate)
     Path(description.release_key).write_bytes(credentials.release_keys.public)
-    _write_tokens(credentials, directory, "operator", "viewer", database.CLOUD_DATABASE)
+    _write_tokens(credentials, directory, "operator", "viewer", CLOUD_DATABASE)
     token_path = _get_token_path(directory, "operator")
     client = ClientConfig(description.server_urls, description.authority, token_path)
     _write_toml(Path(description.operator_config), OperatorConfig(client=client))
@@ -196,72 +181,26 @@ def _configure_node_agent(
     if node.host:
         runtime = description.scenario.guests.runtime
         install_guest_files(runtime, Path(description.directory), directory)
-    config = NodeConfig(
-        name=node.name,
-        role=node.role,
-        listen=_format_endpoint(node, constants.NODE_AGENT_PORT),
-        tls=tls,
-        release_key=str(directory / "release.pub"),
-        initial_bundle=str(directory / "initial.bundle"),
-        service_config=_write_toml(
-            directory / "cloud.toml", _describe_cloud(description, node, tls)
-        ),
+    _write_toml(directory / "cloud.toml", _describe_cloud(description, node, tls))
+    config = msgspec.structs.replace(
+        describe_node_agent(topology.describe_node(description.scenario, node), directory, tls),
         state_directory=str(node.state_directory),
         boot_id_file=BOOT_ID_FILE,
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
-        hardware_class=description.scenario.fleet.get_hardware_class(node.name) or msgspec.UNSET,
     )
     config_path = _write_toml(directory / "node.toml", config)
     command = (*installations.get_command(description), "node", "serve", "--config", config_path)
     return Unit("node_agent", command, {"SSLKEYLOGFILE": str(node.key_log)}, NODE_AGENT_WATCHDOG_S)
 
 
-def _describe_node(description: LabDescription, node: LabNode) -> NodeDescription:
-    result = NodeDescription(
-        node.name, node.role, _format_endpoint(node, constants.NODE_AGENT_PORT)
-    )
-    if tunnel_address := node.addresses.get("tenant"):
-        health_address = topology.get_health_address(node, "tenant")
-        result = msgspec.structs.replace(
-            result, tunnel_address=tunnel_address, health_address=health_address
-        )
-    if node.host:
-        result = msgspec.structs.replace(
-            result,
-            rack=node.host.rack,
-            pool=node.host.pool,
-            memory_mib=node.host.memory_mib,
-            migration_address=f"{node.addresses['migration']}:{constants.MIGRATION_PORT}",
-            migration_mib_per_s=node.host.migration_mib_per_s,
-            rack_uplink_mib_per_s=description.scenario.migration.rack_uplink_mib_per_s,
-        )
-    return result
-
-
 def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) -> CloudConfig:
-    control_nodes, directory = description.get_nodes("control"), node.config_directory
-    networks = NetworkConfig(constants.PRIVATE_NETWORK, constants.FLOATING_NETWORK, "tenant")
+    site = topology.describe_site(description.scenario, description.nodes)
+    site_node, directory = topology.describe_node(description.scenario, node), node.config_directory
     control = hypervisor = None
-    if node.role == "network":
-        networks = msgspec.structs.replace(
-            networks,
-            public_interface="public",
-            public_health_address=topology.get_health_address(node, "public"),
-            public_gateway=topology.get_gateway("public"),
-        )
-    elif node.role == "control":
-        control = ControlConfig(
-            database=_describe_database(control_nodes, directory, database.CLOUD_DATABASE),
-            api_listen=_format_endpoint(node, constants.API_PORT),
-            conductor_listen=_format_endpoint(node, constants.CONDUCTOR_PORT),
-            admin_token_file=_get_token_path(directory, "admin"),
-            storage_addresses=tuple(
-                f"{server.addresses['storage']}:{port}"
-                for server in description.get_nodes("storage")
-                for port in topology.list_nbd_ports(description)
-            ),
-        )
-    else:
+    if node.role == "control":
+        cloud = _describe_database(site, directory, CLOUD_DATABASE)
+        control = site.describe_control(site_node, cloud, _get_token_path(directory, "admin"))
+    elif node.role == "host":
         hypervisor = describe_hypervisor(description.scenario.guests.runtime, directory)
         host_count = len(description.get_local_nodes("host"))
         hypervisor = msgspec.structs.replace(
@@ -269,50 +208,30 @@ def _describe_cloud(description: LabDescription, node: LabNode, tls: TlsConfig) 
             cpus=tuple(select_cpus("hypervisor", host_count)),
             guest_cpus=tuple(select_cpus("guest", host_count)),
         )
-    conductors = tuple(
-        ConductorAddress(peer.name, _format_endpoint(peer, constants.CONDUCTOR_PORT))
-        for peer in control_nodes
-    )
-    identity = _describe_node(description, node)
-    return CloudConfig(identity, tls, conductors, networks, control, hypervisor)
+    return site.describe_cloud(site_node, tls, control, hypervisor)
 
 
 def _configure_server(
     description: LabDescription, credentials: LabCredentials, node: LabNode
 ) -> Unit:
-    control_nodes, directory = description.get_nodes("control"), node.config_directory
-    names = (database.CLOUD_DATABASE, database.JOURNAL_DATABASE)
+    site = topology.describe_site(description.scenario, description.nodes)
+    directory = node.config_directory
+    names = (CLOUD_DATABASE, JOURNAL_DATABASE)
     _write_tokens(credentials, directory, "admin", *names)
-    cloud, journal = (_describe_database(control_nodes, directory, name) for name in names)
+    cloud, journal = (_describe_database(site, directory, name) for name in names)
     (directory / "bundles").mkdir()
     for path in Path(description.bundle_directory).iterdir():
         os.link(path, directory / "bundles" / path.name)
-    driver = BuiltinConfig(
-        kind="builtin",
-        database=cloud,
-        api_health_url=f"https://{node.addresses['public']}/health/database",
-        database_agents={
-            peer.name: _format_endpoint(peer, constants.DATABASE_AGENT_PORT)
-            for peer in control_nodes
-        },
-    )
-
-    def hash_token(purpose: str) -> str:
-        return hashlib.sha256(credentials.derive_token(purpose).encode()).hexdigest()
-
-    server = ServerConfig(
-        name=node.name,
-        listen=_format_endpoint(node, constants.SERVER_PORT),
-        url=_get_server_url(node),
-        tls=_issue_node_certificate(credentials, node, "server", ORCHESTRATOR_ROLE),
+    server = site.describe_server(
+        topology.describe_node(description.scenario, node),
+        directory,
+        _issue_node_certificate(credentials, node, "server", ORCHESTRATOR_ROLE),
+        cloud=cloud,
         journal=journal,
-        release_key=str(directory / "release.pub"),
-        bundle_directory=str(directory / "bundles"),
         users=(
-            User("operator", "operator", hash_token("operator")),
-            User("viewer", "viewer", hash_token("viewer")),
+            User("operator", "operator", hash_token(credentials.derive_token("operator"))),
+            User("viewer", "viewer", hash_token(credentials.derive_token("viewer"))),
         ),
-        driver=msgspec.to_builtins(driver),
     )
     config_path = _write_toml(directory / "server.toml", OperatorConfig(server=server))
     return Unit(

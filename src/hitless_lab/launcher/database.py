@@ -13,21 +13,19 @@ import msgspec
 
 import hitless
 from hitless.node.certificates import issue_certificate, write_credential
-from hitless.rpc.tls import TlsConfig
+from hitless_cloud.deployment.site import CLOUD_DATABASE, JOURNAL_DATABASE
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
 from hitless_cloud.releases.build import get_initial_schema
-from hitless_lab.description import DATABASE_AGENT_PORT, POSTGRES_PORT, LabDescription, LabNode
+from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.launcher import installations
 from hitless_lab.launcher.commands import open_descriptor, run_program
 from hitless_lab.launcher.credentials import LabCredentials
 from hitless_lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
-from hitless_lab.launcher.topology import NETWORKS
+from hitless_lab.launcher.topology import NETWORKS, describe_node, describe_site
 from hitless_lab.launcher.units import Unit
 
 POSTGRES_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 POSTGRES_USER = "postgres"
-CLOUD_DATABASE = "cloud"  # Each database has an owner of the same name.
-JOURNAL_DATABASE = "journal"
 _DATA_DIRECTORY = "postgres/data"  # The agent keeps its epoch and its clones beside it.
 _AGENT_PACKAGES = (
     "hitless_cloud/failover",
@@ -110,23 +108,16 @@ def configure_agent(
     mounted_directory = f"{NODE_MOUNT}/config/database"
     credential = issue_certificate(authority, node.name, "control", [node.addresses["management"]])
     write_credential(directory, "node", credential, authority.certificate)
-    (directory / "password").write_text(credentials.derive_token(REPLICATION_USER))
-    tls_files = (
-        f"{mounted_directory}/{name}" for name in ("authority.crt", "node.crt", "node.key")
+    (directory / "replication.password").write_text(credentials.derive_token(REPLICATION_USER))
+    config = describe_site(description.scenario, description.nodes).describe_database_agent(
+        describe_node(description.scenario, node),
+        Path(mounted_directory),
+        (str(NETWORKS["management"]),),
     )
-    config = AgentConfig(
-        name=node.name,
-        members={
-            item.name: item.addresses["management"] for item in description.get_nodes("control")
-        },
-        tls=TlsConfig(*tls_files),
-        replication_password_file=f"{mounted_directory}/password",
-        client_networks=(str(NETWORKS["management"]),),
+    config = msgspec.structs.replace(
+        config,
         data_directory=f"{NODE_MOUNT}/disk/{_DATA_DIRECTORY}",
         bin_directory=str(POSTGRES_BIN_DIRECTORY),
-        port=DATABASE_AGENT_PORT,
-        postgres_port=POSTGRES_PORT,
-        parameters={"shared_buffers": "512MB"},
     )
     unit = install_agent(config, directory, mounted_directory)
     if not description.scenario.fleet.own_installations:

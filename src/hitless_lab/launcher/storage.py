@@ -25,5 +25,5 @@ def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Un
     )
     return [
         Unit(f"nbdkit-{port}", (*server, f"--port={port}", *plugin))
-        for port in list_nbd_ports(description)
+        for port in list_nbd_ports(description.scenario)
     ]

@@ -5,7 +5,11 @@ import itertools
 import math
 from pathlib import Path
 
-from hitless_lab.description import FIRST_NBD_PORT, LabDescription, LabNode, Role
+import msgspec
+
+from hitless_cloud.deployment.ports import FIRST_NBD_PORT
+from hitless_cloud.deployment.site import Node, Site
+from hitless_lab.description import FLOATING_NETWORK, PRIVATE_NETWORK, LabNode, Role
 from hitless_lab.layout import Layout, PlannedHost
 from hitless_lab.scenario import Scenario
 from hitless_lab.scenario_values import Network
@@ -88,6 +92,39 @@ def get_health_address(node: LabNode, network: Network) -> str:
     return str(ipaddress.IPv4Address(node.addresses[network]) + _HEALTH_ADDRESS_OFFSET)
 
 
-def list_nbd_ports(description: LabDescription) -> range:
-    count = max(2, math.ceil(description.scenario.guests.guest_count / _GUESTS_PER_NBD_SERVER))
+def list_nbd_ports(scenario: Scenario) -> range:
+    count = max(2, math.ceil(scenario.guests.guest_count / _GUESTS_PER_NBD_SERVER))
     return range(FIRST_NBD_PORT, FIRST_NBD_PORT + count)
+
+
+def describe_node(scenario: Scenario, node: LabNode) -> Node:
+    addresses = {str(network): address for network, address in node.addresses.items()}
+    hardware_class = scenario.fleet.get_hardware_class(node.name) or ""
+    result = Node(node.name, node.role, addresses, hardware_class=hardware_class)
+    if node.role == "network":
+        addresses["tenant_health"] = get_health_address(node, "tenant")
+        addresses["public_health"] = get_health_address(node, "public")
+        return msgspec.structs.replace(
+            result, public_interface="public", public_gateway=get_gateway("public")
+        )
+    if node.host:
+        return msgspec.structs.replace(
+            result,
+            rack=node.host.rack,
+            pool=node.host.pool,
+            memory_mib=node.host.memory_mib,
+            migration_mib_per_s=node.host.migration_mib_per_s,
+            rack_uplink_mib_per_s=scenario.migration.rack_uplink_mib_per_s,
+        )
+    return result
+
+
+def describe_site(scenario: Scenario, nodes: tuple[LabNode, ...]) -> Site:
+    storage_addresses = tuple(
+        f"{server.addresses['storage']}:{port}"
+        for server in nodes
+        if server.role == "storage"
+        for port in list_nbd_ports(scenario)
+    )
+    control_nodes = (describe_node(scenario, node) for node in nodes if node.role == "control")
+    return Site(tuple(control_nodes), PRIVATE_NETWORK, FLOATING_NETWORK, storage_addresses)

@@ -17,8 +17,9 @@ import msgspec
 
 from hitless.linux import libc
 from hitless.rpc.peer import Frame, FrameKind
+from hitless_cloud.deployment.ports import CONDUCTOR_PORT
 from hitless_lab.checker.history import CapturedMessage, Process
-from hitless_lab.description import CONDUCTOR_PORT, LabDescription, LabNode
+from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.probes.decoders import ReleaseDecoders, run_decoder
 from hitless_lab.probes.segments import Endpoint, PacketSources, parse_segment
 from hitless_lab.probes.tls import Stream, load_secrets

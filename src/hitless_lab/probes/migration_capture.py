@@ -11,8 +11,9 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
+from hitless_cloud.deployment.ports import MIGRATION_PORT
 from hitless_lab.checker.history import CapturedMessage, Process
-from hitless_lab.description import MIGRATION_PORT, LabDescription, LabNode
+from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.probes.decoders import ReleaseDecoders
 from hitless_lab.probes.segments import Endpoint, PacketSources, parse_segment
 from hitless_lab.probes.tls import Stream, load_secrets

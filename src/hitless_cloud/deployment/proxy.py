@@ -1,0 +1,137 @@
+"""The configuration of HAProxy, which runs on each control node in front of the APIs."""
+
+import json
+import textwrap
+from pathlib import Path
+
+from hitless_cloud.deployment.ports import API_PORT, PROXY_HEALTH_PORT, PROXY_PORT
+from hitless_cloud.deployment.site import Node, Site
+from hitless_cloud.failover.config import REFUSAL_PORT
+from hitless_cloud.services.api.application import MAX_BODY_BYTES
+
+MIN_API_CONNECTIONS = 8
+_MAX_HEADER_BYTES = 16 << 10  # Of the headers, and again of the URL.
+# HAProxy's status, and the API's error code that says the same.
+_ERRORS = {
+    502: ("outcome_unknown", "the API process failed before it answered"),
+    503: ("unavailable", "no API process accepts connections"),
+    504: ("outcome_unknown", "the API process did not answer in time"),
+}
+COMMON_SETTINGS = """\
+global
+    maxconn 8100
+
+defaults
+    balance roundrobin
+    retries 3
+    option redispatch 1
+    timeout connect 1s
+    timeout client 120s
+    timeout check 2s
+    default-server check inter 1s fall 2 rise 1
+"""
+# The limits on connections to an API, the queue timeout and the purge delay were measured:
+# journal/control-plane-speed.md, switchover.md and lab.md.
+_PROXY_SETTINGS = """
+global
+    # A request takes a connection to an API only once it is whole, so this holds the largest.
+    tune.bufsize {buffer_bytes}
+
+listen api
+    mode http
+    bind {api_endpoint} ssl crt {directory}/haproxy.pem
+    # HAProxy cannot evict a client, so its last 1,000 connections are for sources that have few.
+    maxconn 8000
+    stick-table type ipv6 size 100k expire 10s store conn_cur
+    tcp-request connection track-sc0 src
+    tcp-request connection reject if {{ fe_conn gt 7000 }} {{ sc0_conn_cur gt 8 }}
+    http-after-response set-header Connection close if {{ status 401 }}
+    option idle-close-on-response
+    option httpchk GET /health
+    # Clients leave a node whose API is drained, so that its reboot resets no connection.
+    http-after-response set-header Connection close if {is_drained}
+    # Outlasts a planned move of the database primary.
+    timeout queue 2300ms
+    # After a stall, requests queue here instead of each starting a TLS handshake with an API. Each
+    # API's limit grows from minconn to maxconn as the requests in progress approach this.
+    fullconn 192
+    # Retry only a failed connection attempt: nothing of the request was sent then.
+    retry-on conn-failure
+    http-reuse always
+    option http-buffer-request
+    http-request return status 413 content-type application/json string '{too_large}' \
+if {{ req.body_size gt {body_bytes} }}
+    http-request deny status 400 if {{ req.hdrs,length gt {header_bytes} }} \
+|| {{ url,length gt {header_bytes} }}
+    timeout http-request 10s
+    timeout http-keep-alive 110s
+    timeout server 4s
+    use_backend refusals if {{ nbsrv(api) eq 0 }}
+    # A stopping API waits until its idle connections are closed, so purge them within a second.
+{servers}
+{api_errors}
+
+# While no API process runs, the database agent refuses requests and names what it waits for.
+backend refusals
+    mode http
+    retries 0
+    timeout server 2s
+    server database_agent 127.0.0.1:{refusal_port} no-check
+{refusal_errors}
+
+# For the load balancer in front of the control nodes. On 404 it must stop opening connections, and
+# keep the open ones.
+frontend health
+    mode http
+    bind {health_endpoint}
+    timeout client 5s
+    timeout http-request 5s
+    http-request return status 404 if {is_drained}
+    http-request return status 200
+"""
+
+
+def format_proxy_config(
+    site: Site, node: Node, directory: Path, min_api_connections: int = MIN_API_CONNECTIONS
+) -> str:
+    """`directory` has haproxy.pem, authority.crt and the files of `list_error_files`."""
+    servers = [
+        f"server {peer.name} {peer.format_endpoint(API_PORT)} ssl verify required"
+        f" verifyhost {peer.name} ca-file {directory}/authority.crt"
+        f" pool-purge-delay 1s maxconn 32 minconn {min_api_connections}"
+        for peer in site.control_nodes
+    ]
+    return COMMON_SETTINGS + _PROXY_SETTINGS.format(
+        directory=directory,
+        api_endpoint=node.format_endpoint(PROXY_PORT, "public"),
+        health_endpoint=node.format_endpoint(PROXY_HEALTH_PORT, "public"),
+        refusal_port=REFUSAL_PORT,
+        buffer_bytes=MAX_BODY_BYTES + 4 * _MAX_HEADER_BYTES,
+        body_bytes=MAX_BODY_BYTES,
+        header_bytes=_MAX_HEADER_BYTES,
+        too_large=_format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes"),
+        is_drained=f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}",
+        servers=_indent_lines(servers),
+        api_errors=_indent_lines([f"errorfile {key} {directory}/{key}.http" for key in _ERRORS]),
+        refusal_errors=_indent_lines([f"errorfile {key} {directory}/503.http" for key in _ERRORS]),
+    )
+
+
+def list_error_files() -> dict[str, bytes]:
+    """Return, by file name, the retryable responses that replace HAProxy's own."""
+    bodies = {status: _format_error(*error) for status, error in _ERRORS.items()}
+    return {
+        f"{status}.http": (
+            "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"
+            f"Retry-After: 1\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        ).encode()
+        for status, body in bodies.items()
+    }
+
+
+def _format_error(code: str, message: str) -> str:
+    return json.dumps({"error": {"code": code, "message": message}})
+
+
+def _indent_lines(lines: list[str]) -> str:
+    return textwrap.indent("\n".join(lines), "    ")
