@@ -9,9 +9,11 @@ from hitless.orchestrator.drain.early_start import EarlyStarts
 from hitless.orchestrator.drain.planner import Planner, create_planner
 from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
-from hitless_lab.layout import expand_scenario
+from hitless_lab.layout import PlannedGuest, PlannedHost, expand_scenario
+from hitless_lab.simulator.checker import CapacityChecker, Findings
 from hitless_lab.simulator.loop import run_virtual
 from hitless_lab.simulator.run import Simulation, simulate_scenario
+from tests.orchestrator.harness import on_virtual_loop
 from tests.support.simulation import (
     build_scenario,
     list_entries,
@@ -78,6 +80,20 @@ def test_checker_rejects_an_early_start_without_a_returning_host(monkeypatch):
     reserve_moves = Planner._reserve_moves
     monkeypatch.setattr(Planner, "_reserve_moves", reserve_first_guest)
     assert "began without a destination" in simulate_full_fleet().violations[0].detail
+
+
+@on_virtual_loop
+async def test_checker_rejects_two_drains_that_wait_for_one_host():
+    findings = Findings()
+    checker = CapacityChecker(build_scenario(3), findings)
+    for name in ("returning", "first", "second"):
+        checker.add_host(PlannedHost(name, "rack-0", "general", 64, 100, 1, True))
+        if name != "returning":
+            checker.observe_claim(PlannedGuest(f"{name}-guest", 64, "general", 0, 0, 0, 0), name)
+        checker.cordons[name].add("upgrade")
+        checker.observe_drain_start(name, is_reboot=True)
+    [violation] = findings.violations
+    assert "second and first wait for the same memory" in violation.detail
 
 
 def test_respects_rack_bandwidth_and_anti_affinity_under_churn():
