@@ -127,8 +127,8 @@ class Cloud:
 
 
 @contextlib.asynccontextmanager
-async def start_cloud(boundary="commit_contract", **overrides):
-    services = [{"name": "compute", "steps": STEPS, "first_irreversible_step": boundary}]
+async def start_cloud(boundary="commit_contract", steps=STEPS, **overrides):
+    services = [{"name": "compute", "steps": steps, "first_irreversible_step": boundary}]
     with tempfile.TemporaryDirectory(prefix="hitless-") as directory:
         agents = {}
         for name in NODES:
@@ -166,6 +166,34 @@ async def test_each_component_changes_on_all_nodes_before_the_next():
         await leader.roll_back(POLICY, actor=ACTOR)
         await wait_for_state(leader, "rolled_back")
         assert cloud.router.changes == list_changes(ORDER, "2") + list_changes(ORDER[::-1], "1")
+
+
+async def test_components_of_a_group_change_in_one_maintenance():
+    groups = {"first": ORDER[:2]}
+    async with (
+        start_cloud(steps=["role:host/first"], component_groups=groups) as cloud,
+        cloud.run_leader() as leader,
+    ):
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        group_changes = [(name, "2") for _ in NODES for name in ORDER[:2]]
+        assert cloud.router.changes == group_changes + list_changes(ORDER[2:], "2")
+
+
+async def test_platform_without_a_reboot_command_is_installed_verified_and_undone(tmp_path):
+    actions = ("install", "verify", "undo", "verify_undo")
+    reboot = {name: ["sh", "-c", f'echo {name} >>"$0"', str(tmp_path / "log")] for name in actions}
+    async with (
+        start_cloud(reboot=reboot | {"nodes": [NODES[0]], "reboot": []}) as cloud,
+        cloud.run_leader() as leader,
+    ):
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        assert cloud.router.changes == list_changes(ORDER, "2")
+        await leader.roll_back(POLICY, actor=ACTOR)
+        await wait_for_state(leader, "rolled_back")
+        assert cloud.router.changes[6:] == list_changes(ORDER[::-1], "1")
+        assert tuple((tmp_path / "log").read_text().split()) == actions
 
 
 async def test_rollback_ends_at_the_last_node_of_a_component():

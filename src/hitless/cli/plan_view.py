@@ -94,6 +94,8 @@ def _format_nodes(plan: Plan, *, details: bool) -> list[str]:
         for strategy, (symbol, colour, description) in _STRATEGIES.items():
             if not (group := [node for node in nodes if node.strategy == strategy]):
                 continue
+            if strategy == "reboot" and plan.skips_reboot:
+                description = "empty, install, verify"
             size = format_count(len(group), "node")
             if group[0].runs_guests:
                 size += f", {format_count(sum(node.guest_count for node in group), 'guest')}"
@@ -133,7 +135,10 @@ def _format_services(plan: Plan) -> list[str]:
         )
         for service in plan.services
     ]
-    return format_table(("SERVICE", "STEPS", "ITS ROLLBACK ENDS AT"), rows)
+    lines = format_table(("SERVICE", "STEPS", "ITS ROLLBACK ENDS AT"), rows)
+    for group, names in plan.component_groups.items():
+        lines += wrap_text(f"group {group}: {', '.join(names)}", "", "    ")
+    return lines
 
 
 def _describe_step(plan: Plan, step: PlanStep) -> str:

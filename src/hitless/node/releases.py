@@ -135,9 +135,9 @@ class ReleaseStore:
             return {}
         variables = self._get_node_variables()
         return {
-            key: _substitute(program, variables)
+            key: _substitute(command[0], variables)
             for key in ("install", "reboot", "undo")
-            if "{bundle}" not in (program := getattr(manifest.reboot, key)[0])
+            if (command := getattr(manifest.reboot, key)) and "{bundle}" not in command[0]
         }
 
     def _get_node_variables(self) -> dict[str, str]:

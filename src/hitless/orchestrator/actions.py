@@ -138,6 +138,10 @@ class NodeActions:
             return await self.call(
                 lambda: nodes.run_reboot_action(node, intent.step_id, new_release, action)
             )
+        manifests = (bundle.manifest for bundle in self._transition.list_bundles())
+        reboot = next(item.reboot for item in manifests if item.release == new_release)
+        if reboot and not reboot.reboot:
+            return StepOutcome("succeeded", detail="the release has no reboot command")
         while (outcome := await self._wait_for_boot(intent, nodes.observe)).state == "unknown":
             await self.prepare_reboot()
             try:

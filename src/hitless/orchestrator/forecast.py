@@ -116,13 +116,29 @@ def _reset_host(host: Host, is_pending: bool) -> Host:
 def _compute_step_soaks_s(plan: Plan, soaked_steps: Collection[str]) -> dict[str, float]:
     """Return the duration of the soak in or after each step, without those of the waves."""
     soak_s = plan.policy.soak_s
-    roles = {node.role for node in plan.nodes if not node.runs_guests}
-    names = [s.name for s in plan.steps if s.kind == "role" and get_role_name(s.subject) in roles]
-    names += [step.name for step in plan.steps if step.kind == "expand"][-1:]
+    names = [s.name for s in plan.steps if s.kind == "role" and _has_step_canary(plan, s.subject)]
+    # Consecutive expand steps share the soak after the last of them.
+    expand_steps = [step for step in plan.steps if step.kind == "expand"]
+    followed_names = {name for step in expand_steps for name in step.after}
+    names += (step.name for step in expand_steps if step.name not in followed_names)
     durations_s = dict.fromkeys([*names, "activate"], soak_s) | {
         "stage": min(soak_s, MAX_BASELINE_S)
     }
     return {name: value for name, value in durations_s.items() if name not in soaked_steps}
+
+
+def _has_step_canary(plan: Plan, part: str) -> bool:
+    """Whether the step of `part` changes a node that is no host."""
+    role = get_role_name(part)
+    nodes = [node for node in plan.nodes if node.role == role and not node.runs_guests]
+    if not plan.services or part != role or any(node.strategy == "reboot" for node in nodes):
+        return bool(nodes)
+    remaining_names = {item.name for item in plan.components if role in item.roles}
+    for step in plan.steps:
+        if step.kind == "role" and step.subject.startswith(f"{role}/"):
+            name = step.subject.removeprefix(f"{role}/")
+            remaining_names.difference_update(plan.component_groups.get(name, (name,)))
+    return bool(nodes and remaining_names)
 
 
 def _add_other_nodes(plan: Plan, hosts_s: float, step_soaks_s: Mapping[str, float]) -> float:

@@ -93,6 +93,8 @@ class Plan(msgspec.Struct, frozen=True):
     excused_signals: tuple[str, ...] = ()  # They failed before the replacement.
     keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.
     reboot_nodes: tuple[str, ...] = ()  # Of a replacement: all that need its platform, or have it.
+    component_groups: dict[str, tuple[str, ...]] = {}  # As in the manifest.
+    skips_reboot: bool = False  # The strategy "reboot" installs without one.
 
     def is_analyzed(self, policy: Policy) -> bool:
         """Whether roles have canaries, and soaks collect evidence about the cloud's services."""

@@ -60,6 +60,8 @@ def build_plan(
         blockers=tuple(blockers),
         services=manifest.services,
         expected_durations_s=manifest.expected_durations_s,
+        component_groups=manifest.component_groups,
+        skips_reboot=bool(manifest.reboot and not manifest.reboot.reboot),
         replaced_releases=tuple(bundle.manifest.release for bundle in replaced),
         keeps_platform=bool(replaced) and has_same_platform(transition.new, replaced[-1]),
     )

@@ -15,7 +15,13 @@ from hitless.protocol.configuration import Name, Strict
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
 SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]
-_VERSION_2_KEYS = ("cloud_format_version", "removed_components", "services", "expected_durations_s")
+_VERSION_2_KEYS = (
+    "cloud_format_version",
+    "removed_components",
+    "services",
+    "component_groups",
+    "expected_durations_s",
+)
 _CLOUD_STEPS = ("activate", "commit_contract")
 
 
@@ -30,8 +36,8 @@ class Role(Strict, frozen=True):
 class Service(Strict, frozen=True):
     """Orders steps across nodes. Services may share a step.
 
-    A step is "PHASE:SCHEMA_STEP", "role:ROLE/COMPONENT" for one component on all nodes of a role,
-    or "role:ROLE" for the role's remaining components and its reboots.
+    A step is "PHASE:SCHEMA_STEP", "role:ROLE/NAME" for one component or component group on all
+    nodes of a role, or "role:ROLE" for the role's remaining components and its reboots.
     """
 
     name: Name
@@ -99,7 +105,7 @@ class Feature(Strict, frozen=True):
 class Reboot(Strict, frozen=True):
     nodes: tuple[str, ...]  # Glob patterns of node names.
     install: Command
-    reboot: Command
+    reboot: tuple[str, ...]  # Empty if `install` and `undo` restart what they replace.
     verify: Command
     undo: Command  # Replaces `install` in a rollback.
     verify_undo: tuple[str, ...] = ()  # Replaces `verify` in a rollback.
@@ -123,6 +129,8 @@ class Manifest(Strict, frozen=True):
     cloud_format_version: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
     removed_components: tuple[Name, ...] = ()  # Of earlier releases; this one stops them.
     services: tuple[Service, ...] = ()
+    # Components that share one step of `services`, and so one maintenance and one soak.
+    component_groups: dict[Name, tuple[Name, ...]] = {}
     # For the forecast, by the name of a step. That of a role's step is for one node.
     expected_durations_s: dict[str, Seconds] = {}
 
@@ -130,6 +138,8 @@ class Manifest(Strict, frozen=True):
         for key in _VERSION_2_KEYS:
             if self.format_version == 1 and getattr(self, key):
                 raise ValueError(f"{key} needs format_version = 2")
+        if self.format_version == 1 and self.reboot and not self.reboot.reboot:
+            raise ValueError("an empty reboot.reboot needs format_version = 2")
         _check_graph("role", [(role.name, role.after) for role in self.roles])
         _check_graph("component", [(item.name, item.after) for item in self.components])
         names = [step.name for step in self.schema_steps] + [item.name for item in self.commands]
@@ -145,6 +155,7 @@ class Manifest(Strict, frozen=True):
         boundaries = ["contract", *(f"role:{name}" for name in sorted(role_names))]
         if self.rollback_ends_at not in boundaries:
             raise ValueError(f"rollback_ends_at={self.rollback_ends_at!r} is not in {boundaries}")
+        self._check_component_groups()
         if self.services:
             self._check_services()
         if unknown := self.expected_durations_s.keys() - {*self._list_steps(), *_CLOUD_STEPS}:
@@ -157,15 +168,22 @@ class Manifest(Strict, frozen=True):
     def get_components(self, role: str) -> list[Component]:
         return [component for component in self.components if role in component.roles]
 
-    def list_separate_components(self, role: str) -> tuple[str, ...]:
-        """Return the components of `role` that a service gives a step of their own."""
+    def build_component_parts(self, role: str) -> dict[str, str]:
+        """Return, for each component of `role`, the subject of the step that switches it."""
         steps = {step for service in self.services for step in service.steps}
-        names = (component.name for component in self.get_components(role))
-        return tuple(name for name in names if f"role:{role}/{name}" in steps)
+        groups = {name: group for group, names in self.component_groups.items() for name in names}
+        parts = {c.name: f"{role}/{groups.get(c.name, c.name)}" for c in self.get_components(role)}
+        return {name: part if f"role:{part}" in steps else role for name, part in parts.items()}
+
+    def list_separate_components(self, role: str) -> tuple[str, ...]:
+        """Return the components of `role` that are switched before the step "role:ROLE"."""
+        parts = self.build_component_parts(role)
+        return tuple(name for name, part in parts.items() if part != role)
 
     def list_parts(self, role: str) -> list[str]:
         """Return the subjects of the steps of `role`."""
-        return [*(f"{role}/{name}" for name in self.list_separate_components(role)), role]
+        parts = dict.fromkeys(self.build_component_parts(role).values())
+        return [*(part for part in parts if part != role), role]
 
     def build_service_graph(self) -> dict[str, set[str]]:
         """Return the steps before activation, as `services` lists them, with their dependencies."""
@@ -181,9 +199,8 @@ class Manifest(Strict, frozen=True):
                 earlier = {step}
         for role in self.roles:
             last = f"role:{role.name}"
-            separate = self.list_separate_components(role.name)
             components = self.get_components(role.name)
-            steps = {c.name: f"{last}/{c.name}" if c.name in separate else last for c in components}
+            steps = {n: f"role:{part}" for n, part in self.build_component_parts(role.name).items()}
             for step in (*steps.values(), last):
                 graph.setdefault(step, set()).update(f"role:{name}" for name in role.after)
             graph[last] |= set(steps.values()) - {last}
@@ -202,6 +219,19 @@ class Manifest(Strict, frozen=True):
             *(f"role:{part}" for role in self.roles for part in self.list_parts(role.name)),
         ]
 
+    def _check_component_groups(self) -> None:
+        component_names = {component.name for component in self.components}
+        grouped_names: set[str] = set()
+        for group, names in self.component_groups.items():
+            prefix = f"component_groups.{group}"
+            if group in component_names:
+                raise ValueError(f"{prefix} has the name of a component")
+            if unknown := sorted(set(names) - component_names):
+                raise ValueError(f"{prefix} names the unknown components {unknown}")
+            if repeated := sorted(grouped_names.intersection(names)):
+                raise ValueError(f"{prefix} names {repeated}, which are in another group")
+            grouped_names.update(names)
+
     def _check_services(self) -> None:
         if self.rollback_ends_at != "contract":
             raise ValueError("with services, first_irreversible_step replaces rollback_ends_at")
@@ -213,8 +243,8 @@ class Manifest(Strict, frozen=True):
             if f"{step.phase}:{step.name}" not in listed:
                 raise ValueError(f"no service lists the step {step.phase}:{step.name}")
         for role in self.roles:
-            if role.runs_guests and (names := self.list_separate_components(role.name)):
-                raise ValueError(f"role:{role.name}/{names[0]} cannot be combined with runs_guests")
+            if role.runs_guests and (parts := self.list_parts(role.name)[:-1]):
+                raise ValueError(f"role:{parts[0]} cannot be combined with runs_guests")
         graph = self.build_service_graph()
         _check_graph("step", [(step, tuple(sorted(after))) for step, after in graph.items()])
 
