@@ -2,7 +2,7 @@
 
 Established connections survive most faults of OVN, so only new ones are evidence. Every probe also
 depends on the control plane, whose replicas share the work. So the results of all hosts count for
-the node without guests that has changed last.
+the node without guests that has changed last. No soak ends before a canary has been probed.
 """
 
 import asyncio
@@ -25,6 +25,9 @@ from hitless_openstack.nova import Nova
 
 CONNECTIONS_METRIC = "canary.failed_connections"
 BOOTS_METRIC = "canary.failed_boots"
+# Never a failure. It has a sample while a canary is probed, also on nodes that changed earlier.
+COVERAGE_METRIC = "canary.running_server"
+_MIN_CONNECTION_COUNT = 50  # To one canary, before it counts as probed.
 _CONNECTION_INTERVAL_S = 0.2
 _HOST_CHECK_INTERVAL_S = 5.0
 _BOOT_INTERVAL_S = 5.0
@@ -35,6 +38,7 @@ def build_metrics(roles: tuple[str, ...]) -> list[Metric]:
     return [
         Metric(CONNECTIONS_METRIC, "ratio", roles, min_effect=0.1, reason="guest_probe_failed"),
         Metric(BOOTS_METRIC, "event", roles, reason="guest_probe_failed"),
+        Metric(COVERAGE_METRIC, "event", roles, is_required=True),
     ]
 
 
@@ -59,8 +63,11 @@ class Evidence:
         self._boot_loop = self._boot_loop or self._tasks.spawn_isolated(self._repeat_boots())
         trials, self._trials = self._trials, collections.defaultdict(list)
         samples = []
-        for node, metric in itertools.product(nodes, (CONNECTIONS_METRIC, BOOTS_METRIC)):
-            is_shared = node.role != COMPUTE_ROLE and self.last_changed_node in (None, node.name)
+        metrics = (CONNECTIONS_METRIC, BOOTS_METRIC, COVERAGE_METRIC)
+        for node, metric in itertools.product(nodes, metrics):
+            is_shared = node.role != COMPUTE_ROLE and (
+                metric == COVERAGE_METRIC or self.last_changed_node in (None, node.name)
+            )
             sources = hosts if is_shared else [node.name]
             if failures := [item for host in sources for item in trials[host, metric]]:
                 samples.append(Sample(node.name, metric, len(failures), sum(failures)))
@@ -104,9 +111,13 @@ class Evidence:
 
     async def _open_connections(self, host: str, server: CanaryServer) -> None:
         """Return once a drain has moved `server`."""
+        connection_count = 0
         while (current := await self._nova.find_server(server.id)) and current.host == host:
             deadline = time.monotonic() + _HOST_CHECK_INTERVAL_S
             while time.monotonic() < deadline:
                 has_failed = not await self._servers.open_connection(server)
                 self._trials[host, CONNECTIONS_METRIC].append(has_failed)
+                connection_count += 1
+                if connection_count >= _MIN_CONNECTION_COUNT:
+                    self._trials[host, COVERAGE_METRIC].append(False)
                 await asyncio.sleep(_CONNECTION_INTERVAL_S)

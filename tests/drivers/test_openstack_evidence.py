@@ -12,7 +12,13 @@ from hitless.orchestrator.driver import Node
 from hitless_openstack import evidence as evidence_module
 from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.config import CanaryConfig
-from hitless_openstack.evidence import BOOTS_METRIC, CONNECTIONS_METRIC, Evidence, build_metrics
+from hitless_openstack.evidence import (
+    BOOTS_METRIC,
+    CONNECTIONS_METRIC,
+    COVERAGE_METRIC,
+    Evidence,
+    build_metrics,
+)
 from hitless_openstack.nova import Nova
 from tests.drivers.nova_mock import Server
 
@@ -78,6 +84,13 @@ class Soak:
             harm |= {(item.node, item.metric) for item in comparisons}
         return harm
 
+    def list_missing(self, phase):
+        """Analyze one interval in which every node has `phase`."""
+        states = {node.name: NodeState(node.role, phase, phase) for node in NODES}
+        samples = self.evidence.collect_samples(NODES, [])
+        self._analyzer.add_interval(Interval(time.monotonic(), states, samples))
+        return self._analyzer.list_missing()
+
 
 @pytest.fixture
 async def soak(monkeypatch):
@@ -100,6 +113,19 @@ async def test_healthy_change_passes_and_only_canaries_are_removed(soak):
     soak.client.items["servers"] |= {"other": other, "leaked": leaked}
     await soak.evidence.remove_probes()
     assert soak.client.items == {"servers": {"other": other}, "volumes": {}}
+
+
+@pytest.mark.parametrize("phase", ["canary", "shared"])
+async def test_soak_lacks_evidence_until_a_canary_has_been_probed(soak, phase):
+    await soak.evidence.remove_probes()
+    soak.client.fault = "No valid host was found"
+    for _ in range(10):
+        assert soak.list_missing(phase) == [(node.name, COVERAGE_METRIC) for node in NODES]
+        await asyncio.sleep(0.02)
+    soak.client.fault = ""
+    soak.evidence.last_changed_node = "a"
+    while soak.list_missing(phase):
+        await asyncio.sleep(0.02)
 
 
 async def test_failing_connections_on_all_hosts_implicate_the_changed_node(soak):
