@@ -1,5 +1,6 @@
 """`hitless openstack generate` with the example site file, on a mock of Nova."""
 
+import itertools
 import json
 import shlex
 import subprocess
@@ -66,13 +67,24 @@ def test_only_nova_the_hosts_and_ovn_follow_the_hold(manifest):
         "role:control/nova-scheduler",
         "role:control/nova-api",
         "role:compute",
-        "role:control/ovn-nb",
-        "role:control/ovn-sb",
+        "role:control/ovn-databases",
         "expand:ovn_convert_sb",
         "expand:ovn_convert_nb",
         "role:control/ovn-northd",
         "role:control",
     ]
+
+
+def test_independent_services_share_steps_in_the_order_of_their_guides(manifest):
+    names = [step.name for step in build_upgrade_steps(manifest, OpenStackDriver.guarantees)]
+    parts = manifest.build_component_parts("control")
+    indexes = {name: names.index(f"role:{part}") for name, part in parts.items()}
+    assert len({indexes[name] for name in ("keystone", "placement-api", "neutron-api")}) == 1
+    for chain in (
+        ("placement-api", "nova-conductor", "nova-scheduler", "nova-api"),
+        ("neutron-api", "neutron-ovn-maintenance-worker"),
+    ):
+        assert all(indexes[first] < indexes[second] for first, second in itertools.pairwise(chain))
 
 
 @pytest.mark.parametrize(("unpinned", "expected"), [("", "6.4"), ("2025.2", "6.4"), ("2026.1", "")])
@@ -90,6 +102,7 @@ def test_nova_is_pinned_until_its_own_release_is_unpinned(manifest, unpinned, ex
         ('compute_rpc_pin = "6.4"', "", "needs compute_rpc_pin"),
         ('nodes = ["compute-*"]', "", "needs nodes to drain"),
         ('"compute-*"', '"*"', "matches control-0, which is no compute"),
+        ('qemu = "', 'kernel = "', "changes the kernel, so it needs reboot"),
         ("libvirt = {}", "", "has ['libvirt']"),
         ("components.nova-api", "components.nova-apx", "['nova-apx'] are not among"),
         ('rack = "a"', 'components = ["nova-compute"]', "compute-1 differs"),

@@ -1,6 +1,8 @@
 """Builds the manifest of one OpenStack release."""
 
+import collections
 import fnmatch
+import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping
 
@@ -30,6 +32,7 @@ from hitless_openstack.release.site import Site
 _UNIT_DIRECTORY = "{state_directory}/units"
 _UNPIN_SCRIPT = 'echo "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync -f "$0"'
 _PLATFORM_START_TIMEOUT_S = 180
+_REBOOT_S, _PLATFORM_RESTART_S = 300, 60  # Each includes `install`.
 # The cordon and the checks of a host with 22 servers: alone, and its share of an unpin group's.
 _HOST_CHECKS_S, _UNPIN_CHECKS_S = 5.5, 3.2
 
@@ -51,6 +54,7 @@ class ManifestBuilder:
             if project in self._release.projects
             and (found := tuple(role for role in self._role_names if name in roles[role]))
         }
+        self._groups = self._find_groups()
         self._schema_steps: list[SchemaStep] = []
         self._durations_s: dict[str, float] = {}
 
@@ -77,8 +81,25 @@ class ManifestBuilder:
             (self._build_unpin_command(), *map(self._build_preflight_command, self._role_names)),
             reboot=self._build_reboot(),
             services=services,
+            component_groups={
+                group: tuple(name for name in self._groups if self._groups[name] == group)
+                for group in self._groups.values()
+            },
             expected_durations_s=self._durations_s | {"activate": self._estimate_unpin_s(config)},
         )
+
+    def _find_groups(self) -> dict[str, str]:
+        """Return the group of each component that shares its step with another."""
+        groups = {
+            name: component.group
+            for name, (project, component) in COMPONENT_TYPES.items()
+            if component.group
+            and name in self._component_roles
+            # The hold would precede the last node of the whole group.
+            and not (project == "cinder" and self._release.cinder_versions_change)
+        }
+        sizes = collections.Counter(groups.values())
+        return {name: group for name, group in groups.items() if sizes[group] > 1}
 
     def _estimate_unpin_s(self, config: OpenStackConfig) -> float:
         host_count = sum(node.role == COMPUTE_ROLE for node in config.nodes)
@@ -99,6 +120,11 @@ class ManifestBuilder:
                 raise ConfigurationError(
                     f"{prefix}.platform changes the versions of {name}, so it needs nodes to drain"
                 )
+            kernels = {item.platform.versions.get("kernel") for item in (release, previous)}
+            if len(kernels - {None}) > 1 and not release.platform.reboot:
+                raise ConfigurationError(
+                    f"{prefix}.platform changes the kernel, so it needs reboot"
+                )
 
     def _check_platform_nodes(self, config: OpenStackConfig) -> None:
         others = [node.name for node in config.nodes if node.role != COMPUTE_ROLE]
@@ -113,9 +139,12 @@ class ManifestBuilder:
         default_s = COMPONENT_TYPES[name][1].expected_duration_s
         return self._builder.get_settings(name).expected_duration_s or default_s
 
+    def _get_step_name(self, name: str) -> str:
+        return self._groups.get(name, name)
+
     def _list_role_steps(self, name: str) -> list[str]:
         return [
-            f"role:{role}" if role == COMPUTE_ROLE else f"role:{role}/{name}"
+            f"role:{role}" if role == COMPUTE_ROLE else f"role:{role}/{self._get_step_name(name)}"
             for role in self._component_roles.get(name, ())
         ]
 
@@ -124,12 +153,9 @@ class ManifestBuilder:
         if project == "ovn" and self._release.ovn_central_first:
             items.sort(key=lambda item: item.name == "ovn-controller")
         steps = []
-        for item in items:
+        for _, [item, *others] in itertools.groupby(items, lambda i: self._get_step_name(i.name)):
             if isinstance(item, ComponentType):
-                for name in self._list_role_steps(item.name):
-                    steps.append(name)
-                    duration_s = self._durations_s.get(name, _HOST_CHECKS_S * ("/" not in name))
-                    self._durations_s[name] = duration_s + self._get_duration_s(item.name)
+                steps += self._build_role_steps([member.name for member in (item, *others)])
                 continue
             for step in self._build_schema_steps(project, item):
                 steps.append(f"{step.phase}:{step.name}")
@@ -138,6 +164,16 @@ class ManifestBuilder:
         after = tuple(name for name in PROJECTS[project].after if name in projects)
         boundary = self._find_boundary(project, steps)
         return Service(project, tuple(dict.fromkeys(steps)), after, boundary)
+
+    def _build_role_steps(self, names: list[str]) -> list[str]:
+        """All services list a group's roles in one order, or the steps could form a cycle."""
+        steps = set()
+        for name in names:
+            for step in self._list_role_steps(name):
+                steps.add(step)
+                duration_s = self._durations_s.get(step, _HOST_CHECKS_S * ("/" not in step))
+                self._durations_s[step] = duration_s + self._get_duration_s(name)
+        return sorted(steps, key=lambda step: ("/" not in step, step))
 
     def _find_boundary(self, project: ProjectName, steps: list[str]) -> str:
         # Such a service refuses to start if it is older than all others of its kind.
@@ -217,7 +253,7 @@ class ManifestBuilder:
             verify,
             settings.undo,
             verify_undo,
-            settings.expected_duration_s,
+            settings.expected_duration_s or (_REBOOT_S if settings.reboot else _PLATFORM_RESTART_S),
         )
 
     def _build_verify_command(self, release_name: str) -> tuple[str, ...]:

@@ -14,6 +14,7 @@ class ComponentType(NamedTuple):
     warm_up_path: str = ""  # Of an authenticated request.
     topic: str = ""  # Of its RPC server.
     after: tuple[str, ...] = ()  # On the same node.
+    group: str = ""  # No guide orders the members of a group, so they share a step and a soak.
 
 
 class SchemaCommand(NamedTuple):
@@ -34,11 +35,13 @@ class Project(NamedTuple):
 
 
 _WARNING_EXIT_CODE = 1  # Of `PROJECT-status upgrade check`.
+_BASE, _WORKERS = "base-services", "workers"
+_NOVA_APIS, _OVN_DATABASES = "nova-apis", "ovn-databases"
 PROJECTS: dict[ProjectName, Project] = {
     "keystone": Project(
         (
             SchemaCommand("expand", "expand", "keystone-manage db_sync --expand"),
-            ComponentType("keystone", is_proxied=True),
+            ComponentType("keystone", is_proxied=True, group=_BASE),
             SchemaCommand("contract", "contract", "keystone-manage db_sync --contract"),
         ),
         config_files=("/etc/keystone/keystone.conf",),
@@ -47,33 +50,32 @@ PROJECTS: dict[ProjectName, Project] = {
         (
             SchemaCommand("sync", "expand", "placement-manage db sync"),
             SchemaCommand("check", "expand", "placement-status upgrade check", _WARNING_EXIT_CODE),
-            ComponentType("placement-api", is_proxied=True),
+            ComponentType("placement-api", is_proxied=True, group=_BASE),
             SchemaCommand("migrate", "contract", "placement-manage db online_data_migrations"),
         ),
-        ("keystone",),
-        ("/etc/placement/placement.conf",),
+        config_files=("/etc/placement/placement.conf",),
     ),
     "glance": Project(
         (
             SchemaCommand("expand", "expand", "glance-manage db expand"),
             SchemaCommand("migrate", "expand", "glance-manage db migrate"),
-            ComponentType("glance-api", is_proxied=True, warm_up_path="/v2/images?limit=1"),
+            ComponentType(
+                "glance-api", is_proxied=True, warm_up_path="/v2/images?limit=1", group=_BASE
+            ),
             SchemaCommand("contract", "contract", "glance-manage db contract"),
         ),
-        ("keystone",),
-        ("/etc/glance/glance-api.conf",),
+        config_files=("/etc/glance/glance-api.conf",),
     ),
     "cinder": Project(
         (
             SchemaCommand("sync", "expand", "cinder-manage db sync"),
-            ComponentType("cinder-scheduler", topic="cinder-scheduler"),
-            ComponentType("cinder-volume", topic="cinder-volume"),
+            ComponentType("cinder-scheduler", topic="cinder-scheduler", group=_BASE),
+            ComponentType("cinder-volume", topic="cinder-volume", group=_WORKERS),
             ComponentType("cinder-backup", topic="cinder-backup"),
             ComponentType("cinder-api", is_proxied=True, warm_up_path="/v3/types?limit=1"),
             SchemaCommand("migrate", "contract", "cinder-manage db online_data_migrations"),
         ),
-        ("keystone",),
-        ("/etc/cinder/cinder.conf",),
+        config_files=("/etc/cinder/cinder.conf",),
         is_pinned=True,
         privsep_sections=("cinder_sys_admin", "privsep_osbrick"),
     ),
@@ -82,14 +84,15 @@ PROJECTS: dict[ProjectName, Project] = {
             SchemaCommand("expand", "expand", "neutron-db-manage upgrade --expand"),
             # Fails if a contract script is pending, which would need every server stopped.
             SchemaCommand("check", "expand", "neutron-db-manage has_offline_migrations"),
-            ComponentType("neutron-rpc-server"),
-            ComponentType("neutron-api", is_proxied=True, warm_up_path="/v2.0/ports?limit=1"),
-            ComponentType("neutron-periodic-workers"),
-            ComponentType("neutron-ovn-maintenance-worker"),
-            ComponentType("neutron-ovn-metadata-agent"),
+            ComponentType("neutron-rpc-server", group=_BASE),
+            ComponentType(
+                "neutron-api", is_proxied=True, warm_up_path="/v2.0/ports?limit=1", group=_BASE
+            ),
+            ComponentType("neutron-periodic-workers", group=_WORKERS),
+            ComponentType("neutron-ovn-maintenance-worker", group=_WORKERS),
+            ComponentType("neutron-ovn-metadata-agent", group=_WORKERS),
         ),
-        ("keystone",),
-        ("/etc/neutron/neutron.conf", "/etc/neutron/plugins/ml2/ml2_conf.ini"),
+        config_files=("/etc/neutron/neutron.conf", "/etc/neutron/plugins/ml2/ml2_conf.ini"),
         privsep_sections=("privsep", "privsep_namespace", "privsep_link", "privsep_ovs_vsctl"),
     ),
     "nova": Project(
@@ -100,9 +103,11 @@ PROJECTS: dict[ProjectName, Project] = {
             # No pin covers the RPCs to conductors and schedulers, and any may get a request.
             ComponentType("nova-conductor", topic="conductor"),
             ComponentType("nova-scheduler", topic="scheduler"),
-            ComponentType("nova-api", is_proxied=True, warm_up_path="/v2.1/flavors?limit=1"),
-            ComponentType("nova-metadata", is_proxied=True),
-            ComponentType("nova-novncproxy"),  # A console session never drains.
+            ComponentType(
+                "nova-api", is_proxied=True, warm_up_path="/v2.1/flavors?limit=1", group=_NOVA_APIS
+            ),
+            ComponentType("nova-metadata", is_proxied=True, group=_NOVA_APIS),
+            ComponentType("nova-novncproxy", group=_NOVA_APIS),  # A console session never drains.
             ComponentType("nova-compute", 30, topic="compute", after=("libvirtd",)),
             SchemaCommand("migrate", "contract", "nova-manage db online_data_migrations"),
         ),
@@ -115,8 +120,8 @@ PROJECTS: dict[ProjectName, Project] = {
     "ovn": Project(
         (
             ComponentType("ovn-controller", 1),  # Its wait overlaps the restart of nova-compute.
-            ComponentType("ovn-nb", 2),
-            ComponentType("ovn-sb", 2),
+            ComponentType("ovn-nb", 2, group=_OVN_DATABASES),
+            ComponentType("ovn-sb", 2, group=_OVN_DATABASES),
             *(
                 SchemaCommand(
                     f"convert_{name}",

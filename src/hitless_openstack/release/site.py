@@ -46,8 +46,8 @@ class Platform(Strict, frozen=True):
     nodes: tuple[str, ...] = ()
     install: tuple[str, ...] = ()
     undo: tuple[str, ...] = ()
-    reboot: tuple[str, ...] = ("systemctl", "reboot")
-    expected_duration_s: Seconds = 300
+    reboot: tuple[str, ...] = ("systemctl", "reboot")  # Empty if `install` and `undo` restart.
+    expected_duration_s: Seconds | None = None
 
     def __post_init__(self) -> None:
         if self.nodes and not (self.install and self.undo and self.versions):
