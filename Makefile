@@ -57,12 +57,11 @@ test-upgrade:
 	@scripts/setup.sh etcd-client etcd-server systemd
 	$(BIN)/pytest -q tests/upgrade
 
-# Each file gets a new cloud.
+# The canary's test converts OVN's database, so it needs a cloud of its own.
 test-openstack:
 	@scripts/setup-openstack.sh
-	@code=0; for file in tests/openstack/test_*.py; do \
-		tests/openstack/isolate.sh $(BIN)/pytest -s $$file || code=1; \
-	done; exit $$code
+	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,messaging rollback upgrade)
+	tests/openstack/isolate.sh $(BIN)/pytest -s tests/openstack/test_canary.py
 
 # Runs until it is interrupted.
 openstack-lab:

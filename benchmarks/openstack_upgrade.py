@@ -1,12 +1,12 @@
-"""Usage: tests/openstack/isolate.sh python -m benchmarks.openstack_upgrade hitless|kolla-order
+"""Usage: tests/openstack/isolate.sh python -m benchmarks.openstack_upgrade METHOD
 
 Upgrades a new OpenStack lab under its clients, and prints what they saw. `kolla-order` is not
 Kolla-Ansible: it follows that project's order and defaults, with none of Ansible's overhead.
 """
 
+import argparse
 import json
 import shlex
-import sys
 import tempfile
 import tomllib
 from pathlib import Path
@@ -14,7 +14,7 @@ from pathlib import Path
 from tests.openstack.cloud import Cloud
 from tests.openstack.deployment import APPLY, Deployment
 from tests.openstack.guests import create_guests
-from tests.openstack.nodes import MANAGED_NODES, NEW_RELEASE, OVN_NODE, REBOOTING_NODES
+from tests.openstack.nodes import DRAINED_NODES, MANAGED_NODES, NEW_RELEASE, OVN_NODE
 from tests.openstack.observer import observe_cloud
 from tests.openstack.settings import API_PORTS
 from tests.openstack.units import build_units
@@ -37,7 +37,7 @@ class KollaOrder:
             " rm -rf /var/cache/libvirt/qemu/capabilities;"
             " systemctl restart ovsdb-server ovs-vswitchd"
         )
-        map_concurrently(lambda name: self._cloud.nodes[name].run_script(script), REBOOTING_NODES)
+        map_concurrently(lambda name: self._cloud.nodes[name].run_script(script), DRAINED_NODES)
         self._restart_components("ovn-controller")
         self._restart_components(("ovn-nb", "ovn-sb"))
         self._cloud.nodes[OVN_NODE].wait_until_succeeds("ovn-nbctl show && ovn-sbctl show")
@@ -85,14 +85,16 @@ class KollaOrder:
             self._cloud.wait_for_api(name)
 
 
-def measure_hitless(cloud):
-    deployment = Deployment(cloud)
+def measure_hitless(cloud, arguments):
+    deployment = Deployment(cloud, reboots_hosts=arguments.reboot)
     deployment.install()
     with observe_cloud(cloud):
-        deployment.run_command(*APPLY, "--finalize")
+        deployment.run_command(*APPLY, f"--soak={arguments.soak}", "--finalize", "--detach")
+        deployment.run_command("wait", "--state=finalized", "--timeout=55m")
+    print(deployment.run_command("report"))
 
 
-def measure_kolla_order(cloud):
+def measure_kolla_order(cloud, arguments):
     deployment = Deployment(cloud)
     deployment.generate_releases()
     manifest = tomllib.loads((deployment.directory / NEW_RELEASE / "manifest.toml").read_text())
@@ -102,14 +104,17 @@ def measure_kolla_order(cloud):
 
 def main():
     methods = {"hitless": measure_hitless, "kolla-order": measure_kolla_order}
-    if len(sys.argv) != 2 or sys.argv[1] not in methods:
-        sys.exit(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("method", choices=methods)
+    parser.add_argument("--reboot", action="store_true", help="hitless reboots each drained host")
+    parser.add_argument("--soak", default="0s", help="as for `hitless apply`")
+    arguments = parser.parse_args()
     cloud = Cloud(Path(tempfile.mkdtemp(prefix="hitless-openstack-")))
     print(f"The logs are in {cloud.directory}/logs.")
     with cloud.boot_nodes():
         cloud.install_openstack()
         create_guests(cloud)
-        methods[sys.argv[1]](cloud)
+        methods[arguments.method](cloud, arguments)
 
 
 if __name__ == "__main__":

@@ -128,6 +128,8 @@ def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
         ("unpinned.env", "", "lacks EnvironmentFile=-/units/unpinned.env"),
         ("****@db/nova ", "****@other/nova ", "other/nova of the cell cell1"),
         ("cron.service", "nova-metadata.service", "nova-metadata.service is no component"),
+        ("hook exists", "", "executable /etc/libvirt/hooks/qemu.d/release-ports"),
+        ('"0"', "", "other_config:flow-limit=0"),
         ('"false"', '"true"', "ovn-match-northd-version=true would"),
     ],
 )
@@ -140,10 +142,17 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
             "show": unit,
             "list-units": "cron.service",
             "list_cells": CELLS,
-            "get": '"false"',
+            "external_ids:ovn-match-northd-version": '"false"',
+            "datapath_type=netdev": "br-int",
+            "dpdk_initialized": "false",
+            "other_config:flow-limit": '"0"',
+            "-x": "hook exists",
         }
         [verb] = outputs.keys() & arguments
-        return outputs[verb].replace(*replacement)
+        output = outputs[verb].replace(*replacement)
+        if verb == "-x" and not output:
+            raise CommandError("test exited with 1")
+        return output
 
     def check_node():
         path.write_text(OPTIONS.replace(*replacement), newline="\r\n")
@@ -157,7 +166,7 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
         "node": "a",
         "unit_directory": "/units",
         "components": {n: common | {"project": n.split("-")[0], "unit": n} for n in names},
-        "prefixes": {"nova": [], "ovn": []},
+        "prefixes": {"nova": [], "ovn": [], "libvirt": []},
         "cell_config_files": [],
         "is_ovn_central_first": False,
     }

@@ -10,6 +10,8 @@ import uuid
 import openstack
 import openstack.config
 
+from hitless_openstack.node.preflight import RELEASE_PORTS_HOOK
+from tests.deployment.machines import REPOSITORY
 from tests.openstack import settings
 from tests.openstack.nodes import (
     ADDRESSES,
@@ -169,6 +171,7 @@ class Cloud:
             printf %s "$(ceph-authtool --print-key /etc/ceph/keyring)" >{prefix}.base64
             rm -rf /etc/libvirt/qemu/networks
             install -d -o nova /var/lib/nova/instances
+            install -D {REPOSITORY}/deploy/openstack/release-ports {RELEASE_PORTS_HOOK}
         """)
 
     def _start_backing_services(self):

@@ -15,12 +15,12 @@ from tests.deployment.machines import REPOSITORY
 from tests.openstack.cloud import enable_units
 from tests.openstack.guests import ECHO_PORT, RESOURCE_NAME
 from tests.openstack.nodes import (
+    DRAINED_NODES,
     INFRA_NODE,
     INSTALL_DIRECTORY,
     NEW_RELEASE,
     OLD_RELEASE,
     OVN_NODE,
-    REBOOTING_NODES,
     UNIT_DIRECTORY,
 )
 from tests.openstack.settings import INFRA_ADDRESS
@@ -43,7 +43,8 @@ def _build_release(name, debian_version, versions):
 
 
 class Deployment:
-    def __init__(self, cloud):
+    def __init__(self, cloud, *, reboots_hosts=False):
+        self._reboots_hosts = reboots_hosts
         self.cloud = cloud
         self.directory = cloud.directory / "hitless"
 
@@ -68,10 +69,12 @@ class Deployment:
         connection = self.cloud.connect()
         new_release = _build_release(NEW_RELEASE, "13", {"openvswitch": "3.5", "qemu": "10.0"})
         new_release |= {"compute_rpc_pin": OLD_RPC_VERSION, **release_options}
+        program = "select-platform" if self._reboots_hosts else "restart-platform"
         new_release["platform"] |= {
-            "nodes": REBOOTING_NODES,
-            "install": ["/usr/local/bin/select-platform", "13"],
-            "undo": ["/usr/local/bin/select-platform", "12"],
+            "nodes": DRAINED_NODES,
+            "install": [f"/usr/local/bin/{program}", "13"],
+            "undo": [f"/usr/local/bin/{program}", "12"],
+            "reboot": ["systemctl", "reboot"] if self._reboots_hosts else [],
             "expected_duration_s": 30,
         }
         site = {

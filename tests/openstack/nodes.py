@@ -17,10 +17,10 @@ OLD_RELEASE, NEW_RELEASE = "2025.2", "2026.1"
 INFRA_NODE = "infra"
 OVN_NODE = "ovn-0"
 CONTROL_NODES = ["control-0", "control-1"]
-REBOOTING_NODES = ["compute-0", "compute-1", "compute-2"]
-# It has the new Open vSwitch and QEMU from the start, so it is upgraded under its guests.
-IN_PLACE_NODE = "compute-3"
-COMPUTE_NODES = [*REBOOTING_NODES, IN_PLACE_NODE]
+DRAINED_NODES = ["compute-0", "compute-1", "compute-2"]
+# They have the new Open vSwitch and QEMU from the start, so they are upgraded under their guests.
+IN_PLACE_NODES = ["compute-3", "compute-4"]
+COMPUTE_NODES = [*DRAINED_NODES, *IN_PLACE_NODES]
 MANAGED_NODES = [OVN_NODE, *CONTROL_NODES, *COMPUTE_NODES]
 ADDRESSES = {name: f"10.1.0.{index}" for index, name in enumerate([INFRA_NODE, *MANAGED_NODES], 1)}
 UNIT_DIRECTORY = "/usr/local/lib/systemd/system"
@@ -72,7 +72,7 @@ class Node:
         (upper_directory / "etc").mkdir()
         (upper_directory / "etc/hostname").write_text(self.name)
         (upper_directory / "etc/machine-id").write_text(secrets.token_hex(16))
-        debian_version = "13" if self.name in (INFRA_NODE, IN_PLACE_NODE) else "12"
+        debian_version = "13" if self.name in (INFRA_NODE, *IN_PLACE_NODES) else "12"
         (upper_directory / "etc/platform").write_text(debian_version)
         hosts = "".join(f"{address} {name}\n" for name, address in ADDRESSES.items())
         (upper_directory / "etc/hosts").write_text(f"127.0.0.1 localhost\n{hosts}")

@@ -41,6 +41,11 @@ def get_switch_column(prefix: Sequence[str], column: str) -> str:
     return _run_vsctl(prefix, "get", column).strip('"')
 
 
+def list_userspace_bridges(prefix: Sequence[str]) -> list[str]:
+    arguments = ("--bare", "--columns=name", "find", "Bridge", "datapath_type=netdev")
+    return sorted(run_program(*prefix, "ovs-vsctl", "--timeout=10", *arguments).split())
+
+
 def _run_vsctl(prefix: Sequence[str], verb: str, *arguments: str) -> str:
     options = ("--timeout=10", "--no-wait", "--if-exists")
     return run_program(*prefix, "ovs-vsctl", *options, verb, "Open_vSwitch", ".", *arguments)

@@ -9,10 +9,11 @@ from typing import TypedDict
 
 from hitless_openstack.node import proxy
 from hitless_openstack.node.options import Options, is_enabled, load_options
-from hitless_openstack.node.ovn import get_external_id
+from hitless_openstack.node.ovn import get_external_id, get_switch_column, list_userspace_bridges
 from hitless_openstack.node.platform import Prefixes
 from hitless_openstack.node.programs import CommandError, run_program
 
+RELEASE_PORTS_HOOK = "/etc/libvirt/hooks/qemu.d/release-ports"  # From deploy/openstack.
 _CELL0_ID = "00000000-0000-0000-0000-000000000000"
 
 
@@ -43,7 +44,7 @@ def check_node(facts: NodeFacts) -> None:
         for name, component in facts["components"].items()
         for check in (_check_unit, _check_proxies, _check_options)
     ]
-    for node_check in (_check_other_units, _check_cells, _check_ovn_pin):
+    for node_check in (_check_other_units, _check_cells, _check_ovn_pin, _check_datapath):
         checks.append(functools.partial(node_check, facts))
     problems: list[str] = []
     for run_check in checks:
@@ -162,3 +163,21 @@ def _check_ovn_pin(facts: NodeFacts) -> Iterator[str]:
         yield f"ovn_central_first needs external_ids:{key}=true, or new connections fail"
     elif is_pinned and not facts["is_ovn_central_first"]:
         yield f"external_ids:{key}=true would keep a new ovn-controller from binding ports"
+
+
+def _check_datapath(facts: NodeFacts) -> Iterator[str]:
+    """The userspace datapath has two races with taps (journal/openstack-packet-loss.md)."""
+    if "ovn-controller" not in facts["components"]:
+        return
+    prefix = facts["prefixes"]["ovn"]
+    bridges = list_userspace_bridges(prefix)
+    if not bridges or get_switch_column(prefix, "dpdk_initialized") == "true":
+        return  # With DPDK, a guest's port is no tap.
+    subject = f"the userspace datapath of {bridges[0]}"
+    if get_switch_column(prefix, "other_config:flow-limit") != "0":
+        yield f"{subject} needs other_config:flow-limit=0, or each new tap drops tunnel packets"
+    if "libvirtd" in facts["components"]:
+        try:
+            run_program(*facts["prefixes"]["libvirt"], "test", "-x", RELEASE_PORTS_HOOK)
+        except CommandError:
+            yield f"{subject} needs the executable {RELEASE_PORTS_HOOK}, or migrations lose packets"
