@@ -61,7 +61,7 @@ test-upgrade:
 test-openstack:
 	@scripts/setup-openstack.sh
 	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,messaging rollback upgrade)
-	tests/openstack/isolate.sh $(BIN)/pytest -s tests/openstack/test_canary.py
+	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,driver canary)
 
 # Runs until it is interrupted.
 openstack-lab:

@@ -1,0 +1,123 @@
+"""The driver's operations on the real cloud, with no orchestrator."""
+
+import asyncio
+import contextlib
+import secrets
+import tomllib
+
+import msgspec
+import pytest
+
+from hitless.database.config import DatabaseConfig
+from hitless.orchestrator.driver import Move, ReservationRefusedError
+from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.driver import OpenStackDriver
+from tests.openstack.guests import is_listening, read_guests
+from tests.openstack.nodes import IN_PLACE_NODES
+from tests.openstack.waiting import wait_until
+
+pytestmark = [pytest.mark.timeout(1200), pytest.mark.filterwarnings("ignore")]
+SOURCE, DESTINATION = IN_PLACE_NODES
+
+
+@pytest.fixture
+async def driver(cloud, deployment):
+    table = tomllib.loads((deployment.directory / "driver.toml").read_text())["server"]["driver"]
+    name = f"test_{secrets.token_hex(4)}"
+    cloud.infra.run_script(f"createdb -h 127.0.0.1 -U postgres {name}")
+    database = DatabaseConfig(
+        addresses=("127.0.0.1:5432",),
+        user="postgres",
+        name=name,
+        password_file=str(deployment.directory / "token"),
+    )
+    driver = OpenStackDriver(msgspec.convert(table, OpenStackConfig), None, database)
+    await driver.fence(1)
+    await driver.list_hosts({})
+    yield driver
+    await driver.close()
+
+
+@pytest.fixture
+def server_id(cloud):
+    """Of a server on `SOURCE`."""
+    return next(cloud.connect().compute.servers(all_projects=True, compute_host=SOURCE)).id
+
+
+@contextlib.contextmanager
+def change_database(cloud, sql, undo_sql):
+    cloud.query_database(sql)
+    try:
+        yield
+    finally:
+        cloud.query_database(undo_sql)
+
+
+async def wait_for_migration(driver, move, condition):
+    async with asyncio.timeout(120):
+        while True:
+            [migration] = await driver.list_migrations([move.migration_id])
+            if condition(migration):
+                return migration
+            assert migration.state == "running", migration
+            await asyncio.sleep(0.2)
+
+
+async def test_gate_fails_for_a_dead_guest_that_nova_still_reports_active(cloud, driver, server_id):
+    """Nova does not plug the restarted domain's port, so the libvirt hook must restore it."""
+    node, baseline = cloud.nodes[SOURCE], await driver.record_baseline(SOURCE)
+    assert await driver.check_node(SOURCE, baseline) == []
+    node.run_script(f"virsh destroy {server_id}")
+    blockers = await driver.check_node(SOURCE, baseline)
+    external_ids = node.run_script(f"""
+        ovs-vsctl --bare --columns=external_ids find Interface external_ids:vm-uuid={server_id}
+        virsh --quiet start $(virsh domname {server_id})
+    """)
+    assert [(item.reason, item.subject) for item in blockers] == [("guest_probe_failed", server_id)]
+    keys = {item.partition("=")[0] for item in external_ids.split()}
+    assert keys & {"iface-id", "released-iface-id", "ovn-installed"} == {"released-iface-id"}
+    [address] = (guest.address for guest in read_guests(cloud) if guest.server_id == server_id)
+    wait_until(lambda: is_listening(address), 120)
+
+
+async def test_reservation_names_the_host_without_free_vcpus(cloud, driver, server_id):
+    sql = (
+        "UPDATE placement.inventories SET reserved = {} WHERE resource_class_id = 0 AND"
+        " resource_provider_id IN (SELECT id FROM placement.resource_providers"
+        f" WHERE name = '{DESTINATION}')"
+    )
+    move = Move("refused", server_id, SOURCE, DESTINATION)
+    with (
+        change_database(cloud, sql.format("total"), sql.format(0)),
+        pytest.raises(ReservationRefusedError, match="VCPU") as error,
+    ):
+        await driver.reserve([move], cordon=None, owner="test")
+    refusals = [(item.guest_id, item.hosts) for item in error.value.refusals]
+    assert refusals == [(server_id, {DESTINATION})]
+    assert await driver.list_migrations() == []
+
+
+async def test_failing_cell_database_does_not_make_a_host_look_empty(cloud, driver):
+    sql = "RENAME TABLE nova.{} TO nova.{}"
+    with change_database(cloud, sql.format("instances", "gone"), sql.format("gone", "instances")):
+        assert list(cloud.connect().compute.servers(all_projects=True, compute_host=SOURCE)) == []
+        with pytest.raises(ConnectionError):
+            await driver.prepare_reboot(SOURCE)
+
+
+async def test_cancelled_migration_leaves_the_server_on_its_source(cloud, driver, server_id):
+    sql = "SELECT resource_provider_id, consumer_id, used FROM placement.allocations"
+    allocations = sorted(cloud.query_database(sql))
+    move = Move("cancelled", server_id, SOURCE, DESTINATION)
+    assert await driver.reserve([move], cordon=None, owner="test")
+    # At 1 MiB/s, the copy cannot end before the abort.
+    cloud.nodes[SOURCE].run_script(f"virsh migrate-setspeed {server_id} 1")
+    await driver.start_migration(move.migration_id, 1100, 0)
+    await wait_for_migration(driver, move, lambda item: item.copied_mib > 0)
+    assert server_id in {guest.guest_id for guest in (await driver.get_host(DESTINATION)).incoming}
+    await driver.cancel_migration(move.migration_id)
+    migration = await wait_for_migration(driver, move, lambda item: item.state != "running")
+    assert (migration.state, migration.reason) == ("aborted", "cancelled")
+    server = cloud.connect().compute.get_server(server_id)
+    assert (server.status, server.compute_host) == ("ACTIVE", SOURCE)
+    wait_until(lambda: sorted(cloud.query_database(sql)) == allocations, 60)
