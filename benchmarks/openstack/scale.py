@@ -127,8 +127,21 @@ async def drain_hosts(driver, names):
     )
 
 
-def print_forecasts(config, hosts):
+def build_transition(config, reboot_command):
     site = load_toml(Path(__file__).parents[2] / "deploy/openstack/site.toml", Site)
+    release = site.releases[NEW_RELEASE]
+    platform = msgspec.structs.replace(release.platform, reboot=reboot_command)
+    site.releases[NEW_RELEASE] = msgspec.structs.replace(release, platform=platform)
+    bundles = (
+        types.SimpleNamespace(
+            manifest=ManifestBuilder(site, ROLES, name).build_manifest(config), digest=name
+        )
+        for name in (OLD_RELEASE, NEW_RELEASE)
+    )
+    return Transition("upgrade", *bundles)
+
+
+def print_forecasts(config, hosts):
     others = [
         NodePlan(f"{role}-{index}", role, "switch", False)
         for role, count in (("control", 3), ("network", 6))
@@ -136,21 +149,19 @@ def print_forecasts(config, hosts):
     ]
     other_nodes = (OpenStackNode(node.name, node.role, "") for node in others)
     config = msgspec.structs.replace(config, nodes=(*other_nodes, *config.nodes[1:]))
-    bundles = (
-        types.SimpleNamespace(
-            manifest=ManifestBuilder(site, ROLES, name).build_manifest(config), digest=name
-        )
-        for name in (OLD_RELEASE, NEW_RELEASE)
+    cases = (
+        ("restarts in place", "switch", 1, ()),
+        ("drains", "reboot", DRAIN_LIMIT, ()),
+        ("drains and reboots", "reboot", DRAIN_LIMIT, ("systemctl", "reboot")),
     )
-    transition = Transition("upgrade", *bundles)
-    strategies = (("switch", 1), ("reboot", DRAIN_LIMIT))
-    for (strategy, limit), soak_s in itertools.product(strategies, (300, 60, 30, 0)):
+    for (description, strategy, limit, reboot), soak_s in itertools.product(cases, (300, 60, 0)):
+        transition = build_transition(config, reboot)
         nodes = others + [NodePlan(name, "compute", strategy, True) for name in hosts]
         policy = Policy(max_hosts_in_maintenance=limit, soak_s=soak_s)
         plan = build_plan(transition, nodes, policy, OpenStackDriver.guarantees)
         forecast = compute_forecast(plan, hosts)
         print(
-            f"forecast of {strategy} at a limit of {limit}, with soaks of {soak_s} s:"
+            f"forecast of {description} at a limit of {limit}, with soaks of {soak_s} s:"
             f" {forecast.duration_s / 3600:.2f} h and {len(forecast.blockers)} blockers;"
             f" the smallest limit that fits is {forecast.smallest_host_limit}",
             flush=True,
