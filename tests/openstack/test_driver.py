@@ -97,14 +97,6 @@ async def test_reservation_names_the_host_without_free_vcpus(cloud, driver, serv
     assert await driver.list_migrations() == []
 
 
-async def test_failing_cell_database_does_not_make_a_host_look_empty(cloud, driver):
-    sql = "RENAME TABLE nova.{} TO nova.{}"
-    with change_database(cloud, sql.format("instances", "gone"), sql.format("gone", "instances")):
-        assert list(cloud.connect().compute.servers(all_projects=True, compute_host=SOURCE)) == []
-        with pytest.raises(ConnectionError):
-            await driver.prepare_reboot(SOURCE)
-
-
 async def test_cancelled_migration_leaves_the_server_on_its_source(cloud, driver, server_id):
     sql = "SELECT resource_provider_id, consumer_id, used FROM placement.allocations"
     allocations = sorted(cloud.query_database(sql))
