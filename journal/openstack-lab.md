@@ -39,7 +39,4 @@ guests.
 | `test_rollback` 1 | Failed: 1 lost ping, with no migration. Its other assertions held |
 | Peer's order 2 | 424 lost pings, 17 failed requests, 178 s |
 
-The static route did not remove the loss, so that guess is unconfirmed. In run 3, three of the four moments with
-loss were in the second in which the destination added a tap or claimed a port. Next: measure the clients alone,
-with no upgrade, and capture at the tap and the tunnel. The assertions of `test_upgrade` that follow the one on
-pings (QEMU's version, the pin, boot IDs, hosts, leaks) have not run, nor has `test_messaging`.
+The static route did not remove the loss. [Its two causes](openstack-packet-loss.md) were found later.

@@ -43,3 +43,28 @@ all control nodes cancels out too. They go to the node whose gate ran last.
 With OVN 25.03's central part under 23.03 controllers and no pin, the soaks after the new database servers
 and the conversion passed. The new northd broke every new connection, and the upgrade paused 15 s later.
 The old northd, restored on the converted schema, repaired them. One run.
+
+## Fitting the window with default soaks
+The forecast of 10.29 h was too low: it counted one soak for all expand steps, while an upgrade has one after
+each run of them, seven here. It also counted two for steps that change no node.
+
+| Change | Gain for drains at a limit of 12 |
+|---|---|
+| Component groups: 20 control steps become 9, and 7 runs of expand steps 3 | 15 soaks, 1.25 h |
+| `reboot = []`: Open vSwitch and QEMU restart on the drained host, in an assumed 60 s instead of 300 s | 2.4 h |
+
+| Rejected option | Why |
+|---|---|
+| Independent services as parallel branches of the plan | Two maintenances would share a node, and Nova's chain alone has six soaks |
+| Shorter soaks for control components | It weakens the canary instead of removing waits |
+| Control soaks beside the hosts | The hosts follow the hold, so rollback would end earlier for those services |
+
+A group gives up Keystone's place before the other projects, which Kolla-Ansible keeps but no project's procedure
+requires, and harm now implicates a group instead of one component. With a reboot of every host, the forecast is 9.37 h and
+needs a limit of 16: copies and reboots (5.6 h), soaks (1.5 h), the unpin (0.6 h) and the control plane (0.3 h)
+fill the window before any migration's overhead.
+
+## A soak without a canary server
+A soak used to pass if its canary had not booted, or could not be placed. Requiring the connections' metric
+would block for ever, since only the control node that changed last gets its samples. A separate required
+metric, which never fails, has a sample on every control node while any canary has had 50 connections.
