@@ -76,6 +76,15 @@ async def test_gate_fails_for_a_dead_guest_that_nova_still_reports_active(cloud,
     assert [(item.reason, item.subject) for item in blockers] == [("guest_probe_failed", server_id)]
     keys = {item.partition("=")[0] for item in external_ids.split()}
     assert keys & {"iface-id", "released-iface-id", "ovn-installed"} == {"released-iface-id"}
+    node.run_script(f"""
+        port=$(ovs-vsctl --bare --columns=name find Interface external_ids:vm-uuid={server_id})
+        ovs-vsctl --timeout=30 wait-until Interface $port external_ids:ovn-installed=true
+    """)
+
+    # The userspace datapath does not reopen a recreated tap, with or without the hook.
+    compute = cloud.connect().compute
+    compute.reboot_server(server_id, "HARD")
+    compute.wait_for_server(compute.get_server(server_id), interval=1, wait=120)
     [address] = (guest.address for guest in read_guests(cloud) if guest.server_id == server_id)
     wait_until(lambda: is_listening(address), 120)
 
