@@ -57,3 +57,9 @@ never be drained. The driver refuses such a destination only while another host 
 The node agent checked a unit's readiness for one start timeout, and never again. It now repeats the
 check until the unit is ready. The gate after a reboot lasted 60 s whatever the manifest's
 `start_timeout_s`; it now lasts 30 s longer than that, and at least 60 s.
+
+## An abort leaves the server in ERROR
+Found when the abort's test moved from the fake virt driver to libvirt. Nova 33 rolls the migration back, then
+raises the copy's exception again (`future.result()` in `_live_migration`) and sets the running server to ERROR.
+The driver had already seen it ACTIVE and reported a clean abort. It now watches the server for 5 s after its
+own abort, and resets the state if the guest runs. Checked once on Nova 33; `test_driver` runs on Nova 32.

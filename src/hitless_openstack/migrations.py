@@ -19,6 +19,8 @@ from hitless_openstack.occupancy import CLEANUP_TIMEOUT_S, get_reservation_id
 from hitless_openstack.state import StateStore
 
 _RETAINED_COUNT = 200  # Of finished migrations.
+# Nova 33 rolls an aborted copy back, then sets the server to ERROR. It is watched for this long.
+_ABORT_OBSERVATION_S = 5.0
 # An abort gets one of these when the migration has just ended.
 _ENDED_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT)
 
@@ -39,6 +41,7 @@ class Migrations:
         self._progress: dict[str, Migration] = {}  # Of running migrations; not worth a write.
         # Whether Nova has accepted the abort, by migration ID. A new leader cancels again.
         self._cancellations: dict[str, bool] = {}
+        self._abort_deadlines: dict[str, float] = {}  # By migration ID.
 
     async def start(self, migration_id: str, link_mib_per_s: float) -> None:
         async with self._lock:
@@ -91,15 +94,30 @@ class Migrations:
             if await self._has_cleanup_ended(migration.move, is_deleted=False):
                 await self._update(migration, state="completed", copied_mib=server.flavor.ram)
         else:
+            key = migration.move.migration_id
+            if is_cancelled := self._cancellations.get(key):
+                now = time.monotonic()
+                deadline = self._abort_deadlines.setdefault(key, now + _ABORT_OBSERVATION_S)
+                if server.status == "ERROR" and server.host == migration.move.source:
+                    server = await self._reset_running_server(server)
+                elif now < deadline:
+                    return
             detail = await self._describe_failure(server)
-            is_cancelled = self._cancellations.get(migration.move.migration_id)
             reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
-            if reason == "cancelled" and migration.move.migration_id in self._diverging_ids:
+            if reason == "cancelled" and key in self._diverging_ids:
                 reason = "not_converging"
                 detail = (
                     f"it copied more than max_copy_ratio={self._max_copy_ratio:g} of its memory"
                 )
             await self._update(migration, state="aborted", reason=reason, detail=detail)
+
+    async def _reset_running_server(self, server: Server) -> Server:
+        """Return `server` as ACTIVE if its guest runs. Nova probes only an ACTIVE server."""
+        await self._nova.run_action(server.id, {"os-resetState": {"state": "active"}})
+        if await self._nova.is_guest_running(server.id):
+            return msgspec.structs.replace(server, status="ACTIVE")
+        await self._nova.run_action(server.id, {"os-resetState": {"state": "error"}})
+        return server
 
     async def _confirm_cold_move(self, move: Move) -> None:
         """A tenant's own resize has another type, and stays the tenant's to confirm."""
@@ -169,5 +187,6 @@ class Migrations:
             for expired_key in finished[:-_RETAINED_COUNT]:
                 del state.migrations[expired_key]
         self._diverging_ids.discard(key)
+        self._abort_deadlines.pop(key, None)
         for by_migration_id in (self._cleanups, self._progress, self._cancellations):
             by_migration_id.pop(key, None)

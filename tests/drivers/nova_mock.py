@@ -223,6 +223,9 @@ class NovaMock:
                 record["status"], server.status = "confirmed", "SHUTOFF"
                 del self.allocations[record["uuid"]]
                 return {}
+            case "POST", "action" if "os-resetState" in body:
+                server.status = body["os-resetState"]["state"].upper()
+                return {}
             case "POST", "action" if server.status == "SHUTOFF":
                 raise StatusError(409)
             case "POST", "action":

@@ -11,7 +11,7 @@ from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepOutcome
-from hitless_openstack import cordons
+from hitless_openstack import cordons, migrations
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from tests.drivers.nova_mock import CAPACITY, SHUTDOWN, NovaMock
@@ -451,7 +451,25 @@ async def test_stopped_server_moves_cold_and_stays_stopped(nova, driver):
     await driver.prepare_reboot("a")
 
 
-async def test_migration_that_does_not_converge_is_aborted(nova, driver):
+@pytest.mark.parametrize(
+    ("is_guest_running", "expected"),
+    [(True, ("ACTIVE", "cancelled")), (False, ("ERROR", "failed"))],
+)
+async def test_error_that_follows_an_abort_is_reset_if_the_guest_runs(
+    nova, driver, monkeypatch, is_guest_running, expected
+):
+    monkeypatch.setattr(migrations, "_ABORT_OBSERVATION_S", 600)
+    server = nova.add_server("a", is_guest_running=is_guest_running)
+    migration_id = await start_migration(driver, server, "b")
+    await driver.cancel_migration(migration_id)
+    assert (await driver.list_migrations([migration_id]))[0].state == "running"
+    server.status = "ERROR"
+    [migration] = await driver.list_migrations([migration_id])
+    assert (server.status, migration.reason) == expected
+
+
+async def test_migration_that_does_not_converge_is_aborted(nova, driver, monkeypatch):
+    monkeypatch.setattr(migrations, "_ABORT_OBSERVATION_S", 0)
     server = nova.add_server("a")
     await reserve_moves(driver, (server, "b"))
     await driver.start_migration(key := f"{server.id}>b", 100, 0)
