@@ -69,7 +69,42 @@ async def test_each_hardware_class_has_one_canary():
         await cloud.apply(soak_s=60)
         await wait_for_reversal(cloud)
         assert list_touched_nodes(cloud, "host") == [cloud.hosts[0], cloud.hosts[5]]
-        assert cloud.list_changed_hosts() == [cloud.hosts[0]]
+        assert cloud.list_changed_hosts() == []
+        await finish_without_loss(cloud)
+
+
+@pytest.mark.parametrize("host_limit", [1, 2])
+@pytest.mark.parametrize("reboot_ranges", [[[5, 7]], [[0, 7]]])
+@on_virtual_loop
+async def test_canary_that_is_in_maintenance_at_the_harm_is_restored(reboot_ranges, host_limit):
+    fleet = {"reboot_required_ranges": reboot_ranges, "reboot_duration_s": 100}
+    async with Cloud(fleet=fleet, upgrade={"max_hosts_in_maintenance": host_limit}) as cloud:
+        for name in cloud.hosts[5:]:
+            cloud.world.nodes[name].hardware_class = "other"
+        set_loss(cloud, 0.02, "network")
+        await cloud.apply(soak_s=60)
+        await cloud.wait_until(lambda: cloud.list_records(records.HarmFound), interval_s=0.1)
+        assert cloud.get_status().in_maintenance
+        await asyncio.sleep(600)
+        await wait_for_reversal(cloud)
+        nodes = [node for node in cloud.world.nodes.values() if node.role != "control"]
+        assert {(node.release, node.booted_release) for node in nodes} == {("1", "1")}
+        await finish_without_loss(cloud)
+
+
+@on_virtual_loop
+async def test_canary_stays_observed_in_a_pause_with_another_cause():
+    async with Cloud() as cloud:
+        for name in cloud.hosts[5:]:
+            cloud.world.nodes[name].hardware_class = "other"
+            cloud.world.nodes[name].defective_release = "2"
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_state("paused")
+        await asyncio.sleep(600)
+        assert (cloud.get_status().needs_resume, cloud.list_changed_hosts()) == (True, ["host-0"])
+        set_loss(cloud, 0.02, "host")
+        await wait_for_reversal(cloud)
+        assert cloud.list_changed_hosts() == []
 
 
 @on_virtual_loop

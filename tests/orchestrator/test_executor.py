@@ -98,7 +98,8 @@ async def test_defect_that_appears_during_the_soak_stops_the_next_wave():
         cloud.world.nodes[canary].defective_release = "2"
         status = await cloud.wait_for_state("paused")
         assert (status.blockers[0].reason, status.needs_resume) == ("guest_probe_failed", True)
-        assert cloud.list_changed_hosts() == [canary]
+        await asyncio.sleep(60)
+        assert cloud.list_changed_hosts() == []
         assert not any(host.preferred for host in cloud.world.ledger.hosts.values())
 
 

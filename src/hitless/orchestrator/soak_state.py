@@ -19,7 +19,7 @@ class SoakState:
     soaked_steps: set[str] = dataclasses.field(default_factory=set)
     comparisons: tuple[Comparison, ...] = ()  # The latest journaled ones.
     past_values: dict[tuple[str, str], float] = dataclasses.field(default_factory=dict)
-    # What the analysis has found harmful, and is not reverted yet.
+    # What has to be reverted after harm. A canary in maintenance is listed before its change.
     harmed_nodes: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
     harmful_steps: list[str] = dataclasses.field(default_factory=list)
     has_harm: bool = False  # Until the operator resumes.
@@ -57,3 +57,7 @@ class SoakState:
         """The operator resumes."""
         self.attempt_index += self.has_harm
         self.has_harm = False
+        self.harmed_nodes = {node: self.harmed_nodes[node] for node in self.list_nodes_to_restore()}
+
+    def list_nodes_to_restore(self) -> list[str]:
+        return sorted(node for node in self.harmed_nodes if node in self.changes)

@@ -473,7 +473,7 @@ def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:
         soaks.harmful_steps = list(dict.fromkeys([*soaks.harmful_steps, *record.steps]))
         for node in record.nodes:
             blockers = (item for item in record.blockers if item.subject.startswith(f"{node}/"))
-            soaks.harmed_nodes[node] = tuple(blockers)
+            soaks.harmed_nodes[node] = tuple(blockers) or record.blockers
 
 
 def _start_restore(state: JournalState, operation: Operation, maintenance: Maintenance) -> None:

@@ -27,6 +27,7 @@ _MISSING_EVIDENCE_TIMEOUT_S = 25.0
 # A new leader has none of the earlier samples, so it observes this much of a soak itself.
 _MIN_OBSERVATION_S = 60.0
 _RETRY_INTERVAL_S = 5.0
+_REASONS_WITHOUT_EVIDENCE = ("operator_hold", "journal_restored")
 _COLLECT = actions.CollectEvidence("analysis")
 _STOP = actions.StopEvidence("analysis")
 
@@ -130,7 +131,7 @@ def revert_harm(draft: Draft) -> bool:
     state, soaks = draft.state, draft.operation.soaks
     if not (soaks.harmed_nodes or soaks.harmful_steps):
         return False
-    nodes = sorted(soaks.harmed_nodes.keys() - state.deferred_hosts)
+    nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
     if not is_held(draft.operation):
         for node in nodes:
             _restore_node(draft, soaks.changes[node])
@@ -154,11 +155,15 @@ def _restore_node(draft: Draft, change: records.MaintenanceStarted) -> None:
 
 
 def _needs_evidence(draft: Draft) -> bool:
-    """Collect in a transient pause, and briefly after harm: a canary may be the cause of either."""
+    """A pause can last for hours, so canaries stay observed in it until harm restores them."""
     operation, finished_steps = draft.operation, draft.operation.finished_steps
-    if operation.pause and operation.pause.needs_resume:
-        is_recent = abs(draft.now.unix_s - operation.paused_at) < _MIN_OBSERVATION_S
-        if not (is_recent and operation.soaks.has_harm and any(operation.soaks.canaries.values())):
+    if (pause := operation.pause) and pause.needs_resume:
+        forbids_restore = any(item.reason in _REASONS_WITHOUT_EVIDENCE for item in pause.blockers)
+        if (
+            forbids_restore
+            or operation.soaks.has_harm
+            or not any(operation.soaks.canaries.values())
+        ):
             return False
     if not operation.is_analyzed or operation.is_holding or "stage" not in finished_steps:
         return False

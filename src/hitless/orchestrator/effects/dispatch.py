@@ -99,7 +99,8 @@ class OperationEffects:
             case actions.RecordWaveBaselines():
                 await soaks.record_wave_baselines(environment, operation)
             case actions.CheckWave():
-                await soaks.check_wave(environment, operation, self._reporter.report_failure)
+                report_failure = self._reporter.report_failure
+                await soaks.check_wave(environment, operation, self._evidence, report_failure)
             case actions.CollectEvidence():
                 return await self._evidence.collect_interval(action, self._reporter.report_failure)
             case actions.RecordEvidence(soak):

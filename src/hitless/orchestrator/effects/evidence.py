@@ -14,7 +14,9 @@ from hitless.orchestrator.analysis.model import Comparison, Interval, NodeState,
 from hitless.orchestrator.analysis.series import reduce_values
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.decisions.actions import CollectEvidence, Evidence
+from hitless.orchestrator.decisions.canaries import uses_canaries
 from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.decisions.pauses import get_subject_node, merge_failures
 from hitless.orchestrator.decisions.soaks import is_soak_due
 from hitless.orchestrator.driver import Blocker, Driver, Node, Sample
 from hitless.orchestrator.environment import Environment
@@ -88,7 +90,7 @@ class EvidenceCollector:
         )
         self._intervals.append(zlib.compress(msgspec.msgpack.encode(interval), level=1))
         if harmful := self._analyzer.add_interval(interval):
-            await self._report_harm(harmful, shared_step, report_failure)
+            await self._report_comparisons(harmful, report_failure)
         if self._started_s is None:
             self._started_s = now_s
         if action.is_outage or action.unreachable_nodes:
@@ -170,41 +172,49 @@ class EvidenceCollector:
             phase = "unreachable" if cause else phase
         return NodeState(node.role, phase, f"{cause}#{soaks.attempt_index}")
 
-    async def _report_harm(
-        self,
-        harmful: list[Comparison],
-        shared_step: PlanStep | None,
-        report_failure: Callable[[Failure], None],
+    async def _report_comparisons(
+        self, harmful: list[Comparison], report_failure: Callable[[Failure], None]
     ) -> None:
         metrics = self._analyzer.metrics
         blockers = tuple(
             Blocker(metrics[item.metric].reason, f"{item.node}/{item.metric}", item.format_values())
             for item in harmful
         )
-        nodes, steps = set[str](), list[str]()
-        if not find_rollback_boundary(self.operation):
-            if shared_step:
-                steps = self._list_reversible_steps(shared_step)
-            else:
-                nodes = {item.node for item in harmful if self._can_restore(item)}
-        soaks = self.operation.soaks
-        earlier = [item for item in soaks.comparisons if item.is_harmful and soaks.has_harm]
-        comparisons = {(item.node, item.metric): item for item in earlier}
-        for item in self._analyzer.list_comparisons():
-            comparisons.setdefault((item.node, item.metric), item)
-        soak = shared_step.name if shared_step else f"role:{soaks.changes[harmful[0].node].role}"
-        self._environment.recorder.submit(
-            records.HarmFound(
-                soak, tuple(comparisons.values()), blockers, tuple(sorted(nodes)), tuple(steps)
-            )
-        )
+        shared_step, changes = self._find_shared_step(), self.operation.soaks.changes
+        soak = shared_step.name if shared_step else f"role:{changes[harmful[0].node].role}"
+        self.record_harm(soak, blockers)
         report_failure(Failure(blockers, needs_operator=True))
         await call_with_retry(lambda: self._environment.driver.set_preferred(()))
 
-    def _can_restore(self, comparison: Comparison) -> bool:
-        """After its role's step, later roles depend on the node, and may be the cause."""
-        part = self.operation.soaks.changes[comparison.node].role
-        return f"role:{part}" not in self.operation.finished_steps
+    def record_harm(self, soak: str, blockers: tuple[Blocker, ...]) -> None:
+        """Pause the operation, and have what may have caused `blockers` reverted."""
+        nodes, steps = set[str](), list[str]()
+        if not find_rollback_boundary(self.operation):
+            if shared_step := self._find_shared_step():
+                steps = self._list_reversible_steps(shared_step)
+            else:
+                nodes = self._select_nodes_to_restore(blockers)
+        recorder, comparisons = self._environment.recorder, tuple(self._analyzer.list_comparisons())
+        recorder.submit(
+            records.HarmFound(soak, comparisons, blockers, tuple(sorted(nodes)), tuple(steps))
+        )
+        # In the same commit, or the next leader would repeat the change without a resume.
+        if pause := merge_failures(self.operation, [Failure(blockers, needs_operator=True)]):
+            recorder.submit(pause)
+
+    def _select_nodes_to_restore(self, blockers: tuple[Blocker, ...]) -> set[str]:
+        """Harm cancels every canary's soak, so no evidence can clear the other canaries.
+
+        After its role's step, later roles depend on a node, and may be the cause of its harm.
+        """
+        operation, soaks = self.operation, self.operation.soaks
+        harmed = soaks.changes.keys() & map(get_subject_node, blockers)
+        parts = {node: soaks.changes[node].role for node in harmed}
+        parts |= {node: part for part, nodes in soaks.canaries.items() for node in nodes}
+        for node, item in self._environment.recorder.state.maintenances.items():
+            if not (item.job or item.harm or soaks.has_soaked(item.start.role, node)):
+                parts[node] = item.start.role
+        return {node for node, part in parts.items() if uses_canaries(operation, part)}
 
     def _list_reversible_steps(self, shared_step: PlanStep) -> list[str]:
         operation, state = self.operation, self._environment.recorder.state

@@ -7,6 +7,7 @@ from hitless.orchestrator import gates, records
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.effects.evidence import EvidenceCollector
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.state import Operation
 
@@ -44,7 +45,10 @@ async def record_wave_baselines(environment: Environment, operation: Operation) 
 
 
 async def check_wave(
-    environment: Environment, operation: Operation, report_failure: Callable[[Failure], None]
+    environment: Environment,
+    operation: Operation,
+    evidence: EvidenceCollector,
+    report_failure: Callable[[Failure], None],
 ) -> None:
     driver, baselines = environment.driver, operation.baselines
     is_tolerant = operation.rules.tolerates_source_failures
@@ -67,6 +71,8 @@ async def check_wave(
         hosts = [node for node in hosts if node in operation.known_blockers]
     if blockers := flatten_blockers((await map_concurrently(pass_gate, hosts))[1]):
         unreachable = [blocker for blocker in blockers if blocker.reason == "member_unreachable"]
+        if operation.is_analyzed and not unreachable:
+            evidence.record_harm(f"wave:{operation.wave_index + 1}", tuple(blockers))
         report_failure(Failure(tuple(unreachable or blockers)))
         await call_with_retry(lambda: driver.set_preferred(()))
         raise BlockedError(*(unreachable or blockers))
