@@ -2,8 +2,9 @@
 
 import pytest
 
+from hitless_cloud.driver.probes.flows import Flow, list_network_flows
 from hitless_cloud.driver.probes.packets import Hop, Probe
-from hitless_cloud.driver.probes.paths import LossAttribution
+from hitless_cloud.driver.probes.paths import LossAttribution, Passage, detect_stalls
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import operations, probes
 
@@ -22,6 +23,18 @@ async def test_probe_guest_fits_a_full_host_and_blocks_no_drain(cloud):
     assert (host.claimed_mib, host.guests) == (0, ())
     await cloud.database.execute(operations.SET_CORDON_SQL, "host-0", "test", True, None)
     assert await cloud.run_operation(operations.is_drained, "host-0")
+
+
+async def test_probe_guest_is_refused_the_host_of_its_group(cloud):
+    await cloud.add_node("host-0", memory_mib=10)
+    group_id = (await cloud.client.post("/v1/groups", json={})).json()["id"]
+    for _ in range(2):
+        guest_id = (await cloud.create_server(memory_mib=1, pool="none", group_id=group_id))["id"]
+        await cloud.run_operation(probes.request_placement, guest_id, "host-0", "control-0")
+        await schedule_guests(cloud.database, "control-0")
+
+    rows = await cloud.database.fetch("SELECT host FROM guests ORDER BY key")
+    assert [row[0] for row in rows] == ["host-0", None]
 
 
 def create_probe(gateway, host, failure):
@@ -46,3 +59,29 @@ def test_loss_is_attributed_only_to_its_node(culprit, failure):
     passages = LossAttribution().list_passages(sent, untraced=())
 
     assert [item.node for item in passages if item.latency_s is None] == [culprit] * 2
+
+
+@pytest.mark.parametrize(
+    ("latencies_s", "expected_hosts"),
+    [
+        ({"h0": [0.4]}, ["h0"]),
+        ({"h0": [None] * 10}, ["h0"]),
+        ({"h0": [0.15, None]}, []),
+        ({"h0": [0.5], "h1": [0.4], "h2": [0.4]}, []),
+    ],
+)
+def test_stall_is_a_long_delay_or_a_burst_of_losses_on_one_node(latencies_s, expected_hosts):
+    passages = [
+        Passage(host, create_probe("n0", host, ""), latency_s)
+        for host in ("h0", "h1", "h2")
+        for latency_s in [0.001] * 30 + latencies_s.get(host, [])
+    ]
+
+    assert [host for host, is_hit in detect_stalls(passages).items() if is_hit] == expected_hosts
+
+
+@pytest.mark.parametrize(("lossy_pairs", "expected_count"), [(["ab", "da"], 0), (["ab", "cd"], 40)])
+def test_network_nodes_get_the_losses_that_no_host_explains(lossy_pairs, expected_count):
+    flows = [Flow(tuple(pair), 40, 40 * (pair in lossy_pairs)) for pair in ("ab", "bc", "cd", "da")]
+
+    assert sum(flow.lost_count for flow in list_network_flows(flows)) == expected_count

@@ -4,6 +4,7 @@ import random
 import statistics
 
 import pytest
+from msgspec.structs import replace
 
 from hitless.orchestrator.analysis.analyzer import Analyzer
 from hitless.orchestrator.analysis.model import Interval, NodeState
@@ -14,17 +15,20 @@ LOSS = Metric("loss", "ratio", ("host",), min_effect=0.002)
 LATENCY = Metric("latency", "latency", ("host",), min_effect=20)
 MEMORY = Metric("memory", "gauge", ("host",), min_effect=0.25)
 RESTARTS = Metric("restarts", "event", ("host",))
+STALLS = Metric("stalls", "burst", ("host",), min_effect=0.025)
 
 
-def measure_detection_s(metric, draw_value, duration_s=300):
-    """`draw_value(is_canary, elapsed_s)` returns a value, or the failures in 300 trials."""
+def measure_detection_s(metric, draw_value, duration_s=300, trial_count=300):
+    """`draw_value(is_canary, elapsed_s)` returns a value, or the failures in `trial_count`."""
     analyzer = Analyzer([metric], {})
     for elapsed_s in range(-30, duration_s):
         nodes = dict.fromkeys(("canary", "first", "second"), NodeState("host", "unchanged"))
         if elapsed_s >= 0:
             nodes["canary"] = NodeState("host", "canary", "host")
         values = {name: draw_value(name == "canary", elapsed_s) for name in nodes}
-        samples = [Sample(name, metric.name, 300, int(v), (v,)) for name, v in values.items()]
+        samples = [
+            Sample(name, metric.name, trial_count, int(v), (v,)) for name, v in values.items()
+        ]
         if analyzer.add_interval(Interval(elapsed_s, nodes, samples)):
             return elapsed_s
     return None
@@ -96,3 +100,49 @@ def test_no_test_rejects_at_the_boundary_of_the_null_hypothesis():
         for grade in generator.choices(list(Grade), (0.8, 0.16, 0.04), k=1000):
             test.add_block(grade)
             assert test.score < 1
+
+
+def test_periodic_stall_is_detected():
+    def draw_value(is_canary, elapsed_s):
+        return is_canary and elapsed_s >= 0 and elapsed_s % 8 == 0
+
+    assert measure_detection_s(STALLS, draw_value, trial_count=2) <= 48
+
+
+def test_rare_stalls_of_all_nodes_are_no_harm():
+    generator = random.Random(1)
+    for _ in range(20):
+        assert measure_detection_s(STALLS, lambda *_: generator.random() < 0.07, 1800, 2) is None
+
+
+def test_role_wide_metric_is_compared_only_with_the_past():
+    def draw_value(is_canary, elapsed_s):
+        return 100 * (elapsed_s >= 0)
+
+    assert measure_detection_s(replace(LOSS, is_role_wide=True), draw_value) <= 12
+
+
+@pytest.mark.parametrize(
+    ("slowdown", "wait_factor", "delay_ms", "expected_metrics"),
+    [(1, 1, 100, {"api_p10"}), (2, 2, 100, {"api_p10"}), (2, 6, 0, set())],
+    ids=["delay on a busy machine", "delay on a busier machine", "longer queues"],
+)
+def test_latency_after_a_change_of_all_nodes(slowdown, wait_factor, delay_ms, expected_metrics):
+    """The machine is saturated from the start: a request takes 20 ms, and waits up to 150 ms."""
+    metrics = [
+        Metric(name + suffix, "latency", (role,), 20, factor, "ms", quantile=quantile)
+        for name, role in (("api", "control"), ("volume", "host"))
+        for suffix, quantile, factor in (("", 0.9, 2), ("_p10", 0.1, 1.5))
+    ]
+    analyzer, harmful = Analyzer(metrics, {}), []
+    for elapsed_s in range(-30, 60):
+        phase, change_id = ("shared", "activate") if elapsed_s >= 0 else ("unchanged", "")
+        nodes = {role: NodeState(role, phase, change_id) for role in ("control", "host")}
+        waits_ms = [0, 0, *range(10, 160, 20)]
+        values = dict.fromkeys(nodes, tuple(20 + wait_ms for wait_ms in waits_ms))
+        if elapsed_s >= 0:
+            values["host"] = tuple(slowdown * value for value in values["host"])
+            values["control"] = tuple(20 * slowdown + w * wait_factor + delay_ms for w in waits_ms)
+        samples = [Sample(m.roles[0], m.name, values=values[m.roles[0]]) for m in metrics]
+        harmful += analyzer.add_interval(Interval(elapsed_s, nodes, samples))
+    assert {item.metric for item in harmful} == expected_metrics

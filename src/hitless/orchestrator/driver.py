@@ -128,6 +128,7 @@ class Metric(msgspec.Struct, frozen=True):
 
     | kind    | A Sample has                    | Harm is an increase of more than `min_effect` in |
     | ratio   | trial_count and failure_count   | failures per trial                               |
+    | burst   | the same, for rare failures     | failures per trial, against the role's past      |
     | latency | values, one for each trial      | the values, beyond `min_factor` times the usual  |
     | gauge   | values: the level, such as MiB  | the growth per second                            |
     | event   | failure_count, such as restarts | (any event is harm)                              |
@@ -137,13 +138,16 @@ class Metric(msgspec.Struct, frozen=True):
     """
 
     name: str  # By convention "COMPONENT.QUANTITY".
-    kind: Literal["ratio", "latency", "gauge", "event"]
+    kind: Literal["ratio", "burst", "latency", "gauge", "event"]
     roles: tuple[str, ...]
     min_effect: float = 0
     min_factor: float = 2
     unit: str = ""
     is_required: bool = False  # A soak pauses if a changed node of `roles` has no sample.
     reason: PauseReason = "step_failed"
+    quantile: float = 0.9  # Of a latency: the one of each sample's `values` that is tested.
+    # All nodes of `roles` have the same samples, so only the past is compared.
+    is_role_wide: bool = False
 
 
 class Sample(msgspec.Struct, frozen=True, omit_defaults=True):

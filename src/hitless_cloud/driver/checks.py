@@ -14,8 +14,8 @@ from hitless_cloud.services.checks import (
     ATTACHMENTS_QUERY,
     FLOWS_QUERY,
     GUESTS_QUERY,
-    STOPPED_GUEST,
     CheckReply,
+    find_stopped_ids,
 )
 
 API_TIMEOUT_S = 5.0
@@ -83,11 +83,8 @@ class GateChecks:
             return [Blocker("member_unreachable", subject, f"no result of check {name}: {error}")]
         problems = list(msgspec.msgpack.decode(reply, type=CheckReply).problems)
         if component == "compute_agent":
-            matches = list(filter(None, map(STOPPED_GUEST.fullmatch, problems)))
-            exited_ids, absent_ids = (
-                {match[1] for match in matches if match[2] == state}
-                for state in ("exited", "absent")
-            )
+            exited_ids = find_stopped_ids(problems, "exited")
+            absent_ids = find_stopped_ids(problems, "absent")
             excused = await self._gate.list_excused_guests(node, baseline, exited_ids, absent_ids)
             problems = [problem for problem in problems if excused.isdisjoint(problem.split())]
         return [Blocker("step_failed", subject, f"check {name}: {item}") for item in problems[:5]]

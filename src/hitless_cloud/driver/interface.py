@@ -23,7 +23,7 @@ READ_COLUMNS = {
     " handoff boolean, group_id uuid, volume_id uuid, address inet, floating_address inet,"
     " rules jsonb, rules_revision bigint, dirty_mib_per_s float8,"
     " working_set_mib float8",
-    "groups": "id uuid, scope text",
+    "groups": "id uuid, scope text, tenant text",
     "volumes": "id uuid, tenant text",
     "servers": "tenant text",  # It deletes the rows of its own probe tenant, here and below.
     "idempotency_keys": "tenant text",
@@ -37,7 +37,7 @@ WRITTEN_COLUMNS = {
     " applied_rules_revision bigint, spare_applied_rules_revision bigint, pool text,"
     " deleted boolean",
     "tenants": "name text, token_hash bytea",
-    "volumes": "server_id uuid, delete_with_server boolean",
+    "volumes": "server_id uuid, delete_with_server boolean, deleted boolean",
     "node_state": "preferred boolean",
     "nodes": "removed boolean",
     "migrations": "id text, guest_id uuid, source text, destination text, phase text,"

@@ -3,7 +3,8 @@
 import asyncio
 import re
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Literal
 
 import msgspec
 
@@ -18,7 +19,7 @@ GUESTS_QUERY = "guests"
 # Every member: apply the VersionState in the argument, and reply with a Heartbeat.
 VERSION_QUERY = "version"
 # scheduler and conductor: without an argument, confirm that it knows the driver's probe guests.
-# conductor: serve the ConductorProbe in the argument, and fail if that fails.
+# conductor: serve the ConductorProbe in the argument, and reply with the guest's desired state.
 PROBE_QUERY = "probe"
 CONVERGENCE_TIMEOUT_S = 2.0
 _MAX_PROBLEM_COUNT = 20
@@ -33,6 +34,11 @@ class ConductorProbe(Strict, frozen=True):
     host: str
     guest_id: str  # Of a probe guest on `host`.
     is_writing: bool  # The report goes through a transaction with the ledger's lock.
+
+
+def find_stopped_ids(problems: Iterable[str], state: Literal["exited", "absent"]) -> set[str]:
+    matches = filter(None, map(STOPPED_GUEST.fullmatch, problems))
+    return {match[1] for match in matches if match[2] == state}
 
 
 async def answer_check(find_problems: Callable[[], Awaitable[list[str]]]) -> bytes:

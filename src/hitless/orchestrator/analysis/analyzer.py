@@ -16,7 +16,7 @@ from hitless.orchestrator.driver import Metric
 
 MAX_SAMPLE_AGE_S = 30.0
 _UNDECIDED_SCORE = 0.05
-_SLOWDOWN_QUANTILE = 0.75
+_SLOWDOWN_QUANTILE = _BURST_QUANTILE = 0.75
 # Outside a canary, one restart among many nodes over hours does not implicate the release.
 _HARMFUL_EVENT_COUNT = 2
 
@@ -55,7 +55,7 @@ class Analyzer:
         subjects = self._add_samples(interval)
         references = collections.defaultdict(list)
         for subject in subjects:
-            if subject.state.phase == "unchanged":
+            if subject.state.phase == "unchanged" and not subject.series.metric.is_role_wide:
                 references[subject.group].append(subject.series.get_reference())
         harmful, slowdowns = [], self._estimate_slowdowns(subjects)
         for subject in subjects:
@@ -158,10 +158,12 @@ class Analyzer:
         for role, name in medians:
             others = [
                 factor
-                for (other_role, other_name), factor in medians.items()
-                if other_role != role and self.metrics[other_name].unit == self.metrics[name].unit
+                for (other_role, other), factor in medians.items()
+                if other_role != role and _is_comparable(self.metrics[other], self.metrics[name])
             ]
-            slowdowns[role, name] = max(compute_quantile(others or [1], _SLOWDOWN_QUANTILE), 1)
+            slowdown = max(compute_quantile(others or [1], _SLOWDOWN_QUANTILE), 1)
+            # The upper quantiles are waits in queues, which grow with the service time's square.
+            slowdowns[role, name] = slowdown ** (2 if self.metrics[name].quantile > 0.5 else 1)
         return slowdowns
 
     def _test_subject(self, subject: _Subject, references: list[float], slowdown: float) -> None:
@@ -183,17 +185,25 @@ class Analyzer:
 
     def _find_past(self, subject: _Subject) -> float | None:
         """A node that was not observed before its change takes the worst past of its role."""
-        if (past := subject.series.get_past()) is not None:
+        past = subject.series.get_past()
+        if past is not None and subject.series.metric.kind != "burst":
             return past
-        values = (other.series.get_past() for other in self._groups[subject.group])
-        return max((value for value in values if value is not None), default=None)
+        pasts = (other.series.get_past() for other in self._groups[subject.group])
+        values = [value for value in pasts if value is not None]
+        if past is None:
+            return max(values, default=None)
+        # One node's past is too short to show the rate of rare failures.
+        return max(past, compute_quantile(values, _BURST_QUANTILE))
 
     def _build_comparison(self, subject: _Subject) -> Comparison:
         series, test, metric = subject.series, subject.test, subject.series.metric
         references = [
             other.series.summarize_points(other.series.recent)
             for other in self._groups[subject.group]
-            if test and other.state.phase == "unchanged" and self._is_current(other)
+            if test
+            and not metric.is_role_wide
+            and other.state.phase == "unchanged"
+            and self._is_current(other)
         ]
         return Comparison(
             subject.node,
@@ -201,8 +211,14 @@ class Analyzer:
             series.summarize_points(series.recent),
             statistics.median_high(references) if references else None,
             self._find_past(subject),
-            {"ratio": "ratio", "gauge": f"{metric.unit}/s"}.get(metric.kind, metric.unit),
+            {"ratio": "ratio", "burst": "ratio", "gauge": f"{metric.unit}/s"}.get(
+                metric.kind, metric.unit
+            ),
             test.block_count if test else 0,
             test.worse_count if test else 0,
             subject.score,
         )
+
+
+def _is_comparable(first: Metric, second: Metric) -> bool:
+    return (first.unit, first.quantile) == (second.unit, second.quantile)

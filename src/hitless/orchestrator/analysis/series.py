@@ -31,7 +31,7 @@ def reduce_values(metric: Metric, values: Sequence[float]) -> tuple[float, ...]:
     """Return the one value of a sample that the analysis uses, if it has any."""
     if not (values := [value for value in values if math.isfinite(value)]):
         return ()
-    return (compute_quantile(values, 0.9) if metric.kind == "latency" else values[-1],)
+    return (compute_quantile(values, metric.quantile) if metric.kind == "latency" else values[-1],)
 
 
 class Series(abc.ABC):
@@ -111,6 +111,13 @@ class RatioSeries(Series):
         return None if 0 < effect_count < 0.5 else Grade.NORMAL
 
 
+class BurstSeries(RatioSeries):
+    """Its failures are rare, so the past omits none of them."""
+
+    def _summarize_history(self, points: Sequence[Point]) -> float:
+        return self.summarize_points(points)
+
+
 class LatencySeries(Series):
     """Each sample is a block."""
 
@@ -171,6 +178,7 @@ class EventSeries(Series):
 
 SERIES_TYPES: dict[str, type[Series]] = {
     "ratio": RatioSeries,
+    "burst": BurstSeries,
     "latency": LatencySeries,
     "gauge": GaugeSeries,
     "event": EventSeries,

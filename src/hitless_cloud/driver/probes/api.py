@@ -5,8 +5,10 @@ import contextlib
 import dataclasses
 import itertools
 import random
+import re
 import ssl
 import time
+import uuid
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
@@ -18,6 +20,7 @@ from hitless_cloud.driver.probes.measurements import (
     API_LIFECYCLE_ERRORS,
     API_READ_ERRORS,
     API_READ_LATENCY,
+    API_RESOURCE_ERRORS,
     API_WRITE_ERRORS,
     API_WRITE_LATENCY,
 )
@@ -27,7 +30,14 @@ from hitless_cloud.services.store import probes
 _CYCLE_INTERVAL_S = 1 / 30
 _REQUEST_TIMEOUT_S = 4.0  # That of the proxy.
 _ROUTE_REFRESH_CYCLE_COUNT = 150
+_RESOURCE_CYCLE_COUNT = 30  # The deletion of a volume takes the ledger's lock.
+_RESOURCES: tuple[tuple[str, dict[str, object]], ...] = (
+    ("/v1/volumes", {"size_gb": 1}),
+    ("/v1/groups", {"scope": "rack"}),
+)
 _UNSCHEDULABLE_POOL = "hitless-probe"
+_SPECIAL_TEXT = " '\"\\%_=,;\n\tÄß漢\U0001f600"
+_NAME_PATTERN = re.compile(r"probe-([0-9]{1,10})-")
 
 
 class ApiReply(NamedTuple):
@@ -48,16 +58,30 @@ class _Fields(msgspec.Struct, frozen=True):
 
 
 def _build_fields(number: int) -> _Fields:
-    return _Fields(f"probe-{number}", f"key{number}=value={number}", number)
+    """Successive writes cover the limits of each field, where a schema change tends to fail."""
+    name, key = f"probe-{number}-", f"key{number}"
+    variants = (
+        (name, f"{key}=value={number}", number),
+        (name.ljust(255, "n"), f"{key:.<63}={'v' * 255}", 2**31 - 1),
+        ("", "", number),
+        ((name + _SPECIAL_TEXT * 255)[:255], f"{key}={(_SPECIAL_TEXT * 255)[:255]}", 0),
+        (f" {name} ", f"{key.upper()}=", number),
+    )
+    return _Fields(*variants[number % len(variants)])
 
 
 def _decode_number(content: bytes) -> int:
     """Return the number of the write that a server reflects, or -1 if its fields disagree."""
     with contextlib.suppress(msgspec.DecodeError):
         fields = msgspec.json.decode(content, type=_Fields)
-        if fields == _build_fields(fields.priority):
-            return fields.priority
+        match = _NAME_PATTERN.search(fields.name)
+        if fields == _build_fields(number := int(match[1]) if match else fields.priority):
+            return number
     return -1
+
+
+class _Resource(msgspec.Struct):
+    id: uuid.UUID
 
 
 class _OpenApiDocument(msgspec.Struct):
@@ -81,15 +105,24 @@ class ApiProber:
         self._token = token
         self._records: dict[str, _Record] = {}  # By the replica that writes it.
         self._request_numbers = itertools.count()
+        self._create_numbers = itertools.count()
 
     async def create_server(self, **fields: object) -> ProbeGuest | None:
         """The server stays pending, since no host has its pool."""
-        body = {"pool": _UNSCHEDULABLE_POOL, "migratable": False} | fields
+        body = msgspec.structs.asdict(_build_fields(next(self._create_numbers)))
+        body |= {"pool": _UNSCHEDULABLE_POOL, "migratable": False} | fields
         reply = await self.change_server("POST", "/v1/servers", body)
         with contextlib.suppress(msgspec.DecodeError):
-            guest = msgspec.json.decode(reply.content, type=ProbeGuest)
+            server = msgspec.json.decode(reply.content, type=dict[str, object])
+            guest = msgspec.convert(server | msgspec.to_builtins(fields), ProbeGuest)
             self.server_ids.add(guest.id)
             return guest
+        return None
+
+    async def create_group(self) -> str | None:
+        reply = await self.change_server("POST", "/v1/groups", {"scope": "host"})
+        with contextlib.suppress(msgspec.DecodeError):
+            return str(msgspec.json.decode(reply.content, type=_Resource).id)
         return None
 
     async def change_server(self, method: str, path: str, body: object = None) -> ApiReply:
@@ -117,15 +150,44 @@ class ApiProber:
                     writers = sorted(self._records)
                     await self._read_record(send_request, replica, writers[number % len(writers)])
                 await self._read_path(send_request, replica, paths[number % len(paths)], record)
+                if number % _RESOURCE_CYCLE_COUNT == 0:
+                    index = number // _RESOURCE_CYCLE_COUNT
+                    await self._probe_resource(send_request, replica, index)
                 await asyncio.sleep(due_at - time.monotonic())
+
+    async def _probe_resource(self, send_request: SendRequest, replica: str, index: int) -> None:
+        """Create a volume or a group twice with one key, then read and delete it."""
+        path, fields = _RESOURCES[index % len(_RESOURCES)]
+        body = {"name": _build_fields(index).name, **fields}
+        key, is_correct = str(uuid.uuid4()), False
+        first, repeated = [await send_request("POST", path, body, key) for _ in range(2)]
+        with contextlib.suppress(msgspec.DecodeError):
+            path += f"/{msgspec.json.decode(first.content, type=_Resource).id}"
+            anonymous = await send_request("GET", path, token="invalid-token-of-a-probe")
+            stored, deletion, deleted = [
+                await send_request(method, path) for method in ("GET", "DELETE", "GET")
+            ]
+            values = msgspec.json.decode(stored.content, type=dict[str, object])
+            is_correct = (
+                values == msgspec.json.decode(repeated.content)
+                and body.items() <= values.items()
+                and deletion.is_success
+                and not (anonymous.is_success or deleted.is_success)
+            )
+        self._context.measurements.record_outcome(
+            replica, API_RESOURCE_ERRORS, has_failed=not is_correct
+        )
 
     @contextlib.contextmanager
     def _open_client(self, replica: str) -> Iterator[SendRequest]:
         """Not httpx, which needs a third of a core for these requests."""
         client = HttpClient(f"https://{self.addresses[replica]}", self._tls_context, replica)
-        headers = f"Authorization: Bearer {self._token}\r\n"
 
-        async def send_request(method: str, path: str, body: object = None) -> ApiReply:
+        async def send_request(
+            method: str, path: str, body: object = None, idempotency_key: str = "", token: str = ""
+        ) -> ApiReply:
+            headers = f"Authorization: Bearer {token or self._token}\r\n"
+            headers += f"Idempotency-Key: {idempotency_key}\r\n" if idempotency_key else ""
             content = b"" if body is None else msgspec.json.encode(body)
             started_at = time.monotonic()
             try:

@@ -15,11 +15,23 @@ from hitless_cloud.driver.probes.packets import PacketProber
 OpenChange = Callable[[], AbstractAsyncContextManager[Connection]]
 
 
+class ProbeRule(msgspec.Struct, frozen=True):
+    protocol: str
+    port_min: int = 0
+    port_max: int = 0
+    source_network: str = "0.0.0.0/0"
+
+
 class ProbeGuest(msgspec.Struct, frozen=True):
-    """The fields of the API's server that the probes use."""
+    """The addresses that the API has assigned, and the fields that were requested."""
 
     id: str
+    address: str
     floating_address: str
+    memory_mib: int
+    rules: frozenset[ProbeRule] = frozenset()
+    volume_size_gb: int = 1
+    group_id: str | None = None
 
 
 @dataclasses.dataclass(frozen=True)

@@ -36,6 +36,8 @@ _PROCESS_MEMORY_MIB = 1
 DEFAULT_MEMORY_SIZES_MIB = (_PROCESS_MEMORY_MIB, 128)
 _PROCESS_BOOT_TIMEOUT_S, _MACHINE_BOOT_TIMEOUT_S = 10.0, 60.0
 _PROCESS_LIFECYCLE_COUNT = 3  # At once on a host. Of virtual machines, one.
+_VOLUME_SIZES_GB = (5, 1)  # In turn. The first needs offsets of more than 32 bits.
+_RESIDENT_UNUSED_RULE_COUNT = 64
 _MAX_CREATES_PER_S = 3.0  # Of short-lived guests, over all hosts.
 _SCHEDULING_TIMEOUT_S = 3.0
 _RULE_CHANGE_TIMEOUT_S = 5.0
@@ -63,9 +65,18 @@ class GuestProber:
         self._create_lock = asyncio.Lock()
 
     async def keep_resident(self, host: str) -> None:
+        group_id = None
         for attempt in itertools.count():
-            sizes = self.memory_sizes_mib
-            async with self._boot_guest(host, sizes[attempt % len(sizes)]) as guest:
+            group_id = group_id or await self._api.create_group()
+            sizes_mib = self.memory_sizes_mib
+            cycle, index = divmod(attempt, len(sizes_mib))
+            async with self._boot_guest(
+                host,
+                sizes_mib[index],
+                volume_size_gb=_VOLUME_SIZES_GB[cycle % len(_VOLUME_SIZES_GB)],
+                rules=build_rules(unused_count=_RESIDENT_UNUSED_RULE_COUNT),
+                group_id=group_id,
+            ) as guest:
                 if guest is not None:
                     await self._probe_resident(host, guest)
             await asyncio.sleep(_RETRY_INTERVAL_S)
@@ -74,13 +85,16 @@ class GuestProber:
         while len(self.memory_sizes_mib) > 1:
             await asyncio.sleep(_POLL_INTERVAL_S)
         [memory_mib] = self.memory_sizes_mib
+        volume_sizes_gb = itertools.cycle(_VOLUME_SIZES_GB)
 
         async def repeat_lifecycle() -> None:
             while True:
                 async with self._create_lock:
                     await asyncio.sleep(1 / _MAX_CREATES_PER_S)
                 with contextlib.suppress(ConnectionError):
-                    async with self._boot_guest(host, memory_mib) as guest:
+                    async with self._boot_guest(
+                        host, memory_mib, volume_size_gb=next(volume_sizes_gb), rules=build_rules()
+                    ) as guest:
                         if guest is not None:
                             await self._finish_lifecycle(host, guest)
 
@@ -93,7 +107,7 @@ class GuestProber:
         answered_at = self._traffic.answered_at
         answered_at[host] = time.monotonic()
         self._context.residents[host] = guest
-        volume = asyncio.create_task(probe_volume(self._measurements, host, guest.floating_address))
+        volume = asyncio.create_task(probe_volume(self._measurements, host, guest))
         try:
             while time.monotonic() < answered_at[host] + _RESIDENT_TIMEOUT_S:
                 await asyncio.sleep(_RETRY_INTERVAL_S)
@@ -119,8 +133,10 @@ class GuestProber:
             self._measurements.record_outcome(host, DELETION_FAILURES, has_failed=not is_gone)
 
     @contextlib.asynccontextmanager
-    async def _boot_guest(self, host: str, memory_mib: int) -> AsyncIterator[ProbeGuest | None]:
-        guest = await self._api.create_server(memory_mib=memory_mib, rules=build_rules())
+    async def _boot_guest(
+        self, host: str, memory_mib: int, **fields: object
+    ) -> AsyncIterator[ProbeGuest | None]:
+        guest = await self._api.create_server(memory_mib=memory_mib, **fields)
         if guest is None:
             yield None
             return

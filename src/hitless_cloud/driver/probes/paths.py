@@ -7,6 +7,7 @@ network nodes' node agents, which no release replaces, record each probe that en
 import asyncio
 import collections
 import contextlib
+import statistics
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from hitless_cloud.driver.probes.packets import Hop, PacketProber, Probe
 
 _QUERY_TIMEOUT_S = 2.0
 _HISTORY_BATCH_COUNT = 20
+_STALL_S = 0.2
+_BURST_LOSS_RATIO, _MIN_BURST_LOSS_COUNT = 0.2, 5
 
 
 class Passage(NamedTuple):
@@ -57,6 +60,24 @@ def _find_dropping_gateway(probe: Probe) -> str:
             return gateway
     replying = (gateway for gateway, is_reply in probe.hops if is_reply and not probe.is_corrupted)
     return next(replying, "")
+
+
+def detect_stalls(passages: Iterable[Passage]) -> dict[str, bool]:
+    """Return, by node, whether it has delayed a probe beyond the limit of a pause, or lost a burst.
+
+    A delay that most hosts share is on the prober's side of the path.
+    """
+    latencies_s, hosts = collections.defaultdict(list), set()
+    for node, probe, latency_s in passages:
+        latencies_s[node].append(latency_s)
+        hosts.add(probe.host)
+    maxima_s = {node: max(filter(None, values), default=0) for node, values in latencies_s.items()}
+    shared_s = statistics.median_low([maxima_s.get(host, 0) for host in hosts] or [0])
+    return {
+        node: maxima_s[node] > _STALL_S + shared_s
+        or values.count(None) >= max(_BURST_LOSS_RATIO * len(values), _MIN_BURST_LOSS_COUNT)
+        for node, values in latencies_s.items()
+    }
 
 
 class LossAttribution:

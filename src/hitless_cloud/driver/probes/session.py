@@ -19,7 +19,10 @@ from hitless.rpc.tasks import TaskSet
 from hitless_cloud.driver.probes.api import ApiProber
 from hitless_cloud.driver.probes.conductors import probe_conductor
 from hitless_cloud.driver.probes.context import OpenChange, ProbeContext
+from hitless_cloud.driver.probes.flows import probe_flows
 from hitless_cloud.driver.probes.guests import GuestProber
+from hitless_cloud.driver.probes.lost_guests import count_lost_guests
+from hitless_cloud.driver.probes.placement import probe_anti_affinity
 from hitless_cloud.driver.probes.traffic import TrafficProber
 from hitless_cloud.services.store import probes
 
@@ -82,7 +85,9 @@ class ProbeSession:
         async with self.context.open_change() as connection:
             await probes.delete_guests(connection, None)
             await probes.create_tenant(connection, hashlib.sha256(self._token.encode()).digest())
-        for run in (self._traffic.send_forever, self._traffic.settle_forever, self._sweep_guests):
+        traffic = self._traffic
+        flows = functools.partial(probe_flows, self.context, traffic)
+        for run in (traffic.send_forever, traffic.settle_forever, flows, self._sweep_guests):
             self._tasks.spawn_isolated(_restart_after_errors(run))
 
     async def stop(self) -> None:
@@ -106,10 +111,12 @@ class ProbeSession:
         for name in self._tasks_by_node.keys() - {*hosts, *self._api.addresses}:
             self._tasks_by_node.pop(name).request_cancellation()
         for name in hosts:
-            self._start_probes(name, self.guests.keep_resident, self.guests.repeat_lifecycles)
+            guests, losses = self.guests, functools.partial(count_lost_guests, self.context)
+            self._start_probes(name, guests.keep_resident, guests.repeat_lifecycles, losses)
         for name in self._api.addresses:
             conductor = functools.partial(probe_conductor, self.context)
-            self._start_probes(name, self._api.probe_replica, conductor)
+            scheduler = functools.partial(probe_anti_affinity, self.context, self._api)
+            self._start_probes(name, self._api.probe_replica, conductor, scheduler)
 
     async def release_node(self, name: str) -> None:
         self._api.addresses.pop(name, None)

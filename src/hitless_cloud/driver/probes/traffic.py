@@ -5,20 +5,22 @@ import collections
 import itertools
 import time
 
-from hitless_cloud.driver.probes.context import ProbeContext
+from hitless_cloud.driver.probes.context import ProbeContext, ProbeRule
+from hitless_cloud.driver.probes.guest_protocol import SERVICE_PORT
 from hitless_cloud.driver.probes.measurements import (
     CONNECTION_FAILURES,
     CONNECTION_LATENCY,
     DENIED_TRAFFIC_PASSED,
     PACKET_LATENCY,
     PACKET_LOSS,
+    STALLS,
 )
 from hitless_cloud.driver.probes.packets import Probe, ProbeKind
-from hitless_cloud.driver.probes.paths import LossAttribution, fetch_traces
-from hitless_cloud.driver.probes.volumes import VOLUME_PORT
+from hitless_cloud.driver.probes.paths import LossAttribution, detect_stalls, fetch_traces
 
 # No program listens on the last three, so the guest's kernel answers whatever the rules admit.
-ECHO_PORT, DENIED_PORT, RESTRICTED_PORT, SPARE_PORT = 7007, 7008, 7009, 7010
+ECHO_PORT, DENIED_PORT, RESTRICTED_PORT, SPARE_PORT = 7007, 7008, 7009, 7011
+_FIRST_UNUSED_PORT = 6000
 LOSS_TIMEOUT_S = 2.0
 _HOST_PROBES_PER_S = 300  # A loss of 0.5% is 45 probes in 30 s.
 _MAX_PROBES_PER_S = 2000  # Over all hosts. A source port is reused after 10 s.
@@ -30,16 +32,24 @@ _DENIED_PROBES: tuple[tuple[ProbeKind, int], ...] = (
     ("connection", DENIED_PORT),
     ("connection", RESTRICTED_PORT),
     ("ack", DENIED_PORT),
+    ("connection", ECHO_PORT - 2),  # Just below its range.
 )
 
 
-def build_rules(tcp_port: int = ECHO_PORT) -> list[dict[str, object]]:
-    ports = [("tcp", VOLUME_PORT), ("tcp", tcp_port), ("udp", ECHO_PORT), ("tcp", RESTRICTED_PORT)]
-    rules: list[dict[str, object]] = [
-        {"protocol": protocol, "port_min": port, "port_max": port} for protocol, port in ports
-    ]
-    rules[-1]["source_network"] = "192.0.2.0/24"  # Reserved for documentation.
-    return [*rules, {"protocol": "icmp"}]
+def build_rules(tcp_port: int = ECHO_PORT, unused_count: int = 0) -> frozenset[ProbeRule]:
+    """`tcp_port` ends a range that is admitted by source network. `unused_count` adds rules."""
+    unused_ports = range(_FIRST_UNUSED_PORT, _FIRST_UNUSED_PORT + 2 * unused_count, 2)
+    return frozenset(
+        (
+            *(ProbeRule(protocol, SERVICE_PORT, SERVICE_PORT) for protocol in ("tcp", "udp")),
+            *(ProbeRule("tcp", tcp_port - 1, tcp_port, f"{i}.0.0.0/1") for i in (0, 128)),
+            ProbeRule("udp", ECHO_PORT, DENIED_PORT),
+            # This network is reserved for documentation.
+            ProbeRule("tcp", RESTRICTED_PORT, RESTRICTED_PORT, "192.0.2.0/24"),
+            ProbeRule("icmp"),
+            *(ProbeRule("tcp", port, port) for port in unused_ports),
+        )
+    )
 
 
 class TrafficProber:
@@ -110,7 +120,10 @@ class TrafficProber:
             if probe.is_answered and resident and resident.floating_address == probe.address:
                 self.answered_at[probe.host] = time.monotonic()
         untraced = [name for name, at in self._untraced_at.items() if at > due[0][0].sent_at]
-        for node, probe, latency_s in self._attribution.list_passages(permitted, untraced):
+        passages = list(self._attribution.list_passages(permitted, untraced))
+        for node, has_stalled in detect_stalls(passages).items():
+            measurements.record_outcome(node, STALLS, has_failed=has_stalled)
+        for node, probe, latency_s in passages:
             is_connection = probe.kind == "connection"
             measurements.record_outcome(node, PACKET_LOSS, has_failed=latency_s is None)
             if is_connection:

@@ -3,31 +3,38 @@
 import asyncio
 import contextlib
 import itertools
-import struct
 import time
 
+from hitless_cloud.driver.probes.context import ProbeGuest
+from hitless_cloud.driver.probes.guest_protocol import (
+    READ_BLOCK,
+    REPLY,
+    REQUEST,
+    SERVICE_PORT,
+    WRITE_BLOCK,
+)
 from hitless_cloud.driver.probes.measurements import VOLUME_ERRORS, VOLUME_LATENCY, Measurements
 
-VOLUME_PORT = 7000
-_REQUEST = struct.Struct("<4Q")  # Operation, request ID, block index and value.
-_REPLY = struct.Struct("<2xHI40x")  # Error and payload size.
-_WRITE_BLOCK, _READ_BLOCK = 6, 7
-_VALUE_COUNT = 3
+_VALUES = (1, 2, 3)
+_BLOCK_BYTES = 4096
+_HIGH_BLOCK_INDEX = 2**32 // _BLOCK_BYTES  # In 32 bits, its offset is that of block 0.
 _INTERVAL_S = 0.05  # Of a write and a read.
 _TIMEOUT_S = 5.0
 
 
-async def probe_volume(measurements: Measurements, host: str, address: str) -> None:
+async def probe_volume(measurements: Measurements, host: str, guest: ProbeGuest) -> None:
+    is_large = guest.volume_size_gb * 10**9 > (_HIGH_BLOCK_INDEX + 1) * _BLOCK_BYTES
+    indexes = (0, _HIGH_BLOCK_INDEX if is_large else 1)
     while True:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                reader, writer = await asyncio.open_connection(address, VOLUME_PORT)
+                reader, writer = await asyncio.open_connection(guest.floating_address, SERVICE_PORT)
         except OSError:  # The packet probes judge the network, and the program may have no service.
             await asyncio.sleep(1)
             continue
         with contextlib.closing(writer):
             try:
-                await _exchange_blocks(measurements, host, reader, writer)
+                await _exchange_blocks(measurements, host, indexes, reader, writer)
             except (OSError, EOFError):
                 measurements.record_outcome(host, VOLUME_ERRORS, has_failed=True)
         await asyncio.sleep(_INTERVAL_S)
@@ -36,26 +43,31 @@ async def probe_volume(measurements: Measurements, host: str, address: str) -> N
 async def _exchange_blocks(
     measurements: Measurements,
     host: str,
+    indexes: tuple[int, int],
     reader: asyncio.StreamReader,
     writer: asyncio.StreamWriter,
 ) -> None:
-    async def send_request(operation: int, value: int) -> bytes | None:
-        writer.write(_REQUEST.pack(operation, 0, 0, value))
+    """Write one of the blocks at `indexes` and read the other, which also finds any overlap."""
+
+    async def send_request(operation: int, index: int, value: int = 0) -> bytes | None:
+        writer.write(REQUEST.pack(operation, 0, index, value))
         async with asyncio.timeout(_TIMEOUT_S):
-            error, payload_size = _REPLY.unpack(await reader.readexactly(_REPLY.size))
+            error, payload_size = REPLY.unpack(await reader.readexactly(REPLY.size))
             payload = await reader.readexactly(payload_size)
         return None if error else payload
 
-    blocks_by_value: dict[int, bytes] = {}
-    for value in itertools.cycle(range(1, _VALUE_COUNT + 1)):
+    blocks: dict[tuple[int, int], bytes] = {}  # By index and value.
+    previous: tuple[int, int] | None = None  # The latest write, if it succeeded.
+    for index, value in zip(itertools.cycle(indexes), itertools.cycle(_VALUES)):
         started_at = time.monotonic()
-        is_written = await send_request(_WRITE_BLOCK, value) is not None
-        block = await send_request(_READ_BLOCK, 0) or b""
-        is_correct = (
-            is_written
-            and block[:8] == value.to_bytes(8, "little")
-            and blocks_by_value.setdefault(value, block) == block
-        )
+        is_correct = is_written = await send_request(WRITE_BLOCK, index, value) is not None
+        if previous:
+            block = await send_request(READ_BLOCK, previous[0]) or b""
+            is_correct &= (
+                block[:8] == previous[1].to_bytes(8, "little")
+                and blocks.setdefault(previous, block) == block
+            )
+        previous = (index, value) if is_written else None
         measurements.record_outcome(host, VOLUME_ERRORS, has_failed=not is_correct)
         measurements.record_latency(host, VOLUME_LATENCY, time.monotonic() - started_at)
         await asyncio.sleep(started_at + _INTERVAL_S - time.monotonic())

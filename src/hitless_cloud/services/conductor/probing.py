@@ -2,6 +2,8 @@
 
 from typing import cast
 
+import msgspec
+
 from hitless.rpc.peer import Frame, FrameKind, Handler, Peer
 from hitless.rpc.tls import Identity
 from hitless_cloud.compat.codec import Codec, ReplyT, Request
@@ -9,8 +11,8 @@ from hitless_cloud.services.checks import ConductorProbe
 from hitless_cloud.services.messages import ReportPorts, WatchHost, WatchPorts
 
 
-async def run_probe(handler: Handler, codec: Codec, version: int, probe: ConductorProbe) -> None:
-    """Raises if a request fails or a reply is wrong. The report changes no row."""
+async def run_probe(handler: Handler, codec: Codec, version: int, probe: ConductorProbe) -> bytes:
+    """Return the guest's GuestSpec and Port as an agent gets them. The report changes no row."""
     peer = Peer()
     peer.identity = Identity(probe.host, "host")
 
@@ -24,6 +26,8 @@ async def run_probe(handler: Handler, codec: Codec, version: int, probe: Conduct
     state = await send_request(WatchHost(state.revision - 1))
     ports = (await send_request(WatchPorts(-1))).ports
     await send_request(ReportPorts({} if probe.is_writing else {probe.guest_id: 0}))
-    listed_ids = {guest.guest_id for guest in state.guests} & {port.guest_id for port in ports}
-    if probe.guest_id not in listed_ids:
+    guest = next((item for item in state.guests if item.guest_id == probe.guest_id), None)
+    port = next((item for item in ports if item.guest_id == probe.guest_id), None)
+    if guest is None or port is None:
         raise ValueError(f"the desired state of {probe.host} lacks guest {probe.guest_id}")
+    return msgspec.msgpack.encode((guest, port))

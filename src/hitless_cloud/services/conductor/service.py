@@ -61,10 +61,10 @@ class Conductor(ControlBase):
     async def answer_query(self, name: str, argument: bytes) -> bytes:
         if name != PROBE_QUERY:
             return await super().answer_query(name, argument)
-        if argument:
-            probe = msgspec.msgpack.decode(argument, type=ConductorProbe)
-            await run_probe(self._handle_request, self._codec, self.membership.state.cap, probe)
-        return b""
+        if not argument:
+            return b""
+        probe = msgspec.msgpack.decode(argument, type=ConductorProbe)
+        return await run_probe(self._handle_request, self._codec, self.membership.state.cap, probe)
 
     async def stop(self) -> None:
         """Close every connection: requests are idempotent, and agents repeat them."""

@@ -37,6 +37,7 @@ GUEST_JSON = """json_build_object(
     'dirty_mib_per_s', g.dirty_mib_per_s, 'working_set_mib', g.working_set_mib)"""
 
 # For a planner, a guest stays on the source until its migration has finished.
+# A probe guest is listed only as a member of its group, with which the driver tests anti-affinity.
 HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
@@ -54,7 +55,8 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
                (SELECT destination FROM migrations WHERE id = g.migration_id)
         FROM guests g
         WHERE cardinality($2::uuid[]) IS DISTINCT FROM 0 AND ($2 IS NULL OR g.group_id = ANY ($2))
-          AND (g.host = n.name OR g.spare_host = n.name) AND {HOLDS_CLAIM}
+          AND (g.host = n.name OR g.spare_host = n.name)
+          AND ({HOLDS_CLAIM} OR ($2 IS NOT NULL AND {IS_PROBE}))
         ORDER BY g.key
     ) listed
 ) lists

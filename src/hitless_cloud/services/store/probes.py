@@ -24,6 +24,9 @@ _DELETE_SQL = """
 UPDATE guests SET deleted = true
 WHERE tenant = $1 AND NOT deleted AND ($2::uuid[] IS NULL OR id = ANY ($2)) RETURNING host"""
 
+_DELETE_VOLUMES_SQL = """
+UPDATE volumes SET deleted = true WHERE tenant = $1 AND NOT deleted AND server_id IS NULL"""
+
 _HAS_RESOURCES_SQL = """
 SELECT EXISTS (SELECT FROM guests WHERE tenant = $1)
     OR EXISTS (SELECT FROM volumes WHERE tenant = $1)"""
@@ -75,9 +78,10 @@ async def delete_guests(connection: Connection, guest_ids: Collection[str] | Non
 
 async def delete_tenant(connection: Connection) -> bool:
     """Delete its remaining rows. Return False while a host still has a guest or volume of it."""
+    await connection.execute(_DELETE_VOLUMES_SQL, PROBE_TENANT)
     if await connection.fetchval(_HAS_RESOURCES_SQL, PROBE_TENANT):
         return False
-    for table in ("servers", "idempotency_keys"):
+    for table in ("servers", "groups", "idempotency_keys"):
         await connection.execute(f"DELETE FROM {table} WHERE tenant = $1", PROBE_TENANT)
     await connection.execute("DELETE FROM tenants WHERE name = $1", PROBE_TENANT)
     return True
