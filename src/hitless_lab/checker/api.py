@@ -207,7 +207,10 @@ def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Find
         return
     deletes = {call.server_id: call for call in history.calls if call.kind == "delete"}
     placements = {item.id: item for item in history.placements}
-    for guest_id in placements.keys() | timeline.guests.keys() | timeline.guest_processes.keys():
+    guest_ids = placements.keys() | timeline.guests.keys() | timeline.guest_processes.keys()
+    if timeline.run.final_state == "paused":  # Canaries stay observed in a pause.
+        guest_ids -= set(history.probe_guest_ids) - timeline.guests.keys()
+    for guest_id in guest_ids:
         processes = timeline.guest_processes.get(guest_id, [])
         hosts_running = [item.node for item in processes if item.exited is None]
         placement, guest = placements.get(guest_id), timeline.guests.get(guest_id)
