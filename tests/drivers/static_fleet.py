@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.drivers.discovery import DriverContext, load_driver_factory
-from hitless.node.certificates import create_release_keys
+from hitless.node.certificates import create_authority, create_release_keys
 from hitless.orchestrator.environment import NotFoundError
 from tests.node.conftest import NodeHarness
 
@@ -16,7 +16,7 @@ REBOOT = {"nodes": ["*"]} | dict.fromkeys(("install", "reboot", "verify", "undo"
 
 
 class NodeRouter:
-    """The `NodeApi` of one leader. Each node has a certificate authority of its own."""
+    """The `NodeApi` of one leader."""
 
     def __init__(self, agents, epoch):
         self._clients = {name: agent.create_client(epoch) for name, agent in agents.items()}
@@ -42,11 +42,11 @@ class StaticFleet:
         self.bundles = {}
         self._database_config = database_config
         self._stopped_names = set()
-        keys = create_release_keys()
+        keys, authority = create_release_keys(), create_authority()
         for name in NAMES:
             (directory / name).mkdir()
             (directory / name / "events").touch()
-            self.agents[name] = NodeHarness(directory / name, name, keys)
+            self.agents[name] = NodeHarness(directory / name, name, keys, authority)
         self.write_inventory(NAMES)
         self.add_bundle("1", **first_manifest_keys)
         self.bundle = self.add_bundle("2", upgrades_from=["1"])

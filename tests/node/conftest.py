@@ -31,11 +31,11 @@ METHODS = {"restarted": "restart", "passed": "socket_pass", "handed": "handoff"}
 
 
 class NodeHarness:
-    def __init__(self, directory, name="node-0", keys=None):
+    def __init__(self, directory, name="node-0", keys=None, authority=None):
         self.name = name
         self.directory = directory
         self.keys = keys or certificates.create_release_keys()
-        self.authority = certificates.create_authority()
+        self.authority = authority or certificates.create_authority()
         self.process = None
         self.clients = []
         (directory / "release.pub").write_bytes(self.keys.public)

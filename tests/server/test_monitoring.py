@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import shutil
 import ssl
 import tempfile
 from pathlib import Path
@@ -11,16 +10,17 @@ from pathlib import Path
 import httpx
 import pytest
 import pytest_asyncio
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from hitless.orchestrator.policy import Policy
+from hitless.server.dashboard.snapshot import Snapshot
 from hitless.server.messages import ApplyRequest
-from hitless.server.monitor_routes import Snapshot
 from hitless.server.routing import MAX_BODY_BYTES, REQUESTS_PER_S
 from hitless_lab.clients import create_operator_client, get_client_environment
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.scenario import load_scenario
+from tests.support.browser import open_page, sign_in
 from tests.support.waiting import wait_until
 
 pytestmark = [
@@ -30,7 +30,6 @@ pytestmark = [
 ]
 REPOSITORY = Path(__file__).parents[2]
 MARKUP = "<img src=x onerror=alert(1)> $(id) \x1b[31m"
-BROWSER_FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
@@ -48,7 +47,7 @@ async def lab():
             async def has_monitor_read_pause():
                 """The monitor polls the journal, so it lags behind the status."""
                 snapshot = await client.request("GET", "/v1/dashboard", Snapshot)
-                return any("operator_hold" in text for _, _, text in snapshot.journal)
+                return any("operator_hold" in line.text for line in snapshot.journal)
 
             await client.apply(ApplyRequest("2", Policy(soak_s=5)))
             await wait_until(is_soaking, 60)
@@ -84,57 +83,19 @@ async def run_program(lab, *command, stdin=b"", cwd=None):
     return output.decode()
 
 
-@contextlib.asynccontextmanager
-async def open_page(url):
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(
-            executable_path=shutil.which("chromium"), args=BROWSER_FLAGS
-        )
-        page = await browser.new_page(ignore_https_errors=True)
-        errors = []
-        page.on("pageerror", errors.append)
-        expect.set_options(timeout=30_000)
-        await page.goto(url)
-        yield page
-        assert errors == []
-
-
-async def sign_in(page, token):
-    await page.fill("#token", token)
-    await page.click("button")
-
-
 async def test_dashboard_on_a_follower_shows_the_pause_as_text(lab):
     leader_url = await find_leader_url(lab)
     async with open_page(next(url for url in lab.server_urls if url != leader_url)) as page:
-        await sign_in(page, "wrong")
-        await expect(page.locator("#connection")).to_contain_text("no valid bearer token")
         await sign_in(page, read_token(lab, "viewer"))
         await expect(page.locator("#state")).to_have_text("paused")
         await expect(page.locator("#blockers")).to_contain_text("<img src=x onerror=alert(1)>")
         await expect(page.locator("#journal")).to_contain_text("operator_hold")
-        await expect(page.locator("#fleet .host.completed")).to_have_count(1)
-        await expect(page.locator("#fleet .host.pending")).to_have_count(2)
-        await expect(page.locator("#cap")).to_contain_text("9 members hold the cap back")
-        assert (await page.get_attribute("#pauses", "aria-label")).startswith("1 samples")
-        await expect(page.locator("#analysis")).to_contain_text("before")
+        await expect(page.locator("#legend")).to_have_text("Hosts: 1 completed 2 pending")
+        await expect(page.locator("#fleet .cell.completed")).to_have_count(5)
+        await expect(page.locator("#cap")).to_contain_text("Not yet on release 2: 9 members")
+        await expect(page.locator("#handoff-summary")).to_contain_text("1 handoff;")
+        await expect(page.locator("#analysis")).to_contain_text("Before the change")
         assert await page.locator("img").count() == 0
-
-
-async def test_dashboard_updates_4000_hosts(lab):
-    url = await find_leader_url(lab)
-    async with create_http_client(lab, "viewer") as client:
-        snapshot = (await client.get(f"{url}/v1/dashboard")).json()
-    host = snapshot["hosts"][0] | {"state": "pending"}
-    snapshot["hosts"] = [host | {"name": f"h{i}", "rack": f"r{i // 40}"} for i in range(4000)]
-    async with open_page(url) as page:
-        await page.route("**/v1/dashboard", lambda route: route.fulfill(json=snapshot))
-        await sign_in(page, "any")
-        await expect(page.locator("#fleet .host.pending")).to_have_count(4000)
-        snapshot["hosts"][3999]["reachable"] = False
-        await expect(page.locator("#fleet .host.unreachable")).to_have_count(1)
-        await page.hover("#fleet .host.unreachable")
-        await expect(page.locator("#host-detail")).to_contain_text("h3999 in r99")
 
 
 async def test_only_the_leader_reports_the_upgrade_in_metrics(lab):

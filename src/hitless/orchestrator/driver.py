@@ -117,7 +117,7 @@ class Migration(msgspec.Struct, frozen=True):
     copied_mib: float = 0
     link_mib_per_s: float = 0
     reason: Literal["", "not_converging", "not_migratable", "cancelled", "failed"] = ""
-    detail: str = ""
+    detail: str = ""  # If completed, it may have "pause_ms=NUMBER": how long the guest was paused.
     # The cloud is queueing or preparing it under its own timeouts, so it cannot show progress.
     is_waiting: bool = False
     has_switched: bool = False  # The copy is over. False if the driver cannot tell.

@@ -5,7 +5,7 @@ import collections
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.core import Orchestrator
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.environment import NotFoundError, RefusedError
 from hitless.orchestrator.gates import check_members
 from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER, find_node, get_node_status
@@ -27,9 +27,9 @@ class ManualOperations:
         self._jobs = orchestrator.executor.jobs
         self._baselines: dict[str, bytes] = {}  # From before a switch, until a check passes.
 
-    async def list_hosts(self) -> list[HostStatus]:
+    async def list_hosts(self, known_members: list[Member] | None = None) -> list[HostStatus]:
         members = collections.defaultdict(list)
-        for member in await self._driver.list_members():
+        for member in known_members or await self._driver.list_members():
             members[member.node].append(member)
         statuses, reboots = [], self._recorder.state.pending_reboots
         for name, host in sorted((await list_hosts(self._environment)).items()):

@@ -5,6 +5,7 @@ import signal
 import socket
 
 from starlette.applications import Starlette
+from starlette.middleware import Middleware
 from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.routing import Route
@@ -18,6 +19,8 @@ from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
 from hitless.server import fleet_routes, monitor_routes, upgrade_routes
 from hitless.server.config import ServerConfig
+from hitless.server.dashboard import routes as dashboard_routes
+from hitless.server.dashboard.origins import OriginPolicy
 from hitless.server.health import create_health_route
 from hitless.server.leadership import Leadership
 from hitless.server.monitor import Monitor
@@ -31,6 +34,7 @@ def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
         *upgrade_routes.ENDPOINTS,
         *fleet_routes.ENDPOINTS,
         *monitor_routes.create_endpoints(monitor),
+        *dashboard_routes.create_endpoints(monitor),
     ]
     document = build_document(endpoints)
 
@@ -40,7 +44,10 @@ def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
     limiter = RateLimiter(REQUESTS_PER_S)
     routes = [create_route(endpoint, leadership, limiter) for endpoint in endpoints]
     public_routes = [Route("/openapi.json", get_document), create_health_route(leadership)]
-    return Starlette(routes=[*routes, *public_routes, *monitor_routes.create_page_routes()])
+    return Starlette(
+        routes=[*routes, *public_routes, *dashboard_routes.create_page_routes()],
+        middleware=[Middleware(OriginPolicy, peers=monitor.peers)],
+    )
 
 
 async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:

@@ -17,6 +17,11 @@ async def list_urls(database: Database) -> dict[str, str]:
     return {row[0]: row[1] for row in await database.fetch("SELECT name, url FROM server_urls")}
 
 
+def get_origin(url: str) -> str:
+    """Return `url` as a browser writes it in the header Origin."""
+    return url.lower().removesuffix("/").removesuffix(":443")
+
+
 async def find_leader_url(database: Database) -> str | None:
     rows = await database.fetch("SELECT url FROM server_urls JOIN leader_lease USING (name)")
     return rows[0]["url"] if rows else None

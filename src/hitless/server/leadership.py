@@ -212,10 +212,13 @@ class Leadership:
         self._term: Term | None = None
 
     def get_term(self) -> Term | None:
+        term = self.get_elected_term()
+        return term if term and term.is_ready and term.lease and term.lease.is_current else None
+
+    def get_elected_term(self) -> Term | None:
+        """Unlike `get_term`, also before the term is ready and during a database outage."""
         term = self._term
-        if term is None or term.lease is None or term.has_ended:
-            return None
-        return term if term.is_ready and term.lease.is_current else None
+        return None if term is None or term.lease is None or term.has_ended else term
 
     async def can_reach_cloud_api(self) -> bool:
         """A standby probes too. A cloud without an API passes."""

@@ -10,7 +10,8 @@ from prometheus_client.registry import Collector
 
 from hitless.orchestrator.driver import PauseReason
 from hitless.orchestrator.status import HostState, State, Status
-from hitless.server.monitor import Fleet, Monitor
+from hitless.server.dashboard.fleet import Fleet
+from hitless.server.monitor import Monitor
 
 
 class _Families(Collector):

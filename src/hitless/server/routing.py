@@ -9,6 +9,8 @@ from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 import structlog
+from starlette.middleware import Middleware
+from starlette.middleware.gzip import GZipMiddleware
 from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.routing import Route
@@ -73,8 +75,9 @@ class Endpoint:
     handler: Callable[[Call], Coroutine[Any, Any, object]]
     reply_type: Any = dict
     request_type: Any = None
-    # Answers on a server that is not the leader.
-    follower_handler: Callable[[Leadership, Request], Coroutine[Any, Any, Response]] | None = None
+    # Answers on a server that is not the leader. It receives the request and its decoded body.
+    follower_handler: Callable[[Request, Any], Coroutine[Any, Any, Response]] | None = None
+    is_compressed: bool = False
 
 
 class ConcurrencyLimiter:
@@ -121,7 +124,8 @@ def create_route(endpoint: Endpoint, leadership: Leadership, limiter: RateLimite
         content = encode_json({} if result is None else result)
         return Response(content, media_type="application/json")
 
-    return Route(endpoint.path, respond, methods=[endpoint.method])
+    middleware = [Middleware(GZipMiddleware, compresslevel=1)] if endpoint.is_compressed else []
+    return Route(endpoint.path, respond, methods=[endpoint.method], middleware=middleware)
 
 
 def create_error_response(
@@ -162,7 +166,7 @@ async def _call_endpoint(
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
     if (term := leadership.get_term()) is None:
         if endpoint.follower_handler is not None:
-            return await endpoint.follower_handler(leadership, request)
+            return await endpoint.follower_handler(request, body)
         raise RequestError("not_leader", leadership.describe_refusal())
     return await term.run_command(
         endpoint.handler(Call(request, leadership, term, user.name, body))

@@ -40,6 +40,7 @@ CREATE TABLE IF NOT EXISTS bundles (
     content bytea NOT NULL,
     save_order bigserial
 );
+CREATE TABLE IF NOT EXISTS api_samples (number bigint PRIMARY KEY, sample text NOT NULL);
 -- A restore writes the row in another transaction, so its xmin then differs from transaction_id.
 CREATE TABLE IF NOT EXISTS restore_marker (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
@@ -122,6 +123,14 @@ class JournalStore:
                     f"entry {row['sequence']} has format version {row['format_version']},"
                     f" and this server reads versions 1 to {JOURNAL_FORMAT_VERSION}"
                 )
+        return [decode_entry(row["sequence"], row["entry"]) for row in rows]
+
+    async def read_entries(self, sequences: Sequence[int]) -> list[Entry]:
+        """`read_page` must have returned `sequences`, and so have checked their format."""
+        rows = await self._database.fetch(
+            "SELECT sequence, entry FROM journal WHERE sequence = ANY($1) ORDER BY sequence",
+            sequences,
+        )
         return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
     async def append(self, epoch: int, entries: Sequence[Entry]) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from hitless.orchestrator.analysis.model import Recording
+from hitless.orchestrator.driver import CloudVersion
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import Entry, Event
@@ -32,11 +33,18 @@ async def get_leader(call: Call) -> LeaderReply:
 
 async def get_status(call: Call) -> Status:
     """The state of the latest operation. `version` is null while the cloud is unreachable."""
-    version = None
+    return await confirm_status(call, call.term.orchestrator.get_status(await find_version(call)))
+
+
+async def find_version(call: Call) -> CloudVersion | None:
     with contextlib.suppress(ConnectionError, TimeoutError):
         async with asyncio.timeout(_VERSION_TIMEOUT_S):
-            version = await call.term.driver.get_version()
-    status = call.term.orchestrator.get_status(version)
+            return await call.term.driver.get_version()
+    return None
+
+
+async def confirm_status(call: Call, status: Status) -> Status:
+    """Wait until the journal has what `status` reports, and add the forecast."""
     recorder = call.term.orchestrator.environment.recorder
     try:
         await asyncio.wait_for(recorder.commit(), _COMMIT_TIMEOUT_S)  # Report only what is durable.

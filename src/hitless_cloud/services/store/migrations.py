@@ -63,15 +63,17 @@ class MigrationRow:
         if host not in (self.source, self.destination) or self.phase == "reserved":
             return
         is_source = host == self.source
+        detail = report.detail[:_MAX_DETAIL_LENGTH].replace("\0", "")
         if is_source:
             self.copied_mib = max(self.copied_mib, report.copied_mib)
         match report.status:
             case "listening" if not is_source and self.phase == "preparing":
                 self.phase = "copying"
             case "switched" if self._can_switch(is_source):
-                self.phase, self.reason, self.detail = "switched", "", ""
+                self.phase, self.reason, self.detail = "switched", "", detail
+            case "switched" if is_source and self.phase in ("switched", "completed"):
+                self.detail = detail or self.detail  # The pause, which ends after the switch.
             case "aborted":
-                detail = report.detail[:_MAX_DETAIL_LENGTH].replace("\0", "")
                 self.request_abort(report.reason or "failed", detail)
                 if is_source and self.phase == "aborting":
                     self.phase = "aborted"

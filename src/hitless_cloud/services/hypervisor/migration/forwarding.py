@@ -8,6 +8,7 @@ import collections
 import functools
 import logging
 import time
+from collections.abc import Callable
 
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -49,10 +50,12 @@ class MigrationRelay:
         self._delivered = asyncio.Event()
         self._tasks = TaskSet()
         self._task: asyncio.Task[None] | None = None
+        self._on_resume: Callable[[], None] | None = None
 
-    def start(self, stream: Stream | None) -> None:
+    def start(self, stream: Stream | None, on_resume: Callable[[], None] | None = None) -> None:
+        """Calls `on_resume` at the first reply, which the destination sends once the guest runs."""
         if self._task is None:
-            self._stream = stream
+            self._stream, self._on_resume = stream, on_resume
             self._delivered.clear()
             self._task = self._tasks.spawn_isolated(self._run())
 
@@ -111,6 +114,9 @@ class MigrationRelay:
             await stream.run(functools.partial(_exchange_batch, stream, packets, reply_count))
             for _ in range(reply_count):
                 spool.discard_packets(batch_lengths.popleft())
+            if reply_count and (on_resume := self._on_resume):
+                self._on_resume = None
+                on_resume()
             if not is_full:
                 self._delivered.set()
                 await asyncio.sleep(0 if packets else _POLL_INTERVAL_S)

@@ -132,7 +132,7 @@ class Source:
             # must never run here again.
             self._mark_departed()
             self._streams.remove(stream)
-            self.forwarder.start(stream)
+            self.forwarder.start(stream, lambda: self._report_pause(pause_start_time))
         _log.info(
             "migrated %s to %s: copied_mib=%.1f transfer_ms=%.1f decision_ms=%.1f",
             self.guest.spec.guest_id,
@@ -141,6 +141,14 @@ class Source:
             (ready_time - pause_start_time) * 1000,
             (time.monotonic() - ready_time) * 1000,
         )
+
+    def _report_pause(self, pause_start_time: float) -> None:
+        """Uses `detail`, because the messages and rows of released versions have no such field."""
+        detail = f"pause_ms={(time.monotonic() - pause_start_time) * 1000:.1f}"
+        self.guest.migration_report = MigrationReport(
+            self._record.migration_id, "switched", self.copied_mib, detail=detail
+        )
+        self._table.context.report_change()
 
     async def _send_udp_flows(self, stream: Stream, deadline: float) -> None:
         def send_flows() -> None:

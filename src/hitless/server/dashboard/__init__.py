@@ -1,0 +1,1 @@
+"""The dashboard: its page, its routes, and the evidence that it shows."""

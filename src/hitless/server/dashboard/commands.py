@@ -1,0 +1,67 @@
+"""The page's commands. Each is refused if the operation has changed since it was confirmed."""
+
+import hashlib
+import time
+
+from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.policy import Duration, HostCount, Policy
+from hitless.orchestrator.state import Operation
+from hitless.protocol.configuration import Strict
+from hitless.server.messages import Text
+from hitless.server.routing import Call, SequenceNumber
+
+
+class ConfirmedPause(Strict, frozen=True):
+    operation_id: SequenceNumber
+    comment: Text = ""
+
+
+class ConfirmedResume(Strict, frozen=True):
+    operation_id: SequenceNumber
+    pause_digest: Text  # Of the snapshot whose blockers the operator has read.
+    window_s: Duration | None = None  # From now. By default, the window keeps its end.
+
+
+class ConfirmedRollback(Strict, frozen=True):
+    operation_id: SequenceNumber
+    max_hosts_in_maintenance: HostCount = 1
+
+
+def compute_pause_digest(operation: Operation | None) -> str:
+    if operation is None or operation.pause is None:
+        return ""
+    blockers = sorted((item.reason, item.subject) for item in operation.pause.blockers)
+    return hashlib.sha256(repr((operation.paused_at, blockers)).encode()).hexdigest()[:16]
+
+
+def get_confirmed_operation(call: Call) -> Operation:
+    operation = call.term.orchestrator.state.get_unfinished_operation()
+    if operation is None or operation.operation_id != call.body.operation_id:
+        raise RefusedError(f"operation {call.body.operation_id} has finished or was replaced")
+    return operation
+
+
+async def pause_confirmed_operation(call: Call) -> None:
+    """Pause the operation `operation_id`."""
+    get_confirmed_operation(call)
+    await call.term.orchestrator.pause(actor=call.actor, comment=call.body.comment)
+
+
+async def resume_confirmed_operation(call: Call) -> None:
+    """Resume the operation `operation_id`, if its pause still has `pause_digest`."""
+    body: ConfirmedResume = call.body
+    operation = get_confirmed_operation(call)
+    # A resume accepts every blocker, so it must not cover one that the operator has not seen.
+    if compute_pause_digest(operation) != body.pause_digest:
+        raise RefusedError("the pause has ended or its blockers have changed; review them first")
+    window_s = operation.window_end - time.time() if body.window_s is None else body.window_s
+    if window_s <= 0:
+        raise RefusedError("the window has ended; choose a new one")
+    await call.term.orchestrator.resume(actor=call.actor, changes={"window_s": window_s})
+
+
+async def roll_back_confirmed_operation(call: Call) -> None:
+    """Roll back the upgrade `operation_id`, with its limit for each rack."""
+    rack_limit = get_confirmed_operation(call).policy.max_hosts_in_maintenance_per_rack
+    policy = Policy(call.body.max_hosts_in_maintenance, rack_limit, soak_s=0)
+    await call.term.orchestrator.roll_back(policy, actor=call.actor)

@@ -1,0 +1,181 @@
+"""What the dashboard takes from the journal. Every server follows it, so a new leader has it."""
+
+import asyncio
+import collections
+import contextlib
+import re
+import time
+from collections.abc import Iterable
+from typing import NamedTuple, NoReturn
+
+import structlog
+from prometheus_client import CollectorRegistry, Counter, Histogram
+
+from hitless.orchestrator import records
+from hitless.orchestrator.descriptions import describe_record
+from hitless.rpc.tasks import Signal, wait_for_event
+from hitless.server.leadership import Leadership
+
+MAX_LINE_COUNT = 200  # Of the journal's tail, and of one node's history.
+MAX_PAUSE_COUNT = 1000
+_POLL_INTERVAL_S = 0.5
+_HANDOFF_BUCKETS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2)
+_MIGRATION_BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5)
+_MIGRATION_PAUSE = re.compile(r"\bpause_ms=(\d{1,9}(?:\.\d+)?)(?!\S)", re.ASCII)
+_log = structlog.get_logger("journal")
+
+
+class JournalLine(NamedTuple):
+    time: float
+    actor: str
+    text: str
+    sequence: int
+
+
+class Pause(NamedTuple):
+    time: float
+    duration_ms: float
+    node: str
+    pause_count: int = 1  # It is the longest of this many.
+
+
+class OperationStart(NamedTuple):
+    time: float
+    direction: str
+    target_release: str
+
+
+class UpgradeEvidence:
+    """Of the latest upgrade, with its rollbacks and the releases that replaced it."""
+
+    def __init__(self) -> None:
+        self.starts: list[OperationStart] = []
+        self.is_finished = False
+        self.handoff_pauses: list[Pause] = []
+        self.migration_pauses: list[Pause] = []
+        self.migration_counts = collections.Counter[str]()  # By result.
+        self.analysis: records.Entry | None = None  # The latest EvidenceRecorded with a test.
+
+
+def describe_entry(entry: records.Entry) -> JournalLine:
+    return JournalLine(entry.time, entry.actor, describe_record(entry.record), entry.sequence)
+
+
+def add_pause(pauses: list[Pause], pause: Pause) -> None:
+    """Beyond MAX_PAUSE_COUNT, keep the longest pause of each period, and the total count."""
+    pauses.append(pause)
+    if len(pauses) <= MAX_PAUSE_COUNT:
+        return
+    times = [item.time for item in pauses]
+    start, period_s = min(times), (max(times) - min(times)) / (MAX_PAUSE_COUNT / 2) or 1
+    groups = collections.defaultdict(list)
+    for item in pauses:
+        groups[(item.time - start) // period_s].append(item)
+    pauses[:] = (
+        max(group, key=lambda item: item.duration_ms)._replace(
+            pause_count=sum(item.pause_count for item in group)
+        )
+        for group in groups.values()
+    )
+
+
+def _list_nodes(record: records.Record) -> Iterable[str]:
+    """Return what `record` concerns. Some subjects, such as a guest or a step, are no nodes."""
+    match record:
+        case records.MigrationStarted(move) | records.MigrationFinished(move):
+            return move.source, move.destination
+        case records.Paused(blockers=blockers) | records.HarmFound(blockers=blockers):
+            return {item.subject.partition("/")[0] for item in blockers}
+        case records.ManualCommand(command, subject):
+            is_for_node = command.startswith(("host ", "member ", "node "))
+            return (subject.partition("/")[0],) if is_for_node else ()
+        case records.BaselineRecorded():
+            return ()
+    return (record.node,) if hasattr(record, "node") else ()
+
+
+class JournalFollower:
+    def __init__(self, leadership: Leadership, registry: CollectorRegistry) -> None:
+        self.upgrade = UpgradeEvidence()
+        self._entries = collections.deque[records.Entry](maxlen=MAX_LINE_COUNT)
+        self._sequences_by_node: dict[str, list[int]] = {}
+        self._handoff_histogram = Histogram(
+            "hitless_handoff_pause_seconds",
+            "Duration of hypervisor handoffs, as the node agents time them.",
+            buckets=_HANDOFF_BUCKETS_S,
+            registry=registry,
+        )
+        self._migration_histogram = Histogram(
+            "hitless_migration_pause_seconds",
+            "Pauses of migrated guests, as the driver reports them.",
+            buckets=_MIGRATION_BUCKETS_S,
+            registry=registry,
+        )
+        self._migration_counter = Counter(
+            "hitless_migrations", "Finished migrations.", ["result"], registry=registry
+        )
+        self._leadership = leadership
+        self._started_at = time.time()
+        self._is_behind = asyncio.Event()
+        self._progress = Signal()
+
+    @property
+    def sequence(self) -> int:
+        return self._entries[-1].sequence if self._entries else 0
+
+    def list_latest_lines(self) -> list[JournalLine]:
+        return list(map(describe_entry, self._entries))
+
+    async def read_node_lines(self, node: str) -> list[JournalLine]:
+        sequences = tuple(self._sequences_by_node.get(node, ()))
+        return list(map(describe_entry, await self._leadership.store.read_entries(sequences)))
+
+    async def wait_for_sequence(self, sequence: int, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while self.sequence < sequence:
+                    self._is_behind.set()
+                    await self._progress.wait(timeout_s)
+
+    async def run(self) -> NoReturn:
+        await self._leadership.has_tables.wait()
+        while True:
+            self._is_behind.clear()
+            with contextlib.suppress(ConnectionError):
+                while page := await self._leadership.store.read_page(self.sequence):
+                    for entry in page:
+                        self._apply_entry(entry)
+                    self._progress.notify()
+            await wait_for_event(self._is_behind, _POLL_INTERVAL_S)
+
+    def _apply_entry(self, entry: records.Entry) -> None:
+        self._entries.append(entry)
+        for node in _list_nodes(entry.record):
+            (sequences := self._sequences_by_node.setdefault(node, [])).append(entry.sequence)
+            del sequences[:-MAX_LINE_COUNT]
+        self._add_evidence(entry)
+        if entry.time >= self._started_at and self._leadership.get_term() is not None:
+            fields = {"sequence": entry.sequence, "epoch": entry.epoch, "actor": entry.actor}
+            _log.info(describe_record(entry.record), **fields)
+
+    def _add_evidence(self, entry: records.Entry) -> None:
+        match entry.record:
+            case records.OperationStarted(plan):
+                if self.upgrade.is_finished or not self.upgrade.starts:
+                    self.upgrade = UpgradeEvidence()
+                start = OperationStart(entry.time, plan.direction, plan.target_release)
+                self.upgrade.starts.append(start)
+            case records.OperationFinished():
+                self.upgrade.is_finished = True
+            case records.ActionFinished(node, handoff_pause_ms=float(pause_ms)):
+                add_pause(self.upgrade.handoff_pauses, Pause(entry.time, round(pause_ms, 2), node))
+                self._handoff_histogram.observe(pause_ms / 1000)
+            case records.MigrationFinished(move, result, detail=detail):
+                self.upgrade.migration_counts[result] += 1
+                self._migration_counter.labels(result).inc()
+                if result == "completed" and (found := _MIGRATION_PAUSE.search(detail)):
+                    pause = Pause(entry.time, float(found[1]), move.source)
+                    add_pause(self.upgrade.migration_pauses, pause)
+                    self._migration_histogram.observe(pause.duration_ms / 1000)
+            case records.EvidenceRecorded(comparisons=tests) if any(t.block_count for t in tests):
+                self.upgrade.analysis = entry

@@ -1,0 +1,112 @@
+// Pause, resume and rollback. Each needs a confirmation, and applies only to the state that it showed.
+
+import { describeElement, getElement, setChildren } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+import { isActive, listNodes } from "./nodes.js";
+import { describeBlockers, formatOperation } from "./panels.js";
+
+const WINDOW_HOURS = [1, 2, 4, 8, 24];
+const UNKNOWN_OUTCOME_CODES = ["no_answer", "unavailable", "not_leader"];
+const dialog = getElement("confirmation");
+const form = dialog.querySelector("form");
+let connection = null;
+let confirmation = null; // { name, snapshot, isSending }
+
+const describeParagraph = (text) => describeElement("p", {}, text);
+const describeField = (label, control) => describeElement("label", {}, label, control);
+
+const COMMANDS = {
+  pause: {
+    verb: "Pause",
+    isAvailable: (status) => !(status.state === "paused" && status.needs_resume),
+    describeBody: () => [
+      describeParagraph("Nothing new starts until a resume. Steps in progress reach a safe state."),
+      describeField("Comment for the journal (optional)", describeElement("input", { name: "comment", maxlength: 1024, autocomplete: "off" })),
+    ],
+    buildRequest: (fields) => ({ comment: fields.get("comment").toWellFormed() }),
+  },
+  resume: {
+    verb: "Resume",
+    isAvailable: (status) => status.state === "paused",
+    describeBody: ({ status }) => {
+      const isClosing = status.window_end <= status.time || status.blockers.some(({ reason }) => reason === "window_closing");
+      return [
+        describeParagraph("You accept these blockers as resolved:"),
+        describeBlockers(status.blockers),
+        describeField("Window", describeElement("select", { name: "window" },
+          !isClosing && describeElement("option", { value: "" }, `Keep: until ${formatTime(status.window_end)}`),
+          WINDOW_HOURS.map((hours) => describeElement("option", { value: hours * 3600 }, `New: ${formatCount(hours, "hour")} from now`)))),
+      ];
+    },
+    buildRequest: (fields, snapshot) => ({ pause_digest: snapshot.pause_digest, window_s: Number(fields.get("window")) || null }),
+  },
+  rollback: {
+    verb: "Roll back",
+    isAvailable: (status) => status.can_roll_back,
+    describeBody: (snapshot) => {
+      const { source_release: source, policy } = snapshot.status;
+      const changed = listNodes(snapshot).filter(({ state }) => state === "completed" || state === "in_maintenance");
+      const extent = changed.length ? ` So far it has reached ${formatCount(changed.length, "node")}.` : "";
+      return [
+        describeParagraph(`The upgrade stops, and every layer returns to release ${source}.${extent}`),
+        describeField("Hosts at a time", describeElement("input", {
+          name: "limit", type: "number", min: 1, max: 100000, required: "", value: policy.max_hosts_in_maintenance,
+        })),
+      ];
+    },
+    buildRequest: (fields) => ({ max_hosts_in_maintenance: Number(fields.get("limit")) }),
+  },
+};
+
+export function renderCommands(currentConnection) {
+  connection = currentConnection;
+  const { snapshot: { status, role }, isStale } = connection;
+  for (const [name, command] of Object.entries(COMMANDS)) {
+    getElement(name).hidden = !(role === "operator" && isActive(status) && command.isAvailable(status));
+    getElement(name).disabled = isStale;
+  }
+  getElement("confirm").disabled = isStale || Boolean(confirmation?.isSending);
+}
+
+export const closeConfirmation = () => dialog.close();
+
+function openConfirmation(name) {
+  const { snapshot } = connection;
+  const { verb, describeBody } = COMMANDS[name];
+  confirmation = { name, snapshot, isSending: false };
+  dialog.className = name;
+  setChildren(getElement("confirmation-title"), `${verb} the ${formatOperation(snapshot.status)}?`);
+  getElement("confirmation-body").replaceChildren();
+  setChildren(getElement("confirmation-body"), describeBody(snapshot));
+  setChildren(getElement("confirmation-error"));
+  setChildren(getElement("confirm"), verb);
+  setChildren(getElement("cancel"), "Cancel");
+  dialog.showModal();
+}
+
+async function sendCommand(sent) {
+  const request = COMMANDS[sent.name].buildRequest(new FormData(form), sent.snapshot);
+  sent.isSending = true;
+  setChildren(getElement("cancel"), "Close"); // That does not withdraw the command.
+  renderCommands(connection);
+  try {
+    await connection.sendRequest(`/${sent.name}`, { operation_id: sent.snapshot.status.operation_id, ...request });
+    if (sent === confirmation) dialog.close();
+  } catch (error) {
+    if (sent === confirmation && !connection.isClosed) {
+      setChildren(getElement("confirmation-error"), UNKNOWN_OUTCOME_CODES.includes(error.code)
+        ? `The result is unknown: ${error.message}. Check the state before you repeat the command.`
+        : `Refused: ${error.message}.`);
+      if (!dialog.open) dialog.showModal();
+    }
+  }
+  sent.isSending = false;
+  if (!connection.isClosed) connection.poll();
+}
+
+for (const name of Object.keys(COMMANDS)) getElement(name).addEventListener("click", () => openConfirmation(name));
+getElement("cancel").addEventListener("click", closeConfirmation);
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  sendCommand(confirmation);
+});

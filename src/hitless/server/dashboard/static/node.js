@@ -1,0 +1,82 @@
+// The details and the history of the node that the URL's fragment names.
+
+import { describeElement, getElement, setChildren } from "./dom.js";
+import { formatCount, formatMemory } from "./format.js";
+import { getNodeHash, getSelectedName, getStateLabel, listNodes } from "./nodes.js";
+import { describeFacts, describeJournal } from "./panels.js";
+
+const MAX_LINE_COUNT = 200;
+const panel = getElement("node");
+let view = null; // The open node: { connection, name, detail, error, isLoading }.
+let names = [];
+
+export function renderNode(connection) {
+  const name = getSelectedName();
+  names = listNodes(connection.snapshot).map((node) => node.name);
+  panel.hidden = !name;
+  if (!name) return void (view = null);
+  const isNew = view?.name !== name || view.connection !== connection;
+  if (isNew) {
+    view = { connection, name, detail: null, error: "", isLoading: false };
+    getSelection().removeAllRanges(); // A selection would hold the previous node's history.
+  }
+  renderView(view);
+  if (isNew) panel.focus();
+  if (!view.isLoading) loadDetail(view);
+}
+
+async function loadDetail(loaded) {
+  loaded.isLoading = true;
+  try {
+    loaded.detail = await loaded.connection.sendRequest(`/nodes/${encodeURIComponent(loaded.name)}`);
+    loaded.error = "";
+  } catch (error) {
+    loaded.error = error.message;
+  }
+  loaded.isLoading = false;
+  if (loaded === view && !loaded.connection.isClosed) renderView(view);
+}
+
+function renderView({ connection: { snapshot }, name, detail, error }) {
+  const node = listNodes(snapshot).find((item) => item.name === name);
+  const facts = node ? listFacts(node, snapshot.status, detail) : [["State", "no node of the cloud has this name"]];
+  const history = detail?.history ?? [];
+  let note = history.length < MAX_LINE_COUNT ? "newest first" : `the latest ${MAX_LINE_COUNT} entries`;
+  if (!history.length) note = detail ? "the journal has no entry for this node" : "loading";
+  setChildren(getElement("node-title"), name);
+  setChildren(getElement("node-facts"), describeFacts(facts));
+  setChildren(getElement("node-note"), error ? describeElement("b", { class: "error" }, `not updating: ${error}`) : note);
+  setChildren(getElement("node-history"), describeJournal(history));
+}
+
+function listFacts(node, status, detail) {
+  const activity = status.in_maintenance.find((item) => item.node === node.name)?.activity;
+  const memory = `${formatMemory(node.claimed_mib)} of ${formatMemory(node.memory_mib)}`;
+  const members = (detail?.members ?? []).map(({ component, release, reachable }) =>
+    describeElement("div", { class: reachable ? "" : "error" }, `${component} ${release}${reachable ? "" : ", unreachable"}`));
+  return [
+    ["State", getStateLabel(node.state, status), activity],
+    ["Role", node.role, [node.rack && `rack ${node.rack}`, node.pool && `pool ${node.pool}`].filter(Boolean).join(", ")],
+    ["Release", node.releases.join(" and ") || "not reported", node.pending_reboot && `reboot pending for ${node.pending_reboot}`],
+    node.memory_mib && ["Load", formatCount(node.guest_count, "guest"), memory],
+    ["Cordoned by", node.cordons.join(", ") || "nobody"],
+    members.length && ["Members", "", members],
+  ];
+}
+
+function closePanel() {
+  location.hash = getNodeHash("");
+  (getElement("fleet").querySelector("[aria-current]") ?? getElement("node-name")).focus();
+}
+
+getElement("node-close").addEventListener("click", closePanel);
+panel.addEventListener("keydown", (event) => event.key === "Escape" && closePanel());
+
+// Accepts any letter case, and any part of a name that only one node has.
+getElement("node-search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const text = getElement("node-name").value.trim();
+  const matches = names.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
+  const equal = matches.find((name) => name === text) ?? matches.find((name) => name.length === text.length);
+  location.hash = getNodeHash(equal ?? (matches.length === 1 ? matches[0] : text));
+});

@@ -1,0 +1,39 @@
+"""The page on a new lab, through an upgrade that migrates guests."""
+
+import re
+import tempfile
+from pathlib import Path
+
+import pytest
+from playwright.async_api import expect
+
+from hitless.orchestrator.policy import Policy
+from hitless.server.messages import ApplyRequest
+from hitless_lab.clients import create_operator_client
+from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.scenario import load_scenario
+from tests.support.browser import open_page, sign_in
+from tests.support.lab import SCENARIO_DIRECTORY
+
+
+@pytest.mark.lab
+async def test_new_lab_has_no_api_error_and_migrations_show_their_pauses():
+    scenario = load_scenario(SCENARIO_DIRECTORY / "tutorial.toml")
+    with tempfile.TemporaryDirectory(prefix="hitless-lab-") as directory:
+        async with (
+            open_lab(scenario, LaunchOptions(Path(directory, "lab"))) as lab,
+            create_operator_client(lab) as client,
+            open_page(lab.server_urls[0]) as page,
+        ):
+            await sign_in(page, Path(lab.directory, "viewer.token").read_text())
+            await expect(page.locator("#summary")).to_contain_text("Nodes83 hosts, 18 guests")
+            await expect(page.locator("#api-summary")).to_contain_text(re.compile(r"^0 of \d+"))
+            await client.apply(ApplyRequest("2", Policy(soak_s=0)))
+            await expect(page.locator("#state")).to_have_text("ready to finalize", timeout=120_000)
+            await expect(page.locator("#legend")).to_have_text("Hosts: 3 completed")
+            await expect(page.locator("#migration-summary")).to_contain_text(
+                re.compile(r"migrations?; longest pause [\d.,]+ ms, on host-")
+            )
+            await page.click("[data-name=host-0]")
+            await expect(page.locator("#node-history")).to_contain_text("action=reboot")
+            await expect(page.locator("#node-history")).to_contain_text("detail=pause_ms=")

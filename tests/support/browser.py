@@ -1,0 +1,60 @@
+"""Opens the dashboard in Chromium."""
+
+import asyncio
+import contextlib
+import shutil
+
+from playwright.async_api import async_playwright, expect
+
+_FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
+_READ_TEXTS = """() => Object.fromEntries(
+    [...document.querySelectorAll("[id]")].map((element) => [element.id, element.textContent]))"""
+
+
+@contextlib.asynccontextmanager
+async def open_page(url, **options):
+    """An uncaught error in the page fails the block. `options` are those of a browser context."""
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(
+            executable_path=shutil.which("chromium"), args=_FLAGS
+        )
+        page = await browser.new_page(ignore_https_errors=True, **options)
+        errors = []
+        page.on("pageerror", errors.append)
+        expect.set_options(timeout=30_000)
+        await page.goto(url)
+        try:
+            yield page
+        finally:
+            assert errors == []
+
+
+async def submit_token(page, token):
+    await page.fill("#token", token)
+    await page.press("#token", "Enter")
+
+
+async def sign_in(page, token):
+    await submit_token(page, token)
+    await expect(page.locator("main")).to_be_visible()
+
+
+async def wait_for_refreshes(page, refresh_count):
+    """The footer has the time of the data, in seconds."""
+    for _ in range(refresh_count):
+        footer = page.locator("#session")
+        await expect(footer).not_to_have_text(await footer.text_content())
+
+
+def read_dashboard(url, token):
+    """Return the text of each element by its ID, once the page is current and shows nodes."""
+
+    async def read_texts():
+        async with open_page(url) as page:
+            await sign_in(page, token)
+            await expect(page.locator("#fleet .cell").first).to_be_visible()
+            await expect(page.locator("#fleet-age")).not_to_have_class("error")
+            await expect(page.locator("#stale")).to_be_hidden()
+            return await page.evaluate(_READ_TEXTS)
+
+    return asyncio.run(read_texts())
