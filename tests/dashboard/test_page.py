@@ -108,7 +108,7 @@ async def test_running_upgrade_is_consistent_readable_and_selectable(start_serve
         await expect(page.locator("#summary")).to_contain_text("Hosts done1 of 2")
         await expect(page.locator("#steps")).to_contain_text("role:host1/2")
         await expect(page.locator("#analysis tr").nth(1)).to_contain_text(
-            re.compile(r"^node-0service\..*\d+ of \d+ \d+%$")
+            re.compile(r"^node-0 \d+%service\..*\d+ of \d+$")
         )
 
         await servers.client.pause("x" * 300)

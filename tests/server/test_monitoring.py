@@ -14,8 +14,9 @@ from playwright.async_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.records import StepSoakFinished
 from hitless.server.dashboard.snapshot import Snapshot
-from hitless.server.messages import ApplyRequest
+from hitless.server.messages import ApplyRequest, PolicyChange
 from hitless.server.routing import MAX_BODY_BYTES, REQUESTS_PER_S
 from hitless_lab.clients import create_operator_client, get_client_environment
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
@@ -41,6 +42,10 @@ async def lab():
             create_operator_client(description) as client,
         ):
 
+            async def has_control_soaked():
+                finished = StepSoakFinished("role:control")
+                return any(entry.record == finished for entry in await client.get_history())
+
             async def is_soaking():
                 return {"wave:1", "role:network"} <= (await client.get_status()).soaks.keys()
 
@@ -50,6 +55,8 @@ async def lab():
                 return any("operator_hold" in line.text for line in snapshot.journal)
 
             await client.apply(ApplyRequest("2", Policy(soak_s=5)))
+            await wait_until(has_control_soaked, 90)
+            await client.change_policy(PolicyChange(soak_s=600))  # Before the next soaks start.
             await wait_until(is_soaking, 60)
             await client.pause(MARKUP)
             await wait_until(has_monitor_read_pause)
@@ -174,6 +181,10 @@ async def test_no_secret_is_in_a_log_or_an_argument(lab):
 async def test_responses_match_the_document(lab, tmp_path):
     """Last, because it sends arbitrary commands."""
     configuration = f'headers = {{ Authorization = "Bearer {read_token(lab, "operator")}" }}\n'
+    # A running host that is removed as powered off loses its volumes. Each later command for it
+    # then waits a minute for its gate, which exceeds the timeout of a request.
+    configuration += '[[operations]]\ninclude-path = "/v1/hosts/{host}/remove"\n'
+    configuration += 'parameters = { "path.host" = "absent" }\n'
     (tmp_path / "schemathesis.toml").write_text(configuration)
     await run_program(
         lab,

@@ -7,6 +7,7 @@ import { describeNodeLink } from "./nodes.js";
 const MARGIN = { left: 58, top: 14, bottom: 20, right: 6 };
 const MIN_PERIOD_S = 60;
 const CONTEXT_S = 600; // The default period includes this much before the upgrade.
+const MAX_PROBE_S = 6;
 const MIN_BAND_WIDTH = 2;
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
@@ -25,7 +26,12 @@ export function renderCharts(snapshot) {
       unreportedCount > 0 && ` The driver reported no pause for ${formatCount(unreportedCount, "migration")}.`);
   }
   const shown = samples.filter(({ time }) => time >= period.start);
+  const margins = [
+    { startTime: period.start, time: shown[0]?.startTime ?? period.end },
+    { startTime: shown.at(-1)?.time ?? period.end, time: period.end },
+  ];
   const bands = [
+    ...margins.filter((item) => item.time - item.startTime > MAX_PROBE_S).map((item) => ["unprobed", item]),
     ...shown.filter((item) => item.gap_s).map((item) => ["gap", item]),
     ...shown.filter((item) => item.errorCount).map((item) => ["failure", item]),
   ];

@@ -33,9 +33,9 @@ const COMMANDS = {
       return [
         describeParagraph("You accept these blockers as resolved:"),
         describeBlockers(status.blockers),
-        describeField("Window", describeElement("select", { name: "window" },
-          !isClosing && describeElement("option", { value: "" }, `Keep: until ${formatTime(status.window_end)}`),
-          WINDOW_HOURS.map((hours) => describeElement("option", { value: hours * 3600 }, `New: ${formatCount(hours, "hour")} from now`)))),
+        describeField(`Window (its end is ${formatTime(status.window_end)})`, describeElement("select", { name: "window" },
+          !isClosing && describeElement("option", { value: "" }, "Keep its end"),
+          WINDOW_HOURS.map((hours) => describeElement("option", { value: hours * 3600 }, `End in ${formatCount(hours, "hour")}`)))),
       ];
     },
     buildRequest: (fields, snapshot) => ({ pause_digest: snapshot.pause_digest, window_s: Number(fields.get("window")) || null }),

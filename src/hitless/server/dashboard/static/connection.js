@@ -2,6 +2,7 @@
 
 const POLL_INTERVAL_MS = 1000;
 const FAILOVER_AGE_MS = 2000;
+const RETRY_AGE_MS = 1900; // Within READ_TIMEOUT_MS, a browser's six connections suffice.
 const STALE_AGE_MS = 2500;
 const READ_TIMEOUT_MS = 10000;
 const COMMAND_TIMEOUT_MS = 70000;
@@ -31,7 +32,7 @@ export class Connection {
   #token;
   #listener;
   #requestedAt = readClocks(); // Of `snapshot`.
-  #pendingOrigins = new Set();
+  #pendingSince = new Map(); // By origin: the start of its latest request, while that is unanswered.
   #requestCount = 0;
   #snapshotIndex = 0;
   #timer;
@@ -72,7 +73,11 @@ export class Connection {
   poll() {
     const hasFailed = this.errors.has(this.origin) || this.ageMs >= FAILOVER_AGE_MS;
     const origins = hasFailed ? this.servers.map(([, origin]) => origin) : [this.origin];
-    for (const origin of origins) if (!this.#pendingOrigins.has(origin)) this.#pollServer(origin);
+    for (const origin of origins) {
+      // A server may have become the leader while it still forwards a request to a hung one.
+      const pendingMs = performance.now() - (this.#pendingSince.get(origin) ?? -Infinity);
+      if (pendingMs >= RETRY_AGE_MS) this.#pollServer(origin);
+    }
   }
 
   // With `body`, the request is a command. It goes to one server, and is never repeated.
@@ -97,7 +102,7 @@ export class Connection {
 
   async #pollServer(origin) {
     const [index, requestedAt] = [++this.#requestCount, readClocks()];
-    this.#pendingOrigins.add(origin);
+    this.#pendingSince.set(origin, requestedAt[0]);
     try {
       const snapshot = await this.sendRequest("", undefined, origin);
       if (!snapshot.servers) throw new RequestError("outdated", "the leader runs an older hitless; open its own page");
@@ -107,10 +112,11 @@ export class Connection {
       this.#listener.onSnapshot();
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
+      if (index < this.#snapshotIndex || this.isClosed) return;
       this.errors.set(origin, error);
-      if (!this.isClosed) this.#listener.onError(origin, error);
+      this.#listener.onError(origin, error);
     } finally {
-      this.#pendingOrigins.delete(origin);
+      if (this.#pendingSince.get(origin) === requestedAt[0]) this.#pendingSince.delete(origin);
     }
   }
 }

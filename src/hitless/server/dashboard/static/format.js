@@ -21,7 +21,8 @@ export function formatDuration(duration_s) {
   if (duration_s < 60) return `${Math.max(duration_s, 0).toFixed(duration_s < 10 ? 1 : 0)} s`;
   const index = DURATION_UNITS.findIndex(([, unit_s]) => duration_s >= unit_s);
   const [[major, major_s], [minor, minor_s]] = DURATION_UNITS.slice(index);
-  return `${Math.floor(duration_s / major_s)} ${major} ${Math.floor((duration_s % major_s) / minor_s)} ${minor}`;
+  const minorCount = Math.floor((duration_s % major_s) / minor_s);
+  return `${Math.floor(duration_s / major_s)} ${major}${minorCount ? ` ${minorCount} ${minor}` : ""}`;
 }
 
 export const formatOffset = (time, now) =>

@@ -56,7 +56,7 @@ function listFacts(node, status, detail) {
     describeElement("div", { class: reachable ? "" : "error" }, `${component} ${release}${reachable ? "" : ", unreachable"}`));
   return [
     ["State", getStateLabel(node.state, status), activity],
-    ["Role", node.role, [node.rack && `rack ${node.rack}`, node.pool && `pool ${node.pool}`].filter(Boolean).join(", ")],
+    ["Role", node.role, [node.rack && `rack: ${node.rack}`, node.pool && `pool: ${node.pool}`].filter(Boolean).join(", ")],
     ["Release", node.releases.join(" and ") || "not reported", node.pending_reboot && `reboot pending for ${node.pending_reboot}`],
     node.memory_mib && ["Load", formatCount(node.guest_count, "guest"), memory],
     ["Cordoned by", node.cordons.join(", ") || "nobody"],

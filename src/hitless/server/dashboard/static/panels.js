@@ -6,7 +6,7 @@ import { countProgress, describeNodeLink, isActive, isCordoned, isUnreachable, l
 
 const MAX_ITEM_COUNT = 6;
 const FAILURE_PATTERN = /^(paused|node_failed|harm_found)|\b(state=(failed|aborted)|result=restored)\b/;
-const ANALYSIS_COLUMNS = ["Node", "Metric", "Now", "Unchanged nodes", "Before the change", "Worse intervals", "Evidence of harm"];
+const ANALYSIS_COLUMNS = ["Node", "Evidence", "Metric", "Now", "Unchanged nodes", "Before the change", "Worse intervals"];
 
 const describeRow = (attributes, ...cells) =>
   describeElement("tr", attributes, cells.map((cell) => describeElement("td", {}, cell)));
@@ -152,7 +152,7 @@ function renderAnalysis({ status, recorded_analysis: recorded }) {
   const { comparisons, comparison_count: count } = status.comparisons.length ? status : recorded ?? status;
   let note = `${comparisons.length < count ? `the worst ${comparisons.length} of ` : ""}${formatCount(count, "test")}`;
   if (!count) note = "no test has run; tests need a soak and a changed node";
-  else if (status.comparisons.length) note += "; evidence of 100% stops the upgrade";
+  else if (status.comparisons.length) note += "; 100% evidence of harm stops the upgrade";
   else note += `, as recorded for ${recorded.soak} at ${formatTime(recorded.time)}`;
   setChildren(getElement("analysis-note"), note);
   setChildren(getElement("analysis"),
@@ -163,8 +163,8 @@ function renderAnalysis({ status, recorded_analysis: recorded }) {
         return unit === "ratio" ? `${formatValue(100 * value)}%` : `${formatValue(value)} ${unit}`;
       };
       return describeRow({ key: `${node}/${metric}`, class: score >= 1 ? "error" : undefined },
-        describeNodeLink(node), metric, ...[values.value, values.reference, values.past].map(formatMeasurement),
-        `${worseCount} of ${blockCount}`, [describeElement("progress", { value: score }), ` ${Math.floor(100 * score)}%`]);
+        describeNodeLink(node), [describeElement("progress", { value: score }), ` ${Math.floor(100 * score)}%`], metric,
+        ...[values.value, values.reference, values.past].map(formatMeasurement), `${worseCount} of ${blockCount}`);
     }));
 }
 
