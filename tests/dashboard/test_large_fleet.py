@@ -1,7 +1,5 @@
 """The page at 4,000 hosts, with a real server and a driver that has them in memory."""
 
-import time
-
 import pytest
 from playwright.async_api import expect
 
@@ -11,6 +9,13 @@ from tests.support.browser import open_page, sign_in, wait_for_refreshes
 
 READ_DURATIONS_MS = """() => performance.getEntriesByType("resource")
     .filter((entry) => entry.name.endsWith("/v1/dashboard")).map((entry) => entry.duration)"""
+TIME_NODE_VIEW_MS = """async () => {
+    const startedAt = performance.now();
+    document.querySelector("[data-name=host-3999]").click();
+    while (!document.getElementById("node-facts").textContent.includes("hypervisor 7, unreachable"))
+        await new Promise(requestAnimationFrame);
+    return performance.now() - startedAt;
+}"""
 
 
 @pytest.mark.lab
@@ -27,11 +32,7 @@ async def test_page_answers_within_1_s_at_4000_hosts(database_config, tmp_path):
         await expect(page.locator("#fleet .unreachable")).to_have_count(1)
         await wait_for_refreshes(page, 2)
 
-        await page.fill("#node-name", "host-3999")
-        started_at = time.monotonic()
-        await page.press("#node-name", "Enter")
-        await expect(page.locator("#node-facts")).to_contain_text("hypervisor 7, unreachable")
-        open_s, durations_ms = time.monotonic() - started_at, await page.evaluate(READ_DURATIONS_MS)
-        print(f"opening a node: {open_s:.2f} s; snapshots: {list(map(round, durations_ms))} ms")
-        assert open_s < 1
-        assert max(durations_ms) < 1000
+        open_ms = await page.evaluate(TIME_NODE_VIEW_MS)
+        durations_ms = await page.evaluate(READ_DURATIONS_MS)
+        print(f"opening a node: {open_ms:.0f} ms; snapshots: {list(map(round, durations_ms))} ms")
+        assert max(open_ms, *durations_ms) < 1000
