@@ -17,6 +17,9 @@ _TCX_INGRESS, _TCX_EGRESS, _F_BEFORE = 46, 47, 8
 _MAP_TYPE_ARRAY, _F_MMAPABLE, _PROG_TYPE_SCHED_CLS = 2, 0x400, 3
 _RTM_NEWTFILTER = 44
 _CLSACT_HANDLE, _CLSACT_PARENT = 0xFFFF_0000, 0xFFFF_FFF1
+_RTM_DELQDISC, _TCA_INGRESS_BLOCK, _TCA_EGRESS_BLOCK = 37, 13, 14
+_MAGIC_BLOCK = -1  # As `tcm_ifindex`: `tcm_parent` is then the index of a block.
+_CREATE_EXCLUSIVELY = netlink.NLM_F_CREATE | netlink.NLM_F_EXCL
 _TCA_OPTIONS, _TCA_BPF_CLASSID, _TCA_BPF_FD, _TCA_BPF_FLAGS = 2, 3, 6, 8
 _DIRECT_ACTION = 1
 _ETH_P_ALL = 3
@@ -52,11 +55,36 @@ def load_classifier(code: bytes) -> int:
     return _call_bpf(_PROG_LOAD, attributes)
 
 
-def build_hooks(index: int) -> Message:
-    """Add the clsact qdisc. The interface drops the packets that it should send meanwhile."""
+def _get_block_index(index: int, parent: int) -> int:
+    return 2 * index + (parent == EGRESS)
+
+
+def _pack_hooks(index: int, owner_index: int) -> bytes:
+    """Return a clsact qdisc for the interface `index`, with the filter blocks of `owner_index`."""
     qdisc = TC_HEADER.pack(0, index, _CLSACT_HANDLE, _CLSACT_PARENT, 0)
     qdisc += pack_attribute(netlink.TCA_KIND, b"clsact\0")
-    return Message(netlink.RTM_NEWQDISC, netlink.NLM_F_CREATE | netlink.NLM_F_EXCL, qdisc)
+    for attribute, parent in ((_TCA_INGRESS_BLOCK, INGRESS), (_TCA_EGRESS_BLOCK, EGRESS)):
+        qdisc += pack_attribute(attribute, U32.pack(_get_block_index(owner_index, parent)))
+    return qdisc
+
+
+def build_hooks(index: int) -> Message:
+    """Add the clsact qdisc. The interface drops the packets that it should send meanwhile."""
+    return Message(netlink.RTM_NEWQDISC, _CREATE_EXCLUSIVELY, _pack_hooks(index, index))
+
+
+def build_offload_removal(index: int, spare_index: int) -> list[Message]:
+    """Remove the blocks of `build_hooks(index)` from the kernel's list for hardware offload.
+
+    That list spans all namespaces, and each new or deleted qdisc scans it under the RTNL. Any
+    unbinding removes a block from it, so this binds the blocks to the idle interface `spare_index`
+    and unbinds them (journal/kernel-packet-path.md).
+    """
+    header = TC_HEADER.pack(0, spare_index, _CLSACT_HANDLE, _CLSACT_PARENT, 0)
+    return [
+        Message(netlink.RTM_NEWQDISC, _CREATE_EXCLUSIVELY, _pack_hooks(spare_index, index)),
+        Message(_RTM_DELQDISC, 0, header),
+    ]
 
 
 def build_attachment(index: int, parent: int, program: int, argument: int) -> Message:
@@ -65,7 +93,8 @@ def build_attachment(index: int, parent: int, program: int, argument: int) -> Me
     Without `build_hooks` it fails with EINVAL.
     """
     options = {_TCA_BPF_FD: program, _TCA_BPF_FLAGS: _DIRECT_ACTION, _TCA_BPF_CLASSID: argument}
-    classifier = TC_HEADER.pack(0, index, 1, parent, 1 << 16 | socket.htons(_ETH_P_ALL))
+    block_index = _get_block_index(index, parent)
+    classifier = TC_HEADER.pack(0, _MAGIC_BLOCK, 1, block_index, 1 << 16 | socket.htons(_ETH_P_ALL))
     classifier += pack_attribute(netlink.TCA_KIND, b"bpf\0") + pack_attribute(
         _TCA_OPTIONS,
         b"".join(pack_attribute(kind, U32.pack(value)) for kind, value in options.items()),

@@ -37,6 +37,8 @@ UNASSIGNED_SLOT = -1  # Its gates are always closed.
 LEASE_S = 4.0  # Covers the replacement of a hypervisor that died.
 _RENEWAL_INTERVAL_S = 1.0
 _GUEST_LINK = "link0"
+_SPARE_LINKS = "vpspare0", "vpspare1"  # A pair for each host that stays down.
+_LOOPBACK_INDEX = 1
 _MAP_FILE_NAME = "packet-gates"
 _LAYOUT_VERSION = 1  # Of the gates and programs. A successor with another attaches its own.
 _MAP_BYTES = GATE_COUNT * GATE_BYTES
@@ -46,6 +48,21 @@ _log = logging.getLogger(__name__)
 def _get_gate_indexes(slot_index: int) -> tuple[int, int]:
     """Return those of the inbound and the outbound gate."""
     return 2 * slot_index + 3, 2 * slot_index + 4
+
+
+def _ensure_spare_link(connection: Netlink) -> int:
+    """Return the index of an interface of the host that carries no packets."""
+    if links.read_link(connection, _SPARE_LINKS[0]) is None:
+        with open("/proc/thread-self/ns/net", "rb") as namespace:
+            pair = links.build_veth_pair(*_SPARE_LINKS, namespace.fileno())
+            connection.execute(pair, tolerated_codes=[errno.EEXIST])
+    return socket.if_nametoindex(_SPARE_LINKS[0])
+
+
+def _remove_from_offload_list(connection: Netlink, spare_index: int, *indexes: int) -> None:
+    """Errors are ignored: an entry that stays only makes later qdisc changes slower."""
+    for index in indexes:
+        connection.execute_batch(bpf.build_offload_removal(index, spare_index))
 
 
 class KernelPath:
@@ -131,8 +148,12 @@ class KernelPath:
                 attach(bpf.EGRESS, programs.build_send, outbound_index)
                 guest.execute(*links.build_activation(guest_link))
                 links.wait_until_running(guest, guest_link)
+                if is_idle:
+                    _remove_from_offload_list(guest, _LOOPBACK_INDEX, guest_link, guest_tun)
             links.wait_until_running(host, host_link)
-        self.attach_host_tun(slot_index, tun_index, is_idle=is_idle)
+            self.attach_host_tun(slot_index, tun_index, is_idle=is_idle)
+            if is_idle:
+                _remove_from_offload_list(host, _ensure_spare_link(host), host_link, tun_index)
         for gate, link, tun in ((inbound, host_link, guest_tun), (outbound, guest_link, tun_index)):
             gate.words[Field.LINK_INDEX], gate.words[Field.DESTINATION_INDEX] = link, tun
 
