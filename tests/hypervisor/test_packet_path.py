@@ -15,7 +15,8 @@ import pytest
 
 from hitless.linux import tun
 from hitless.linux.namespaces import enter_network_namespace
-from hitless_cloud.services.hypervisor import kernel_path
+from hitless_cloud.services.hypervisor import kernel_path, relay
+from hitless_cloud.services.hypervisor.gate import Field
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
 from hitless_cloud.services.hypervisor.packet_spool import SLOT_COUNT, PacketSpool
@@ -156,6 +157,20 @@ async def test_gate_opens_again_after_its_queue_has_overflowed(link):
     link.sender.sendto(b"2", DESTINATION)
     assert await wait_until(link.receive_datagrams) == [b"2"]
     assert link.exchange_datagram(b"3") == [b"3"]
+
+
+async def test_gate_stays_closed_for_a_packet_that_is_counted_and_not_yet_queued(link, monkeypatch):
+    monkeypatch.setattr(relay, "_ENQUEUE_TIMEOUT_S", 60)
+    link.path.hold()
+    link.path.gate.words[Field.QUEUED_COUNT] += 1
+    for _ in range(3):
+        link.path.release()
+        assert not link.path.gate.is_open()
+
+
+async def test_gate_opens_after_a_counted_packet_was_dropped(link):
+    link.path.gate.words[Field.QUEUED_COUNT] += 1
+    await wait_until(lambda: link.path.open_gate() or link.path.gate.is_open())
 
 
 async def test_packets_stay_in_order_across_holds_under_load(link):

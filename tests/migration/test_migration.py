@@ -1,13 +1,15 @@
 """Migrations between two real hypervisors, observed by the guest's clients."""
 
 import asyncio
+import os
+import signal
 import socket
 import subprocess
 import time
 
 import pytest
 
-from hitless.linux import tcp_diag
+from hitless.linux import libc, tcp_diag
 from hitless.linux.tcp_repair import TcpState
 from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import Operation, StreamEnding, Workload
@@ -49,6 +51,50 @@ async def test_large_guest_migrates_over_several_streams(guest_path):
         spec = await cluster.start_guest(200, Workload(0, 30, 0.2))
         async with Load(spec.address):
             assert (await cluster.migrate(spec)).status == "switched"
+
+
+def read_flow_buffer_size(pid):
+    with open(os.pidfd_open(pid), "rb", buffering=0) as pidfd:
+        for descriptor in map(int, os.listdir(f"/proc/{pid}/fd")):
+            if os.readlink(f"/proc/{pid}/fd/{descriptor}").startswith("socket:"):
+                with socket.socket(fileno=libc.pidfd_getfd(pidfd.fileno(), descriptor)) as item:
+                    if item.type == socket.SOCK_DGRAM and (
+                        item.getsockname()[1] == protocol.BULK_PORT
+                    ):
+                        return item.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+    raise LookupError(f"PID {pid} has no UDP socket on port {protocol.BULK_PORT}")
+
+
+async def test_backlog_larger_than_the_receive_buffer_reaches_a_stopped_guest(cluster):
+    datagram_count, bodies = 10_000, protocol.compute_datagram_bodies(0, 1400, is_echoed=False)
+    spec = await cluster.start_guest(8, Workload(bulk_flow_count=1))
+    connection = await connect(spec.address)
+    migration = await cluster.start_migration(spec)
+    assert (await migration.wait_for_outcome()).status == "switched"
+    await connection.call(Operation.ECHO)  # Through the source, until the route changes.
+    guest_pid = migration.destination.find_guest_pids()[spec.guest_id]
+    buffer_size = read_flow_buffer_size(guest_pid)
+    assert buffer_size < datagram_count * 1400
+    source_pid = await migration.source.get_hypervisor_pid()
+    for pid in (guest_pid, source_pid):
+        os.kill(pid, signal.SIGSTOP)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for sequence in range(datagram_count):
+            datagram = sequence.to_bytes(8, "little") + bodies[sequence % len(bodies)]
+            sender.sendto(datagram, (spec.address, protocol.BULK_PORT))
+    os.kill(source_pid, signal.SIGCONT)
+    # The guest's kernel accepts this connection, whose SYN is behind the backlog.
+    (await asyncio.open_connection(spec.address, protocol.SERVICE_PORT))[1].close()
+    os.kill(guest_pid, signal.SIGCONT)
+    await migration.finish()
+
+    async def has_received_all():
+        flow = protocol.decode_flow((await connection.call(Operation.READ_FLOW)).payload)
+        assert (flow.overflow_count, flow.reordered_count) == (0, 0)
+        return flow.received_count == datagram_count
+
+    await wait_until(has_received_all)
+    await wait_until(lambda: read_flow_buffer_size(guest_pid) == buffer_size)
 
 
 async def test_concurrent_migrations_with_many_connections(cluster):

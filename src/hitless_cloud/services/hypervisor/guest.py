@@ -18,6 +18,7 @@ from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.hypervisor.packet_memory import PacketMemory
 from hitless_cloud.services.hypervisor.poller import Poller
+from hitless_cloud.services.hypervisor.receive_buffers import ReceiveBuffers
 from hitless_cloud.services.hypervisor.relay import PacketPath
 from hitless_cloud.services.hypervisor.state import GuestRecord
 from hitless_cloud.services.hypervisor.volume import Volume
@@ -53,6 +54,7 @@ class Guest:
         self.control = socket.socket(fileno=control)
         self.control.setblocking(False)
         self.volume = Volume(record.spec, self._fuse, poller, store)
+        self.receive_buffers = ReceiveBuffers(self.pid, self.pidfd)
         self.exited = asyncio.Event()
         self._poller = poller
         self._slots = packet_memory.get_slots(record.slot_index)
@@ -63,6 +65,7 @@ class Guest:
     def _connect_process(self) -> None:
         inbound, outbound = zip(self._slots, self._gates, strict=True)
         self.inbound = PacketPath(self._poller, self.host_tun, self.guest_tun, *inbound)
+        self.inbound.on_backlog = self.receive_buffers.enlarge
         self.outbound = PacketPath(self._poller, self.guest_tun, self.host_tun, *outbound)
 
     async def _attach_programs(self, *, is_idle: bool) -> bool:
@@ -149,6 +152,7 @@ class Guest:
 
     def close(self) -> None:
         """Close this process's descriptors. The guest does not notice while others hold copies."""
+        self.receive_buffers.restore()
         self.volume.client.close()
         descriptors = self.get_descriptors()
         for descriptor in descriptors:

@@ -59,10 +59,15 @@ def _ensure_spare_link(connection: Netlink) -> int:
     return socket.if_nametoindex(_SPARE_LINKS[0])
 
 
-def _remove_from_offload_list(connection: Netlink, spare_index: int, *indexes: int) -> None:
-    """Errors are ignored: an entry that stays only makes later qdisc changes slower."""
+def _add_hooks(connection: Netlink, spare_index: int, *indexes: int) -> None:
+    """Call before `_attach`, as a block with filters takes an RCU grace period to bind.
+
+    Errors are ignored: `_attach` adds missing hooks, which only make later qdisc changes slower.
+    """
     for index in indexes:
-        connection.execute_batch(bpf.build_offload_removal(index, spare_index))
+        connection.execute_batch(
+            [bpf.build_hooks(index), *bpf.build_offload_removal(index, spare_index)]
+        )
 
 
 class KernelPath:
@@ -138,22 +143,22 @@ class KernelPath:
             pair = links.build_veth_pair(name, _GUEST_LINK, namespace)
             host.execute(pair, tolerated_codes=[errno.EEXIST])
             host_link = socket.if_nametoindex(name)
+            _add_hooks(host, _ensure_spare_link(host), host_link, *[tun_index] * is_idle)
             self._attach(host_link, bpf.INGRESS, programs.build_receive, outbound_index)
             host.execute(*links.build_activation(host_link))
             with enter_network_namespace(namespace), Netlink() as guest:
                 guest_link, guest_tun = map(socket.if_nametoindex, (_GUEST_LINK, GUEST_INTERFACE))
+                if is_idle:  # Each spare has no packets yet, and `guest_link` is still down.
+                    _add_hooks(guest, guest_link, guest_tun)
+                    _add_hooks(guest, _LOOPBACK_INDEX, guest_link)
                 self._attach(guest_link, bpf.INGRESS, programs.build_receive, inbound_index)
                 attach = functools.partial(self._attach, guest_tun, is_idle=is_idle)
                 attach(bpf.INGRESS, programs.build_count_arrival, inbound_index)
                 attach(bpf.EGRESS, programs.build_send, outbound_index)
                 guest.execute(*links.build_activation(guest_link))
                 links.wait_until_running(guest, guest_link)
-                if is_idle:
-                    _remove_from_offload_list(guest, _LOOPBACK_INDEX, guest_link, guest_tun)
             links.wait_until_running(host, host_link)
-            self.attach_host_tun(slot_index, tun_index, is_idle=is_idle)
-            if is_idle:
-                _remove_from_offload_list(host, _ensure_spare_link(host), host_link, tun_index)
+        self.attach_host_tun(slot_index, tun_index, is_idle=is_idle)
         for gate, link, tun in ((inbound, host_link, guest_tun), (outbound, guest_link, tun_index)):
             gate.words[Field.LINK_INDEX], gate.words[Field.DESTINATION_INDEX] = link, tun
 

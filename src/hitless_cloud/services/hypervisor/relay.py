@@ -17,6 +17,8 @@ HOST_MTU = 1500  # Behind the stateless NAT, "fragmentation needed" would not re
 QUEUE_LENGTH = 2048  # 16 KiB when empty.
 MIGRATION_QUEUE_LENGTH = 32_767  # The kernel's maximum: 380 ms of 1 Gbit/s in full packets.
 BURST_LENGTH = 64  # Then the event loop runs.
+BACKLOG_LENGTH = 32  # Fewer packets fill at most half of a default receive buffer.
+_ENQUEUE_TIMEOUT_S = 0.2  # Then a packet that is counted and not queued has been dropped.
 _ARRIVAL_TIMEOUT_S = 0.05  # A packet that the kernel has dropped never arrives.
 _log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class PacketPath:
         self, poller: Poller, source: int, destination: int, slot: PacketSlot, gate: Gate
     ) -> None:
         self.gate = gate
+        self.on_backlog: Callable[[], None] = lambda: None  # Called before it is delivered.
         self._poller = poller
         self._source = source
         self._destination = destination
@@ -41,10 +44,13 @@ class PacketPath:
         self._handler: PacketHandler = self.inject
         # The gate's count once the queue is empty. A drop or a predecessor makes it wrong.
         self._read_count = gate.words[Field.QUEUED_COUNT]
+        self._alignment_deadline: float | None = 0.0  # Then a difference is taken as such an error.
 
     def hold(self) -> None:
         """Make packets wait in the kernel's queue. See also `wait_for_arrivals`."""
         self._is_released = False
+        if self._alignment_deadline:
+            self._alignment_deadline = None
         self.gate.close()
         self._poller.unregister(self._source)
 
@@ -90,6 +96,7 @@ class PacketPath:
     def drain(self, max_count: int | None = None) -> bool:
         """Pass queued packets to the current handler, even if held. Return whether none is left."""
         count = self._get_queue_length() if max_count is None else max_count
+        self._check_backlog()
         return not all(self._relay_packet() for _ in range(count))
 
     def move_to_spool(self, spool: PacketSpool, max_count: int) -> None:
@@ -128,15 +135,35 @@ class PacketPath:
             return False
         return True
 
+    def _check_backlog(self) -> None:
+        if self.get_queued_count() > BACKLOG_LENGTH:
+            self.on_backlog()
+            if self.is_congested():
+                self._alignment_deadline = 0.0
+
+    def _align_counts(self, queued_count: int) -> bool:
+        """Return whether all `queued_count` packets have been read. The queue must be empty.
+
+        The kernel counts a packet before it queues it. If that one were taken as dropped, the
+        gate would open and its successor would overtake it.
+        """
+        is_aligned = queued_count == self._read_count
+        if queued_count > self._read_count:
+            if self._alignment_deadline is None:
+                self._alignment_deadline = time.monotonic() + _ENQUEUE_TIMEOUT_S
+            if time.monotonic() < self._alignment_deadline:
+                return False
+        self._read_count, self._alignment_deadline = queued_count, None
+        return is_aligned
+
     def _relay_burst(self) -> None:
         gate = self.gate
+        self._check_backlog()
         for _ in range(BURST_LENGTH):
             queued_count = gate.words[Field.QUEUED_COUNT]
             if not self._relay_packet():
-                # If they differ, a packet may be counted and not yet queued. The next one decides.
-                if self._is_released and gate.is_connected() and queued_count == self._read_count:
+                if self._align_counts(queued_count) and self._is_released and gate.is_connected():
                     gate.open(queued_count)
-                self._read_count = queued_count
                 return
         if self._is_released and gate.is_connected() and self.is_congested():
             gate.set_mode(Mode.UNORDERED)

@@ -24,7 +24,7 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
 
 _SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
-_IP_PKTINFO, _SO_MEMINFO = 8, 55
+_IP_PKTINFO = 8
 _MAX_WINDOW_BYTES = 0xFFFF << 14
 _COMMON_OPTIONS = {
     "reuse_address": (socket.SOL_SOCKET, socket.SO_REUSEADDR),
@@ -123,30 +123,6 @@ def open_listeners(guest: Guest) -> list[socket.socket]:
         if connection.proto == socket.IPPROTO_TCP
         and tcp_repair.get_state(connection) is TcpState.LISTEN
     ]
-
-
-def list_udp_descriptors(guest: Guest) -> list[int]:
-    """The guest may be running, and so close a descriptor or exit meanwhile."""
-    descriptors = []
-    with contextlib.suppress(OSError):
-        for descriptor in map(int, os.listdir(f"/proc/{guest.pid}/fd")):
-            with contextlib.suppress(OSError):
-                path = f"/proc/{guest.pid}/fd/{descriptor}"
-                if os.readlink(path).startswith("socket:") and (
-                    os.getxattr(path, "system.sockprotoname") == b"UDP\0"
-                ):
-                    descriptors.append(descriptor)
-    return descriptors
-
-
-def read_receive_buffer(guest: Guest, descriptor: int) -> tuple[int, ...]:
-    """Return the bytes in use and the size, or zeros if `descriptor` is no longer a socket."""
-    with contextlib.suppress(OSError):
-        if os.readlink(f"/proc/{guest.pid}/fd/{descriptor}").startswith("socket:"):
-            with socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection:
-                content = connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 8)
-                return tuple(memoryview(content).cast("I"))
-    return 0, 0
 
 
 def create_socket(guest: Guest, state: SocketState) -> socket.socket:

@@ -125,6 +125,7 @@ class Switchover:
         guest.inbound.hold()
         guest.volume.hold()
         await guest.inbound.wait_for_arrivals()
+        guest.receive_buffers.restore()  # The checkpoint records their sizes.
         await self._read_connections_without_descriptor()
         guest.outbound.drain()
         guest.outbound.hold()

@@ -1,0 +1,101 @@
+"""Enlarges a process guest's UDP receive buffers while it receives a backlog.
+
+The packets of a pause arrive at once, and UDP has no flow control. Waiting for the guest instead
+would delay all of its other packets behind one slow socket (journal/kernel-packet-path.md).
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from hitless.linux import libc
+
+ENLARGED_BYTES = 96 << 20  # What the kernel charges for MIGRATION_QUEUE_LENGTH full packets.
+RESTORE_TIMEOUT_S = 2.0  # Then the guest reads too slowly, with or without a backlog.
+_POLL_INTERVAL_S = 0.1
+_MAX_SOCKET_COUNT = 256
+_SO_RCVBUFFORCE, _SO_MEMINFO = 33, 55
+
+
+class _Original(NamedTuple):
+    inode: int
+    size: int
+
+
+def _read_buffer(connection: socket.socket) -> tuple[int, ...]:
+    """Return the bytes in use and the size."""
+    return tuple(memoryview(connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 8)).cast("I"))
+
+
+def _set_size(connection: socket.socket, size: int) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, size // 2)  # The kernel doubles it.
+
+
+class ReceiveBuffers:
+    """The guest is running, so it may close or resize a socket, or exit, at any time."""
+
+    def __init__(self, pid: int, pidfd: int) -> None:
+        self._pid = pid
+        self._pidfd = pidfd
+        self._originals: dict[int, _Original] = {}  # By the guest's descriptor.
+        self._last_backlog_time = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def enlarge(self) -> None:
+        """Call before each part of a backlog. The sizes return once the guest has read it."""
+        self._last_backlog_time = time.monotonic()
+        if self._timer is not None:
+            return
+        self._schedule_poll()
+        with contextlib.suppress(OSError):
+            for descriptor in map(int, os.listdir(f"/proc/{self._pid}/fd")):
+                if len(self._originals) == _MAX_SOCKET_COUNT:
+                    break
+                with contextlib.suppress(OSError), self._open_udp_socket(descriptor) as connection:
+                    if (size := _read_buffer(connection)[1]) < ENLARGED_BYTES:
+                        _set_size(connection, ENLARGED_BYTES)
+                        inode = os.fstat(connection.fileno()).st_ino
+                        self._originals[descriptor] = _Original(inode, size)
+
+    def restore(self) -> None:
+        """Restore the sizes now. The queued datagrams stay."""
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        for connection, size in self._iterate_enlarged():
+            _set_size(connection, size)
+        self._originals.clear()
+
+    def _schedule_poll(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_POLL_INTERVAL_S, self._poll)
+
+    def _poll(self) -> None:
+        elapsed_s = time.monotonic() - self._last_backlog_time
+        is_in_use = elapsed_s < _POLL_INTERVAL_S or any(
+            _read_buffer(connection)[0] > size // 2 for connection, size in self._iterate_enlarged()
+        )
+        if is_in_use and elapsed_s < RESTORE_TIMEOUT_S:
+            self._schedule_poll()
+        else:
+            self.restore()
+
+    def _iterate_enlarged(self) -> Iterator[tuple[socket.socket, int]]:
+        """Yield each socket with its original size. A kept copy would keep its port bound."""
+        for descriptor, (inode, size) in self._originals.items():
+            with contextlib.suppress(OSError), self._open_udp_socket(descriptor) as connection:
+                is_same = os.fstat(connection.fileno()).st_ino == inode
+                if is_same and _read_buffer(connection)[1] == ENLARGED_BYTES:
+                    yield connection, size
+
+    def _open_udp_socket(self, descriptor: int) -> socket.socket:
+        path = f"/proc/{self._pid}/fd/{descriptor}"
+        # The link is read first, since an attribute of the volume is a request to this process.
+        if not os.readlink(path).startswith("socket:") or (
+            os.getxattr(path, "system.sockprotoname") != b"UDP\0"
+        ):
+            raise OSError(f"descriptor {descriptor} of PID {self._pid} is not a UDP socket")
+        return socket.socket(fileno=libc.pidfd_getfd(self._pidfd, descriptor))
