@@ -61,6 +61,12 @@ class ReceiveBuffers:
                         inode = os.fstat(connection.fileno()).st_ino
                         self._originals[descriptor] = _Original(inode, size)
 
+    async def wait_until_read(self) -> None:
+        """Return once no socket holds a backlog, or after RESTORE_TIMEOUT_S."""
+        deadline = time.monotonic() + RESTORE_TIMEOUT_S
+        while self._has_backlog() and time.monotonic() < deadline:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
     def restore(self) -> None:
         """Restore the sizes now. The queued datagrams stay."""
         if self._timer is not None:
@@ -75,13 +81,13 @@ class ReceiveBuffers:
 
     def _poll(self) -> None:
         elapsed_s = time.monotonic() - self._last_backlog_time
-        is_in_use = elapsed_s < _POLL_INTERVAL_S or any(
-            _read_buffer(connection)[0] > size // 2 for connection, size in self._iterate_enlarged()
-        )
-        if is_in_use and elapsed_s < RESTORE_TIMEOUT_S:
+        if elapsed_s < _POLL_INTERVAL_S or (elapsed_s < RESTORE_TIMEOUT_S and self._has_backlog()):
             self._schedule_poll()
         else:
             self.restore()
+
+    def _has_backlog(self) -> bool:
+        return any(_read_buffer(item)[0] > size // 2 for item, size in self._iterate_enlarged())
 
     def _iterate_enlarged(self) -> Iterator[tuple[socket.socket, int]]:
         """Yield each socket with its original size. A kept copy would keep its port bound."""

@@ -25,6 +25,7 @@ from hitless_cloud.services.hypervisor.migration.messages import MigrationError,
 
 _SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
 _IP_PKTINFO = 8
+_MIN_DATAGRAM_OVERHEAD_BYTES = 256  # The kernel charges a receive buffer at least this much more.
 _MAX_WINDOW_BYTES = 0xFFFF << 14
 _COMMON_OPTIONS = {
     "reuse_address": (socket.SOL_SOCKET, socket.SO_REUSEADDR),
@@ -279,16 +280,20 @@ def read_socket(
 
 
 def _peek_datagrams(connection: socket.socket) -> tuple[tuple[Address, bytes], ...]:
+    """Omits what exceeds the buffer: a backlog that the guest did not read (`ReceiveBuffers`)."""
     datagrams = []
+    free_size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
     connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
     try:
-        while True:
+        while free_size >= 0:
             payload, sender = connection.recvfrom(1 << 16, socket.MSG_PEEK | socket.MSG_DONTWAIT)
             datagrams.append((sender, payload))
+            free_size -= len(payload) + _MIN_DATAGRAM_OVERHEAD_BYTES
     except BlockingIOError:
-        return tuple(datagrams)
+        pass
     finally:
         connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
+    return tuple(datagrams)
 
 
 def restore_socket(

@@ -90,6 +90,8 @@ class Switchover:
 
     async def settle(self) -> bool:
         """Wait, while the guest runs, until every connection can move. Return whether it waited."""
+        wait_start_time = time.monotonic()
+        await self._guest.receive_buffers.wait_until_read()
         start_time = time.monotonic()
         self._interceptor.start()
         entries = await self._list_connections()
@@ -105,7 +107,7 @@ class Switchover:
             }
             if not retry_reason and (not earlier or elapsed_s > _HANDSHAKE_TIMEOUT_S):
                 self._queued_size = sum(entry.queued_size for entry in entries)
-                return elapsed_s > 2 * _SETTLE_INTERVAL_S
+                return time.monotonic() - wait_start_time > 2 * _SETTLE_INTERVAL_S
             await asyncio.sleep(_SETTLE_INTERVAL_S)
             entries = await self._list_connections()
 
