@@ -10,7 +10,8 @@ from hitless.linux import libc
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import Hook, parse_element
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
-from hitless_cloud.services.network.ruleset import ADDRESS_MAP_TYPE, TABLE, TABLE_ID, Ruleset
+from hitless_cloud.services.network.names import TABLE_ID
+from hitless_cloud.services.network.ruleset import ADDRESS_MAP_TYPE, TABLE, Ruleset
 
 ELEMENT_COUNT = 18_000
 

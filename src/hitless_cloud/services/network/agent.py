@@ -35,13 +35,8 @@ from hitless_cloud.services.messages import Gateway
 from hitless_cloud.services.network.generation import Generation
 from hitless_cloud.services.network.guard import build_guard_commands, build_marking_rules
 from hitless_cloud.services.network.layout import OVERLAY, FlowLayout
-from hitless_cloud.services.network.ruleset import (
-    TABLE,
-    TABLE_ID,
-    Ruleset,
-    build_commands,
-    compute_digest,
-)
+from hitless_cloud.services.network.names import TABLE_ID
+from hitless_cloud.services.network.ruleset import TABLE, Ruleset, build_commands, compute_digest
 from hitless_cloud.services.network.settings import (
     GUEST_TABLE_ID,
     OVERLAY_NEXT_HOP,
@@ -149,7 +144,7 @@ class NetworkAgent(AgentBase, abc.ABC):
     def prepare_activation(self, generation: Generation) -> None:
         """Adapt the sets outside the generations to `generation`."""
 
-    def delete_unused_sets(self, generation: Generation) -> None:
+    def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
         """Delete the sets outside the generations that the view no longer needs."""
 
     def find_table_drift(self) -> Iterator[Drift]:
@@ -294,7 +289,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.applied_revision = self.revision
         if scope == "everything":
             generation.delete_abandoned()
-        self.delete_unused_sets(generation)
+        self.delete_unused_sets(generation, reread=scope == "everything")
 
     def _check_view(self) -> None:
         if self.revision < (installed_revision := self.read_applied_view().revision):

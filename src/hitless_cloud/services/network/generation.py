@@ -115,10 +115,14 @@ class Generation:
     def needs_audit(self) -> bool:
         return bool(self._others) or self.has_foreign_commits()
 
+    def list_other_prefixes(self) -> list[str]:
+        self.verify()
+        return list(self._others)
+
     def is_bypassed(self) -> bool:
         """Return whether the base chains no longer lead here. This reads no large object."""
-        differences = self._reader.find_differences(self._reader.list_objects(), self._base)
-        return self.active and any(differences)
+        installed = self._reader.list_objects(with_sets=False)  # The base has none.
+        return self.active and any(self._reader.find_differences(installed, self._base))
 
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""

@@ -32,8 +32,9 @@ from hitless_cloud.services.network.generation import Generation
 from hitless_cloud.services.network.health import GatewayProber
 from hitless_cloud.services.network.layout import FlowLayout, build_host_base
 from hitless_cloud.services.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
+from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.peers import send_guest_list
-from hitless_cloud.services.network.ruleset import TABLE, TABLE_ID, Ruleset
+from hitless_cloud.services.network.ruleset import TABLE, Ruleset
 from hitless_cloud.services.network.settings import OVERLAY_RULE, UPLINK_TABLE_ID
 from hitless_cloud.services.retry import repeat_forever
 
@@ -57,6 +58,7 @@ class HostNetworkAgent(NetworkAgent):
         self._ports: dict[str, Port] = {}  # By address.
         self._server_addresses: set[str] = set()  # See `replies.py`.
         self._port_rulesets: dict[tuple[str, Port, bool], Ruleset] = {}  # From `_build_filter`.
+        self._unused_sets: list[str] = []
         self._connected_guest_ids: set[str] = set()
         self._applied_rules_revisions: dict[str, int] = {}
         self._unreported_rules_revisions: dict[str, int] = {}
@@ -90,6 +92,7 @@ class HostNetworkAgent(NetworkAgent):
 
     def update_rules(self, generation: Generation) -> bool:
         installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
+        self._unused_sets = replies.list_unused_sets(installed_sets, self._ports)
         incoming = {port.address for _, port, _ in self._port_rulesets if port.incoming}
         arrived = [
             key for key, port in self._ports.items() if key in incoming and not port.incoming
@@ -114,16 +117,20 @@ class HostNetworkAgent(NetworkAgent):
         return generation.update(ruleset, LOAD_TIMEOUT_S)
 
     def prepare_activation(self, generation: Generation) -> None:
-        if self._ports and replies.is_filter_stateless(self.nftables.netlink):
+        prefixes = generation.list_other_prefixes()
+        if self._ports and replies.is_filter_stateless(self.nftables.netlink, prefixes):
             generation.commit_beside(
                 replies.build_reset_commands(self._ports, self._server_addresses)
             )
 
-    def delete_unused_sets(self, generation: Generation) -> None:
-        installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-        for name in replies.list_unused_sets(installed_sets, self._ports):
+    def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
+        if reread:
+            installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
+            self._unused_sets = replies.list_unused_sets(installed_sets, self._ports)
+        for name in list(self._unused_sets):
             with contextlib.suppress(NftablesError):  # Another generation still refers to it.
                 generation.commit_beside([f"delete set {TABLE} {name}"])
+                self._unused_sets.remove(name)
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchPorts(self.revision))

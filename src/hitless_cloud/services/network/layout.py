@@ -1,5 +1,6 @@
 """What the flow layouts of all releases share. The base chains must never change."""
 
+import functools
 import ipaddress
 import logging
 from collections.abc import Callable, Collection, Iterator
@@ -9,11 +10,12 @@ from hitless.linux.nftables_netlink import Hook
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import Port, SecurityRule
+from hitless_cloud.services.network.names import FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT
 from hitless_cloud.services.network.ruleset import TABLE, Ruleset
 
 OVERLAY = "overlay"  # The VXLAN device.
 VXLAN_PORT = 4789
-EPHEMERAL_PORTS = "32768-60999"
+EPHEMERAL_PORTS = f"{FIRST_EPHEMERAL_PORT}-{LAST_EPHEMERAL_PORT}"
 ANY_SOURCE = "0.0.0.0/0"
 # Outside the generations, so that UDP replies keep passing after a switch.
 CREATE_UDP_FLOWS = (
@@ -109,17 +111,22 @@ def build_common_filter(prefix: str, ports: Collection[Port]) -> Ruleset:
     return ruleset
 
 
+@functools.lru_cache(maxsize=256)
+def _normalize_network(text: str) -> str:
+    return str(ipaddress.IPv4Network(text, strict=False))
+
+
 def get_valid_rules(port: Port) -> Iterator[SecurityRule]:
     """Yield canonical rules. An invalid one permits nothing, and never reaches nftables."""
     for rule in port.rules:
         try:
-            network = ipaddress.IPv4Network(rule.source_network, strict=False)
+            network = _normalize_network(rule.source_network)
             if not 0 <= rule.port_min <= rule.port_max <= 65535:
                 raise ValueError(f"port range {rule.port_min}-{rule.port_max} is invalid")
         except ValueError as error:
             _log.error("ignoring a security rule of guest %s: %s", port.guest_id, error)
         else:
-            yield SecurityRule(rule.protocol, rule.port_min, rule.port_max, str(network))
+            yield SecurityRule(rule.protocol, rule.port_min, rule.port_max, network)
 
 
 def format_rule(rule: SecurityRule) -> str:

@@ -29,16 +29,22 @@ from hitless_cloud.services.network.layout import (
     OVERLAY,
     get_valid_rules,
 )
-from hitless_cloud.services.network.ruleset import TABLE, TABLE_ID, Ruleset, compute_digest
+from hitless_cloud.services.network.names import (
+    DEPARTED_SET,
+    EXCEPTIONS,
+    FIRST_EPHEMERAL_PORT,
+    LAST_EPHEMERAL_PORT,
+    SERVED_PORTS,
+    SHARED_SET,
+    TABLE_ID,
+    UDP_FLOWS,
+    UNVERIFIED_TTL,
+)
+from hitless_cloud.services.network.ruleset import TABLE, Ruleset, compute_digest
 
 HOST_ENTRY_CHAIN = "host"  # Runs the layout's entry chain between the rules of this module.
-# The layouts record every UDP flow in SHARED_SET, which is all that hitless 0.1.0 reads.
-SHARED_SET, DEPARTED_SET, _UNTRACKED_SET = "udp_flows", "departed_guests", "untracked_guests"
-# Each is followed by the guest's address.
-UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
-UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.
+_UNTRACKED_SET = "untracked_guests"
 UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
-FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = map(int, EPHEMERAL_PORTS.split("-"))
 _GUEST_SETS = {  # Key type, default and longest timeout, size.
     UDP_FLOWS: ("ipv4_addr . inet_service . ipv4_addr . inet_service", "30s", 16384),
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
@@ -74,11 +80,10 @@ def list_unused_sets(installed: Collection[str], addresses: Collection[str]) -> 
     return [name for name in names if name.rpartition("_")[2] not in addresses]
 
 
-def is_filter_stateless(netlink: NftablesNetlink) -> bool:
-    """Return whether packets enter a layout directly, as with hitless 0.1.0."""
+def is_filter_stateless(netlink: NftablesNetlink, prefixes: Collection[str]) -> bool:
+    """Return whether packets enter one of these generations directly, as with hitless 0.1.0."""
     digests = netlink.list_comments(TABLE_ID, "dispatch")
-    entries = (name for name in netlink.list_chains(TABLE_ID) if name.endswith(ENTRY_CHAIN))
-    return any(compute_digest(f"goto {name}") in digests for name in entries)
+    return any(compute_digest(f"goto {prefix}{ENTRY_CHAIN}") in digests for prefix in prefixes)
 
 
 def build_untracked_commands(addresses: Collection[str]) -> list[str]:

@@ -8,15 +8,13 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from hitless.linux.nftables_netlink import (
-    INET_FAMILY,
     Hook,
     NftablesError,
     NftablesNetlink,
-    Table,
     parse_element,
 )
+from hitless_cloud.services.network.names import TABLE_ID
 
-TABLE_ID = Table(INET_FAMILY, "hitless")
 TABLE = f"inet {TABLE_ID.name}"
 ADDRESS_MAP_TYPE = "ipv4_addr : ipv4_addr"
 _MAX_READ_ATTEMPTS = 5
@@ -132,9 +130,10 @@ class RulesetReader:
         self._element_texts: dict[str, dict[bytes, str]] = {}
         self._digests: dict[str, tuple[Chain, tuple[str, ...]]] = {}
 
-    def list_objects(self) -> Ruleset:
+    def list_objects(self, *, with_sets: bool = True) -> Ruleset:
         """Return the table's objects without their content, which suffices to delete them."""
-        chains, sets = self._netlink.list_chains(TABLE_ID), self._netlink.list_sets(TABLE_ID)
+        chains = self._netlink.list_chains(TABLE_ID)
+        sets = self._netlink.list_sets(TABLE_ID) if with_sets else {}
         self._digests = {name: item for name, item in self._digests.items() if name in chains}
         return Ruleset(
             {name: Chain((), hook) for name, hook in chains.items()},

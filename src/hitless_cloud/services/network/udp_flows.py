@@ -17,16 +17,16 @@ from collections.abc import Iterator, Sequence
 from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.linux.packets import compute_checksum
 from hitless_cloud.services.hypervisor.messages import get_interface_name
-from hitless_cloud.services.network.replies import (
+from hitless_cloud.services.network.names import (
     DEPARTED_SET,
     EXCEPTIONS,
     FIRST_EPHEMERAL_PORT,
     SERVED_PORTS,
     SHARED_SET,
+    TABLE_ID,
     UDP_FLOWS,
     UNVERIFIED_TTL,
 )
-from hitless_cloud.services.network.ruleset import TABLE_ID
 
 _KEY_SIZE = 16
 # An exported key starts with the guest's address, and its size identifies its set.

@@ -1,0 +1,11 @@
+"""The nftables objects that the hypervisor also uses. It imports no more, to start sooner."""
+
+from hitless.linux.nftables_netlink import INET_FAMILY, Table
+
+TABLE_ID = Table(INET_FAMILY, "hitless")
+FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = 32768, 60999
+# The layouts record every UDP flow in SHARED_SET, which is all that hitless 0.1.0 reads.
+SHARED_SET, DEPARTED_SET = "udp_flows", "departed_guests"
+# Each is followed by the guest's address.
+UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
+UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.
