@@ -45,6 +45,8 @@ OPERATIONS = {
     "get_nonce": lambda: NONCE,
     "write": write_synced,
     "read": lambda offset, length: os.pread(VOLUME, length, offset).decode(),
+    "fsync": os.fsync,
+    "fdatasync": os.fdatasync,
     "flock": lambda operation: fcntl.flock(VOLUME, operation),
     "lock_second_handle": lock_second_handle,
     "describe_sandbox": describe_sandbox,

@@ -1,12 +1,14 @@
 """Large and parallel volume requests, also across a handoff and a crash."""
 
 import asyncio
+import errno
 import os
 import re
 import subprocess
 
 import pytest
 
+from hitless.protocol.guest import CONTROL_DESCRIPTOR, VOLUME_DESCRIPTOR
 from hitless_cloud.services.hypervisor.volume import MAX_PENDING_BYTES, MAX_SNAPSHOT_BYTES
 from tests.hypervisor.host import NBD_PORT, build_spec, run_host
 from tests.support.waiting import wait_until
@@ -49,6 +51,19 @@ async def test_writes_are_large_only_after_the_contract_of_release_4(
         for command, expected_size in (("Write", expected_write_bytes), ("Read", len(content))):
             sizes = re.findall(rf" {command} .* count=(\w+)", log.read_text())
             assert max(int(size, 16) for size in sizes) == expected_size
+
+
+async def test_sync_of_the_volume_does_not_wait_for_the_write_of_another_thread(host):
+    content, writes = await start_stalled_writes(host, 4096, 1)
+    await wait_until(lambda: count_queued_bytes() > len(content))
+    guest = await host.connect_guest(SPEC)
+    for name in ("fsync", "fdatasync"):
+        assert await asyncio.wait_for(guest.call(name, VOLUME_DESCRIPTOR), 10) is None
+        assert await guest.call(name, CONTROL_DESCRIPTOR) == {"errno": errno.EINVAL}
+        assert await guest.call(name, 999) == {"errno": errno.EBADF}
+    assert not writes.done()
+    host.resume_storage()
+    await writes
 
 
 async def test_writes_of_several_threads_reach_the_server_in_parallel(host):

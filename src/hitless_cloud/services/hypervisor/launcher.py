@@ -11,6 +11,7 @@ input, and exits at EOF. The child talks to the hypervisor over that socket:
 It runs without site-packages, and imports everything before its root changes.
 """
 
+import contextlib
 import fcntl
 import marshal
 import os
@@ -22,7 +23,7 @@ import sys
 from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
-from hitless.linux import fuse, libc, tun
+from hitless.linux import fuse, libc, seccomp, tun
 from hitless.linux.scheduling import set_session_nice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
 
@@ -64,6 +65,11 @@ def main(runtime: str, paths: Sequence[str]) -> None:
     own_pidfd = os.pidfd_open(os.getpid())
     is_qemu = runtime == "qemu"
     _enter_minimal_root(paths, _DEVICES | {"kvm": _KVM_DEVICE} if is_qemu else _DEVICES)
+    if not is_qemu:
+        # A write to the volume is durable when it returns. FUSE would still lock the file for each
+        # `fsync`, which serializes parallel writers (journal/volume-requests.md).
+        with contextlib.suppress(OSError):
+            seccomp.skip_sync_calls(range(VOLUME_DESCRIPTOR, VOLUME_DESCRIPTOR + 1))
     while descriptors := socket.recv_fds(requests, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as channel:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.

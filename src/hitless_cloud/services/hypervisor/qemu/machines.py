@@ -60,6 +60,7 @@ def _build_arguments(spec: GuestSpec, ram_kib: int, link: int) -> list[str]:
     size = f"{ram_kib}K"
     memory = f"mem-path=/proc/self/fd/{MEMORY_DESCRIPTOR},size={size},share=on"
     volume = f"filename=/proc/self/fd/{VOLUME_DESCRIPTOR},locking=off,drop-cache=off"
+    volume += ",cache.no-flush=on"  # Each write is durable, and `fdatasync` would serialize them.
     # Without merged buffers each frame takes one entry of the receive queue; see `sending.py`.
     features = ("mrg_rxbuf", "guest_announce", *_OFFLOADS, *_GUEST_OFFLOADS)
     network = f"mac={GUEST_MAC.hex(':')},rx_queue_size=1024,romfile=,"
