@@ -114,3 +114,15 @@ def test_coarse_probes_still_bound_the_pause(step, pause_s, result):
     )
     pause_guest(history, 15.05, pause_s)
     assert build_report(history).result == result
+
+
+@pytest.mark.parametrize(("limit_ms", "result"), [(100, "pass"), (40, "fail")])
+def test_expected_pause_includes_the_interval_of_coarse_probes(limit_ms, result):
+    history = create_history()
+    expected = Expected(max_handoff_pause_ms=limit_ms)
+    history.run.scenario = replace(history.run.scenario, expected=expected)
+    history.guests[0] = replace(history.guests[0], coarse_probes=True)
+    edit_pings(
+        history, lambda time, delay: None if 14.5 < time < 17 and round(time * 100) % 5 else delay
+    )
+    assert build_report(history).result == result

@@ -150,8 +150,8 @@ class PauseAnalysis:
                     if is_replaced and present.end < handoff.end + MAX_REPLACEMENT_DELAY_S:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     if timeline.guests[guest_id].coarse_probes:
-                        self.handoff_pauses_s.append(self._measure_coarsely(guest_id, handoff))
-                        worst = max(worst, (self.handoff_pauses_s[-1], handoff.start, "pings"))
+                        pause_s = self._measure_coarsely(guest_id, handoff)
+                        worst = max(worst, (pause_s, handoff.start, "pings"))
                         continue
                     pause_s = self._measure_handoff(guest_id, handoff)
                     window = next((m for m in maintenances if m.overlaps(*handoff)), handoff)
@@ -220,11 +220,14 @@ class PauseAnalysis:
         return pause_s
 
     def _measure_coarsely(self, guest_id: str, handoff: Interval) -> float:
+        """Return the pause that the pings show, and record the longest that they could hide."""
         times, delays_s = _get_pings(self._timeline.evidence[guest_id], handoff)
         bound_s = max(_include_gaps(times, delays_s, handoff, 0)[1])
         if max(delays_s, default=0) <= MAX_HANDOFF_PAUSE_S < bound_s:
             self._report_gaps(guest_id, handoff, "coarse pings", bound_s)
-        return sum_stalls(times, delays_s)
+        pause_s = sum_stalls(times, delays_s)
+        self.handoff_pauses_s.append(max(pause_s, bound_s))
+        return pause_s
 
     def _measure_migration(self, guest_id: str, window: Interval) -> float | None:
         """Return the longest round trip, and report a gap that could hide a violation."""
