@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hitless.linux.scheduling import set_real_time_priority
 from hitless.orchestrator.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
-from hitless_cloud.services.hypervisor.priority import FORWARDER_PRIORITY
+from hitless_cloud.services.hypervisor.priority import WORKER_PRIORITY
 from hitless_lab.checker.history import (
     HISTORY_DIRECTORY,
     Fault,
@@ -140,7 +140,7 @@ class Observation:
             # With a higher one, the shards would keep the probed hosts from their CPUs.
             # Their final checks would starve a watcher of any lower priority.
             for pid in (self._watcher.pid, *(shard.pid for shard in self._shards)):
-                set_real_time_priority(pid, FORWARDER_PRIORITY)
+                set_real_time_priority(pid, WORKER_PRIORITY)
         await self._traffic.call(ApiTraffic.start)
         await asyncio.gather(*(load.call(BulkLoad.start) for load in self._bulk_loads))
         self._population.start_churn(self._selector.get_next_guests)

@@ -93,6 +93,17 @@ async def test_handoff_replaces_qemu_and_migration_moves_the_machine(cluster, sp
     assert list_qemu_releases(first) == list_qemu_releases(second) == []
 
 
+async def test_machine_answers_after_a_crash_of_the_hypervisor_that_has_just_received_it(
+    cluster, spec
+):
+    nonce = (await (await connect(spec.address)).call(Operation.READ_BLOCK)).nonce
+    assert (await cluster.migrate(spec)).status == "switched"
+    await cluster.hosts[1].kill_hypervisor()
+    guest = await connect(spec.address)
+    assert (await guest.call(Operation.READ_BLOCK)).nonce == nonce
+    await wait_until(lambda: is_forwarded_by_kernel(cluster.hosts[1], spec.address))
+
+
 @pytest.mark.parametrize(
     "target",
     [

@@ -1,6 +1,6 @@
 """The storage node's NBD servers, which stand in for the customer's SAN."""
 
-from hitless_cloud.services.hypervisor.priority import FORWARDER_PRIORITY
+from hitless_cloud.services.hypervisor.priority import WORKER_PRIORITY
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.launcher.node_init import NODE_MOUNT
 from hitless_lab.launcher.topology import list_nbd_ports
@@ -18,7 +18,7 @@ def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Un
     # A real SAN does not wait for the hosts' real-time threads.
     host_count = len(description.get_local_nodes("host"))
     if is_partitioned(host_count):
-        server = ["chrt", "--rr", str(FORWARDER_PRIORITY), *server]
+        server = ["chrt", "--rr", str(WORKER_PRIORITY), *server]
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
         'command=exec truncate -s $size "$disk"',

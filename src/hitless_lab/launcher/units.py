@@ -65,7 +65,7 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
     if role in _CONTROL_CPU_ROLES:
         return cpus[-control_count:]
     if local_host_count >= _OVERSUBSCRIPTION_RATIO * len(cpus):
-        # A guest must not wait behind other hosts' forwarders. It still competes with the agents.
+        # A guest must not wait behind other hosts' hypervisors. It still competes with the agents.
         if role in ("hypervisor", "probe"):
             return cpus[: -2 * control_count]
         if role in ("guest", "storage"):

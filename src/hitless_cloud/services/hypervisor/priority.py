@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from hitless.linux.scheduling import set_real_time_priority
 
-FORWARDER_PRIORITY = 2
-EVENT_LOOP_PRIORITY = 3  # A saturated forwarder on the same core must not delay a handoff.
+WORKER_PRIORITY = 2
+EVENT_LOOP_PRIORITY = 3  # A busy worker on the same core must not delay a handoff.
 _log = logging.getLogger(__name__)
 
 
@@ -32,5 +32,5 @@ def start_real_time_executor() -> ThreadPoolExecutor:
     Its one thread starts now, since a new thread has the normal priority at first.
     """
     executor = ThreadPoolExecutor(max_workers=1)
-    raise_priority(executor.submit(threading.get_native_id).result(), FORWARDER_PRIORITY)
+    raise_priority(executor.submit(threading.get_native_id).result(), WORKER_PRIORITY)
     return executor
