@@ -26,6 +26,7 @@ from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.membership import NodeDescription, Registration
 from hitless_cloud.releases.build import get_initial_schema
 from hitless_cloud.releases.v1.messages import CODEC
+from hitless_cloud.services.conductor.closing import COUNTER_KEY
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.messages import WatchHost, WatchPorts
 from hitless_cloud.services.service import LISTENER_KEY
@@ -52,7 +53,8 @@ async def run_conductor(node, config_path, listener, commands):
     gc.freeze()
     commands.send("prepared")
     await asyncio.to_thread(commands.recv)
-    await conductor.start({LISTENER_KEY: StoredEntry(b"", (listener.fileno(),))})
+    descriptors = {LISTENER_KEY: listener.fileno(), COUNTER_KEY: os.eventfd(0, os.EFD_NONBLOCK)}
+    await conductor.start({key: StoredEntry(b"", (item,)) for key, item in descriptors.items()})
     commands.send("started")
     await asyncio.to_thread(commands.recv)
     await conductor.stop()

@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import socket
 
@@ -5,14 +6,19 @@ import msgspec
 import pytest
 
 from hitless.node import certificates
-from hitless.rpc.peer import RemoteError, serve
+from hitless.rpc.peer import RemoteError, connect_tls, serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat import link as link_module
 from hitless_cloud.compat.link import ConductorLink
-from hitless_cloud.compat.membership import HeartbeatReply, VersionState
+from hitless_cloud.compat.membership import Heartbeat, HeartbeatReply, VersionState
 from tests.compat.test_registry import CODEC, build_registration
 from tests.support.waiting import wait_until
 
 REPLY = msgspec.msgpack.encode(HeartbeatReply(VersionState(1, 1, 1, 1), "registered"))
+
+
+def is_recovery_probe(frame):
+    return msgspec.msgpack.decode(frame.body, type=Heartbeat).known_epoch < 0
 
 
 @contextlib.asynccontextmanager
@@ -25,7 +31,7 @@ async def run_link(tmp_path, answer_heartbeat):
         return create_context(config, server_side=server_side)
 
     async def handle_frame(peer, frame):
-        return b"" if frame.method == "identify" else answer_heartbeat(peer)
+        return b"" if frame.method == "identify" else await answer_heartbeat(peer, frame)
 
     with socket.create_server(("127.0.0.1", 0)) as listening_socket:
         context = create_tls_context("control-0", "control", True)
@@ -45,7 +51,7 @@ async def run_link(tmp_path, answer_heartbeat):
 async def test_heartbeats_outlast_a_defective_conductor(tmp_path, defect):
     defects = [defect] * 2
 
-    def answer_heartbeat(_peer):
+    async def answer_heartbeat(_peer, _frame):
         if defects and defects.pop() == "refusal":
             raise RemoteError("refused", "unknown membership method")
         return b"invalid" if defects else REPLY
@@ -58,7 +64,9 @@ async def test_member_reconnects_once_in_each_database_outage(tmp_path):
     heartbeat_peers = []
     answered_index = 4  # All other heartbeats find the conductor isolated.
 
-    def answer_heartbeat(peer):
+    async def answer_heartbeat(peer, frame):
+        if is_recovery_probe(frame):
+            raise RemoteError("isolated", "no database access")
         heartbeat_peers.append(peer)
         if len(heartbeat_peers) - 1 != answered_index:
             raise RemoteError("isolated", "no database access")
@@ -68,3 +76,45 @@ async def test_member_reconnects_once_in_each_database_outage(tmp_path):
         await wait_until(lambda: len(heartbeat_peers) >= 9)
     connections = list(dict.fromkeys(heartbeat_peers))
     assert [connections.index(peer) for peer in heartbeat_peers[:9]] == [0, 1, 1, 1, 1, 1, 2, 2, 2]
+
+
+async def test_timeout_keeps_a_connection_that_answers_before_a_new_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(link_module, "_MEMBERSHIP_TIMEOUT_S", 0.2)
+    heartbeat_peers, attempt_started = [], asyncio.Event()
+
+    async def connect_once(*arguments):
+        peer = await connect_tls(*arguments)
+        monkeypatch.setattr(link_module, "connect_tls", wait_in_handshake_queue)
+        return peer
+
+    async def wait_in_handshake_queue(*_arguments):
+        attempt_started.set()
+        await asyncio.Event().wait()
+
+    async def answer_heartbeat(peer, _frame):
+        heartbeat_peers.append(peer)
+        await attempt_started.wait()
+        await asyncio.sleep(0.01)
+        return REPLY
+
+    monkeypatch.setattr(link_module, "connect_tls", connect_once)
+    async with run_link(tmp_path, answer_heartbeat) as link:
+        await wait_until(link.state_known.is_set)
+        assert len(set(heartbeat_peers)) == 1
+        assert not heartbeat_peers[0].closed.is_set()
+
+
+async def test_timeout_replaces_a_connection_that_stays_silent(tmp_path, monkeypatch):
+    monkeypatch.setattr(link_module, "_MEMBERSHIP_TIMEOUT_S", 0.2)
+    heartbeat_peers = []
+
+    async def answer_heartbeat(peer, _frame):
+        heartbeat_peers.append(peer)
+        if peer is heartbeat_peers[0]:
+            await peer.closed.wait()
+        await asyncio.sleep(0.01)
+        return REPLY
+
+    async with run_link(tmp_path, answer_heartbeat) as link:
+        await wait_until(link.state_known.is_set)
+        await wait_until(heartbeat_peers[0].closed.is_set)

@@ -11,6 +11,7 @@ import logging
 import select
 import socket
 import ssl
+import time
 from collections.abc import Callable
 
 from hitless.rpc.tasks import TaskSet
@@ -47,7 +48,7 @@ class Acceptor:
         self._create_protocol = create_protocol
         self._context = context
         self._handshake_timeout_s = handshake_timeout_s
-        self._pending: list[socket.socket] = []
+        self._pending: list[tuple[socket.socket, float]] = []  # With the time of its accept.
         self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # The oldest first.
         self._has_work = asyncio.Event()
         self._tasks = TaskSet()
@@ -57,6 +58,10 @@ class Acceptor:
 
     def has_handshakes(self) -> bool:
         return bool(self._pending or self._handshakes)
+
+    def get_queue_delay_s(self) -> float:
+        """Return how long the oldest connection has waited for the start of its handshake."""
+        return time.monotonic() - self._pending[0][1] if self._pending else 0.0
 
     def stop_accepting(self) -> None:
         """The accepted connections still finish their handshakes. Idempotent."""
@@ -68,7 +73,7 @@ class Acceptor:
         """Close the connections that have not finished their handshake. Idempotent."""
         self.stop_accepting()
         self._tasks.request_cancellation()
-        for connection in self._pending:
+        for connection, _ in self._pending:
             connection.close()
 
     async def _admit_connections(self) -> None:
@@ -77,7 +82,7 @@ class Acceptor:
             self._accept_queued()
             started_count = 0
             while self._pending and started_count < HANDSHAKES_PER_ITERATION:
-                connection = self._pending.pop()
+                connection, _ = self._pending.pop()
                 if _has_disconnected(connection):
                     connection.close()
                 else:
@@ -90,7 +95,7 @@ class Acceptor:
     def _accept_queued(self) -> None:
         try:
             while self._socket.fileno() >= 0 and len(self._pending) < MAX_PENDING_CONNECTIONS:
-                self._pending.append(self._socket.accept()[0])
+                self._pending.append((self._socket.accept()[0], time.monotonic()))
         except (BlockingIOError, ConnectionAbortedError):
             pass
         except OSError as error:  # Out of descriptors or memory, while the socket stays readable.

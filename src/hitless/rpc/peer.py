@@ -215,6 +215,10 @@ class Listener:
         self._server = server
         self.peers = peers
 
+    def get_queue_delay_s(self) -> float:
+        """Return how long the oldest connection has waited for the start of its TLS handshake."""
+        return self._server.get_queue_delay_s() if isinstance(self._server, Acceptor) else 0.0
+
     def stop_accepting(self) -> None:
         self._server.close()
 

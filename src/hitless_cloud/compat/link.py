@@ -30,6 +30,7 @@ _MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
 # A second isolated conductor suggests that the database is down, which no reconnection repairs.
 # The handshakes of all members would only delay the recovery (journal/many-machines.md).
 _ISOLATED_SWITCH_INTERVAL_RANGE_S = (10.0, 30.0)
+_RECOVERY_RETRY_DELAY_S = 0.2
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
 
@@ -44,14 +45,20 @@ def _decode_reply(reply: bytes, reply_type: type[ReplyT]) -> ReplyT:
 
 
 class _RemoteRegistry:
-    """The registry behind one conductor at a time; an unresponsive conductor is replaced."""
+    """The registry behind one conductor at a time.
+
+    A connection to an unresponsive conductor stays open until another is established, and is kept
+    if it answers first. An overloaded conductor serves established connections before handshakes,
+    so a timeout does not add a handshake to the overload that caused it (journal/scale.md).
+    """
 
     def __init__(self, addresses: Mapping[str, str], context: ssl.SSLContext, member: str) -> None:
         self._addresses = list(addresses.items())
-        self._index = random.randrange(len(addresses))
+        self._peer_index = self._attempt_index = random.randrange(len(addresses))
         self._context = context
         self._incarnation = member
         self._peer: Peer | None = None
+        self._recovery: asyncio.Task[None] | None = None  # Runs while `_peer` is unresponsive.
         self._has_failed = False
         self._next_isolated_switch_at = 0.0
         self._connect_timeout_s = _CONNECT_TIMEOUT_S
@@ -59,18 +66,29 @@ class _RemoteRegistry:
         self.answered_at = time.monotonic()  # Of the last heartbeat.
 
     async def get_peer(self) -> Peer:
-        """Return to the same conductor unless it failed, which keeps members spread evenly."""
         async with self._connect_lock:
-            if self._peer is None or self._peer.closed.is_set():
-                if self._has_failed and len(self._addresses) > 1:
-                    self._index += random.randrange(1, len(self._addresses))
-                    self._index %= len(self._addresses)
-                elif self._peer is not None:  # Its other members are reconnecting too.
-                    self._connect_timeout_s = _MAX_CONNECT_TIMEOUT_S
-                self._has_failed = True
-                self._peer = await self._connect(*self._addresses[self._index])
-                self._has_failed = False
+            while self._peer is None or self._peer.closed.is_set() or self._has_failed:
+                await self._replace_peer()
             return self._peer
+
+    async def _replace_peer(self) -> None:
+        """Return to the same conductor unless it failed, which keeps members spread evenly."""
+        if self._has_failed and (count := len(self._addresses)) > 1:
+            self._attempt_index = (self._attempt_index + random.randrange(1, count)) % count
+        elif self._peer is not None:  # Its other members are reconnecting too.
+            self._connect_timeout_s = _MAX_CONNECT_TIMEOUT_S
+        self._has_failed = True
+        attempt = asyncio.create_task(self._connect(*self._addresses[self._attempt_index]))
+        try:
+            if self._recovery is not None and not self._recovery.done():
+                await asyncio.wait([attempt, self._recovery], return_when=asyncio.FIRST_COMPLETED)
+            if self._has_failed:
+                await self._adopt_peer(await attempt)
+        finally:
+            if not (attempt.cancel() or attempt.cancelled() or attempt.exception()) and (
+                attempt.result() is not self._peer
+            ):
+                attempt.result().close()
 
     async def _connect(self, node: str, address: str) -> Peer:
         # When all members reconnect at once, a fixed timeout abandons each handshake in the queue.
@@ -81,12 +99,18 @@ class _RemoteRegistry:
             self._connect_timeout_s = min(timeout_s * 1.5, _MAX_CONNECT_TIMEOUT_S)
             raise
         self._connect_timeout_s = _CONNECT_TIMEOUT_S
+        return peer
+
+    async def _adopt_peer(self, peer: Peer) -> None:
+        self.close()
+        self._peer, self._peer_index = peer, self._attempt_index
         try:
             await self._call_on(peer, "identify", self._incarnation)
         except BaseException:
-            peer.close()
+            if self._recovery is None:  # After a timeout, the request still takes effect.
+                peer.close()
             raise
-        return peer
+        self._has_failed = False
 
     async def register(self, registration: Registration) -> VersionState:
         reply = await self._call_on(await self.get_peer(), "register", registration)
@@ -105,6 +129,9 @@ class _RemoteRegistry:
         await self._call_on(await self.get_peer(), "retire", retirement)
 
     def close(self) -> None:
+        if self._recovery is not None:
+            self._recovery.cancel()
+            self._recovery = None
         if self._peer is not None:
             self._peer.close()
 
@@ -113,7 +140,7 @@ class _RemoteRegistry:
         try:
             return await peer.call(method, body, timeout_s=_MEMBERSHIP_TIMEOUT_S)
         except TimeoutError:
-            self._abandon(peer)
+            self._suspect_peer(peer)
             raise
         except RemoteError as error:
             if error.code == "refused":
@@ -121,12 +148,29 @@ class _RemoteRegistry:
             if error.code == "isolated" and time.monotonic() >= self._next_isolated_switch_at:
                 interval_s = random.uniform(*_ISOLATED_SWITCH_INTERVAL_RANGE_S)
                 self._next_isolated_switch_at = time.monotonic() + interval_s
-                self._abandon(peer)
+                self._suspect_peer(peer)
             raise ConnectionError(str(error)) from None
 
-    def _abandon(self, peer: Peer) -> None:
-        self._has_failed |= peer is self._peer
-        peer.close()
+    def _suspect_peer(self, peer: Peer) -> None:
+        if peer is self._peer and (self._recovery is None or self._recovery.done()):
+            self._has_failed = True
+            self._recovery = asyncio.create_task(self._wait_for_recovery(peer))
+
+    async def _wait_for_recovery(self, peer: Peer) -> None:
+        """Return once `peer` answers a heartbeat or is closed."""
+        # With known_epoch=-1, a conductor that has a current version state answers at once.
+        body = msgspec.msgpack.encode(Heartbeat(self._incarnation, -1, 0))
+        while True:
+            try:
+                await peer.call("heartbeat", body, timeout_s=CALL_TIMEOUT_S)
+            except RemoteError:
+                await asyncio.sleep(_RECOVERY_RETRY_DELAY_S)
+            except OSError:
+                peer.close()
+                return
+            else:
+                self._has_failed, self._attempt_index = False, self._peer_index
+                return
 
 
 class ConductorLink(Member):
