@@ -7,7 +7,7 @@ wait reports success, so a late operation has its connection terminated and is n
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import asyncpg
@@ -31,6 +31,7 @@ from hitless.rpc.tasks import TaskSet
 
 __all__ = ["BARRIER_CALL", "Connection", "Database", "add_barrier"]
 
+Query = Callable[[Connection], Awaitable[list[asyncpg.Record]]]
 OPERATION_TIMEOUT_S = 2.0
 _KEEPALIVE_INTERVAL_S = 0.5
 _SLOW_OPERATION_S = 0.25
@@ -125,7 +126,11 @@ class Database:
         self, sql: str, *arguments: object, timeout_s: float = OPERATION_TIMEOUT_S
     ) -> list[asyncpg.Record]:
         """Run a read-only statement, linearizably."""
-        return await self._run(sql, arguments, timeout_s, DatabaseUnavailableError)
+        return await self._run(
+            lambda connection: connection.fetch(sql, *arguments),
+            timeout_s,
+            DatabaseUnavailableError,
+        )
 
     async def fetch_value(self, sql: str, *arguments: object) -> Any:
         """Like `fetch`, and return the first row's first column, or None without a row.
@@ -138,8 +143,7 @@ class Database:
         if is_idle:
             sql = add_barrier(sql)
         rows = await self._run(
-            sql,
-            arguments,
+            lambda connection: connection.fetch(sql, *arguments),
             OPERATION_TIMEOUT_S,
             DatabaseUnavailableError,
             rows_are_confirmed=is_idle,
@@ -150,12 +154,26 @@ class Database:
         self, sql: str, *arguments: object, timeout_s: float = OPERATION_TIMEOUT_S
     ) -> list[asyncpg.Record]:
         """Run one writing statement as its own transaction, and return its rows."""
-        return await self._run(sql, arguments, timeout_s, OutcomeUnknownError)
+        return await self._run(
+            lambda connection: connection.fetch(sql, *arguments), timeout_s, OutcomeUnknownError
+        )
 
     async def execute_with_barrier(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
         """Like `execute`, in one round trip: each row of `sql` must evaluate BARRIER_CALL."""
+        return await self.run_with_barrier(lambda connection: connection.fetch(sql, *arguments))
+
+    async def execute_many_with_barrier(
+        self, sql: str, argument_rows: Sequence[Sequence[object]]
+    ) -> list[asyncpg.Record]:
+        """Like `execute_with_barrier` for each of `argument_rows`, in one transaction."""
+        return await self.run_with_barrier(
+            lambda connection: connection.fetchmany(sql, argument_rows)
+        )
+
+    async def run_with_barrier(self, query: Query) -> list[asyncpg.Record]:
+        """Like `execute_with_barrier`, for the last statement of `query`. Others may only read."""
         return await self._run(
-            sql, arguments, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
+            query, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
         )
 
     async def warm_up(self, connection_count: int = _WARM_CONNECTION_COUNT) -> None:
@@ -202,8 +220,7 @@ class Database:
 
     async def _run(
         self,
-        sql: str,
-        arguments: tuple[object, ...],
+        query: Query,
         timeout_s: float,
         failure: type[Exception],
         *,
@@ -212,7 +229,7 @@ class Database:
         statement_error: Exception | None = None
         async with self._acquire(timeout_s) as (primary, connection):
             try:
-                rows = await connection.fetch(sql, *arguments)
+                rows = await query(connection)
             except _LOCK_FAILURES as error:
                 raise await _handle_lock_failure(connection, error) from error
             except Exception as error:

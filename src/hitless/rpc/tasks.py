@@ -41,6 +41,11 @@ class TaskSet:
         for task in self._tasks:
             task.cancel()
 
+    async def wait_until_done(self) -> None:
+        """Wait for the tasks that are running now."""
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+
     async def cancel(self) -> None:
         self.request_cancellation()
         await asyncio.gather(*self._tasks, return_exceptions=True)

@@ -20,6 +20,7 @@ from hitless.protocol.escaping import encode_json, escape_json
 from hitless.rpc.rate_limit import RateLimiter
 from hitless_cloud.compat.membership import Membership, VersionState
 from hitless_cloud.services.api.access import AccessControl
+from hitless_cloud.services.api.batches import StatementBatches
 from hitless_cloud.services.api.draining import DrainMonitor
 from hitless_cloud.services.api.openapi import build_document
 from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, ApiOperation, Call, Gate
@@ -95,6 +96,7 @@ class Application:
         drain: DrainMonitor,
     ) -> None:
         self._database = database
+        self._batches = StatementBatches(database)
         self._membership = membership
         self.access = AccessControl(database, admin_token)
         self._drain = drain
@@ -165,9 +167,8 @@ class Application:
             with self._membership.pin_version() as state:
                 if operation.gate is not None:
                     _check_gate(operation.gate, state)
-                call = Call(
-                    self._database, state.cap, tenant, is_admin, path, resource_id, query, *write
-                )
+                fields = (state.cap, tenant, is_admin, path, resource_id, query, *write)
+                call = Call(self._database, self._batches, *fields)
                 return await operation.handler(call)
 
         if operation.access == "public":  # A health check reports an outage at once.

@@ -6,6 +6,7 @@ PostgreSQL renders each response, so a request is one statement, and its own or 
 import asyncio
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal
 from uuid import UUID
@@ -15,6 +16,7 @@ import asyncpg
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import OutcomeUnknownError
 from hitless_cloud.compat.member import retry_until_answered
+from hitless_cloud.services.api.batches import StatementBatches
 from hitless_cloud.services.api.resources import NoParameters, PageQuery
 
 ERROR_STATUSES = {
@@ -35,6 +37,7 @@ ERROR_STATUSES = {
     "outcome_unknown": 503,
 }
 
+_Execute = Callable[..., Awaitable[list[asyncpg.Record]]]
 _RESOLUTION_TIMEOUT_S = 3.5  # Of a write with an unknown outcome; the proxy waits 4 s.
 
 # The response is stored by the statement that has the effect. A repeated key violates the primary
@@ -59,6 +62,7 @@ def render_json(columns: str) -> str:
     return f"(SELECT to_json(object)::text FROM (SELECT {columns}) object)"
 
 
+@functools.lru_cache(maxsize=256)
 def render_write(expressions: str, argument_count: int) -> str:
     """Return a statement that takes the tenant, the arguments, the key and the request's hash."""
     return _IDEMPOTENT_WRITE_SQL.format(
@@ -71,6 +75,7 @@ class Call:
     """An authenticated and validated request. In its statements, $1 is the tenant."""
 
     database: Database
+    batches: StatementBatches
     cap: int
     tenant: str
     is_admin: bool
@@ -88,6 +93,13 @@ class Call:
             raise self.build_not_found_error()
         return body
 
+    async def read_resource(self, sql: str) -> str:
+        """Like `read`, for one column of the resource in the path, whose ID is $2."""
+        body = await self.batches.read_resource(sql, self.tenant, self.resource_id)
+        if body is None:
+            raise self.build_not_found_error()
+        return body
+
     async def read_page(self, sql: str) -> str:
         """Run `sql`, which selects (body, id) for the IDs after $2, in order and limited by $3.
 
@@ -100,27 +112,30 @@ class Call:
         items = ",".join([row[0] for row in page])
         return f'{{"items":[{items}],"next":{next_id}}}'
 
-    async def write(self, expressions: str, *arguments: object) -> str:
+    async def write(self, expressions: str, *arguments: object, is_batched: bool = False) -> str:
         """Run the common table `expressions` at most once for the idempotency key.
 
         The last one is named `result`. It has the column `body`, and a row exactly if the write
-        took effect; without one, the error is `not_found`.
+        took effect; without one, the error is `not_found`. With `is_batched` they may lock only
+        the row whose ID is $2, and share a transaction with its other updates.
         """
+        execute = self.batches.update_resource if is_batched else self.database.execute_with_barrier
         sql = render_write(expressions, len(arguments))
+        write_once = functools.partial(self._write_once, execute, sql, arguments)
         deadline = asyncio.get_running_loop().time() + _RESOLUTION_TIMEOUT_S
         try:
-            return await self._write_once(sql, arguments)
+            return await write_once()
         except OutcomeUnknownError:
             # The key makes a repeat safe, and a planned switchover ends within the deadline.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
-                    return await retry_until_answered(lambda: self._write_once(sql, arguments))
+                    return await retry_until_answered(write_once)
             raise
 
-    async def _write_once(self, sql: str, arguments: tuple[object, ...]) -> str:
+    async def _write_once(self, execute: _Execute, sql: str, arguments: tuple[object, ...]) -> str:
         refusal = self.build_not_found_error()
         try:
-            rows = await self.database.execute_with_barrier(
+            rows = await execute(
                 sql, self.tenant, *arguments, self.idempotency_key, self.request_hash
             )
         except asyncpg.UniqueViolationError:  # Of the key, or two creates drew the last address.

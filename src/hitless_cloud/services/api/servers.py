@@ -10,6 +10,7 @@ import msgspec
 
 from hitless.database.client import Database, add_barrier
 from hitless_cloud.services.api import resources
+from hitless_cloud.services.api.batches import render_batch_read
 from hitless_cloud.services.api.operation import (
     ApiError,
     ApiOperation,
@@ -88,12 +89,12 @@ class _Statements:
     def __init__(self, row_format: RowFormat) -> None:
         select_list = f"id, name, revision, {row_format.get_select_list()}"
         assignments = row_format.get_assignments("$4::text", "$5::integer")
-        read = f"SELECT {{}}, s.id FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
+        read = f"SELECT {{}} FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
         read += " JOIN guests g USING (id) ORDER BY s.id"
         self.get = read.format(_SERVER_JSON, f"{LIVE_SERVERS} AND id = $2")
         rule_count = "sum(jsonb_array_length(rules)) OVER (ORDER BY s.id)"
         self.list = read.format(
-            f"CASE WHEN {rule_count} <= {MAX_PAGE_RULE_COUNT} THEN {_SERVER_JSON} END",
+            f"CASE WHEN {rule_count} <= {MAX_PAGE_RULE_COUNT} THEN {_SERVER_JSON} END, s.id",
             f"{LIVE_SERVERS} AND id > $2 ORDER BY id LIMIT $3",
         )
         self.create = _CREATE_SQL.format(
@@ -148,7 +149,9 @@ class Servers:
         if (statements := self._statements.get(cap)) is None:
             return  # This release will be refused registration.
         server_id = uuid.UUID(int=0)
-        await database.warm_up_statement(add_barrier(statements.get), "", server_id)
+        get_sql = render_batch_read(statements.get)
+        for sql in (get_sql, add_barrier(get_sql)):
+            await database.warm_up_statement(sql, [""], [str(server_id)])
         await database.warm_up_statement(statements.list, "", server_id, 1)
         arguments = (server_id, None, None, None)
         update_sql = render_write(statements.update, len(arguments))
@@ -165,7 +168,7 @@ class Servers:
 
     async def get_server(self, call: Call) -> str:
         """Get a server."""
-        return await call.read(self._statements[call.cap].get, call.resource_id)
+        return await call.read_resource(self._statements[call.cap].get)
 
     async def list_servers(self, call: Call) -> str:
         """List servers in ID order."""
@@ -176,7 +179,8 @@ class Servers:
         update: resources.ServerUpdate = call.body
         fields = (update.name, update.label, update.priority)
         values = [None if value is msgspec.UNSET else value for value in fields]
-        return await call.write(self._statements[call.cap].update, call.resource_id, *values)
+        sql = self._statements[call.cap].update
+        return await call.write(sql, call.resource_id, *values, is_batched=True)
 
     async def create_server(self, call: Call) -> str:
         """Create a server, which is pending until a host can take it."""
