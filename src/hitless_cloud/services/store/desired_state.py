@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hitless.database.client import Database
-from hitless_cloud.services.messages import HostState, Port, PortState, RouteState
+from hitless_cloud.services.messages import HostState, Port, PortState, Route, RouteState
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
 
 _VOLUME_JSON = """json_build_object(
@@ -63,17 +63,21 @@ SELECT json_build_object(
     'gateways', {_GATEWAYS_JSON})
 FROM node_state WHERE name = $1"""
 
+# One statement for all routes of a large cloud would exceed its timeout, and block the conductor.
+ROUTE_PAGE_SIZE = 5000
+_ROUTES_JSON = """ARRAY(
+    SELECT json_build_object(
+        'address', host(address), 'floating_address', host(floating_address),
+        'tunnel_address', coalesce((SELECT tunnel_address FROM nodes WHERE name = routes.host), ''))
+    FROM routes WHERE revision > $1 {} LIMIT $2)"""
 _ROUTE_STATE_SQL = f"""
 SELECT json_build_object(
     'revision', route_clock.revision,
-    'routes', ARRAY(
-        SELECT json_build_object(
-            'address', host(address), 'floating_address', host(floating_address),
-            'tunnel_address', coalesce(tunnel_address, ''))
-        FROM routes LEFT JOIN nodes ON nodes.name = routes.host WHERE routes.revision > $2),
-    'draining', EXISTS (SELECT FROM node_state WHERE name = $1 AND cordons <> '{{}}'),
+    'routes', {_ROUTES_JSON.format("")},
+    'draining', EXISTS (SELECT FROM node_state WHERE name = $3 AND cordons <> '{{}}'),
     'gateways', {_GATEWAYS_JSON})
 FROM route_clock"""
+_ROUTE_PAGE_SQL = f"SELECT to_json({_ROUTES_JSON.format('AND address > $3 ORDER BY address')})"
 
 # A row version that the previous snapshot missed was written by its oldest running transaction, $1,
 # or by a later one. So no column has to record the order of the changes.
@@ -115,5 +119,19 @@ async def load_port_state(
 
 
 async def load_route_state(database: Database, node: str, after_revision: int) -> RouteState:
-    rows = await database.fetch(_ROUTE_STATE_SQL, node, after_revision)
-    return msgspec.json.decode(rows[0][0], type=RouteState)
+    """Many routes take several statements, and may then be newer than the result's revision.
+
+    Each such route has a later revision, so the next request returns it again.
+    """
+    rows = await database.fetch(_ROUTE_STATE_SQL, after_revision, ROUTE_PAGE_SIZE, node)
+    state = msgspec.json.decode(rows[0][0], type=RouteState)
+    if len(state.routes) < ROUTE_PAGE_SIZE:
+        return state
+    routes: list[Route] = []
+    while True:
+        after_address = routes[-1].address if routes else "0.0.0.0/0"
+        rows = await database.fetch(_ROUTE_PAGE_SQL, after_revision, ROUTE_PAGE_SIZE, after_address)
+        page = msgspec.json.decode(rows[0][0], type=list[Route])
+        routes += page
+        if len(page) < ROUTE_PAGE_SIZE:
+            return replace(state, routes=tuple(routes))
