@@ -9,6 +9,7 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
+from hitless.rpc.batcher import Batcher
 from hitless_cloud.driver.probes.gate import GuestGate
 from hitless_cloud.services.checks import (
     ATTACHMENTS_QUERY,
@@ -38,6 +39,7 @@ class GateChecks:
         self._nodes = nodes
         self._http = http
         self._api_health_url = api_health_url
+        self._health_requests = Batcher(self._share_health_request, max_delay_s=0.1)
 
     async def record_baseline(self, node: str, role: str) -> bytes:
         return await self._gate.record_baseline(node, role)
@@ -52,7 +54,7 @@ class GateChecks:
 
     async def check_api(self) -> list[Blocker]:
         deadline = time.monotonic() + API_TIMEOUT_S
-        while failure := await self._request_health(self._api_health_url):
+        while failure := await self._health_requests.submit(self._api_health_url, None):
             if time.monotonic() > deadline:
                 url = self._api_health_url
                 detail = f"{url} did not succeed within {API_TIMEOUT_S:g} s: {failure}"
@@ -64,6 +66,9 @@ class GateChecks:
         started_at = time.monotonic()
         failure = await self._request_health(self._api_health_url)
         return None if failure else time.monotonic() - started_at
+
+    async def _share_health_request(self, url: str, callers: list[None]) -> list[str]:
+        return [await self._request_health(url)] * len(callers)
 
     async def _request_health(self, url: str) -> str:
         """Return the cause of a failure, or "" after a success."""

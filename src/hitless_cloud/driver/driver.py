@@ -30,6 +30,7 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, StaleEpochError
+from hitless.rpc.batcher import Batcher
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 from hitless_cloud.compat import cap, release_names
@@ -86,6 +87,8 @@ class BuiltinDriver:
         self._starts = GroupCommitter(
             self._change, operations.MigrationLimits, operations.start_migrations
         )
+        self._cordons = Batcher(self._change_cordons)
+        self._reservation_lock = asyncio.Lock()
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -97,11 +100,13 @@ class BuiltinDriver:
     async def close(self) -> None:
         await self._probes.close()
         await self._starts.wait_until_idle()
+        await self._cordons.wait_until_idle()
         await self._http.aclose()
         await self._database.close()
 
     async def fence(self, epoch: int) -> None:
         await self._starts.wait_until_idle()  # A cancelled start must not commit afterwards.
+        await self._cordons.wait_until_idle()
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(
@@ -161,11 +166,13 @@ class BuiltinDriver:
         await self._schema.undo(bundle, step)
 
     async def cordon(self, node: str, owner: str) -> Host | None:
-        content = await self._change_once(operations.CORDON_AND_DESCRIBE_SQL, [node], None, owner)
+        content = await self._change_cordon(
+            operations.CORDON_AND_DESCRIBE_SQL, node, [node], None, owner
+        )
         return operations.decode_cordoned_host(content, owner)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        await self._change_once(operations.SET_CORDON_SQL, node, owner, False, preferred)
+        await self._change_cordon(operations.SET_CORDON_SQL, node, node, owner, False, preferred)
         self._probes.resume_node(node)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
@@ -214,7 +221,8 @@ class BuiltinDriver:
             return await operations.get_host(connection, name)
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
-        async with self._change() as connection:
+        # One at a time: a queue for the ledger's lock would delay creates, and fill the pool.
+        async with self._reservation_lock, self._change() as connection:
             return await operations.reserve(connection, moves, cordon=cordon, owner=owner)
 
     async def start_migration(
@@ -272,14 +280,28 @@ class BuiltinDriver:
             await connection.execute(USE_TABLES_SQL)
             yield connection
 
-    async def _change_once(self, sql: str, *arguments: object) -> Any:
-        """Like `_change`, in one round trip. Return the single value that `sql` selects."""
+    async def _change_cordon(self, sql: str, node: str, *arguments: object) -> Any:
+        """Like `_change`, in one round trip. Return the single value that `sql` selects.
+
+        Hosts share transactions. Another node locks the route clock, which precedes every host in
+        the lock order.
+        """
         fence = f"hold_leader_fence({_FENCE_LOCK}, ${len(arguments) + 1})"
+        key = (f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", self._epoch)
+        group = "" if self._roles.get(node) == "host" else node
         with _convert_stale_epoch():
-            [(value, _)] = await self._database.execute_with_barrier(
-                f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", *arguments, self._epoch
-            )
-        return value
+            return await self._cordons.submit((*key, group), (node, arguments))
+
+    async def _change_cordons(
+        self, key: tuple[str, int, str], calls: list[tuple[str, tuple[object, ...]]]
+    ) -> list[Any]:
+        sql, epoch, _ = key
+        indexes = sorted(range(len(calls)), key=lambda index: calls[index][0])  # The lock order.
+        rows = await self._database.execute_many_with_barrier(
+            sql, [(*calls[index][1], epoch) for index in indexes]
+        )
+        values = {index: row[0] for index, row in zip(indexes, rows, strict=True)}
+        return [values[index] for index in range(len(calls))]
 
     async def _find_drain_blocker(self, node: str) -> Blocker | None:
         role = await self._get_role(node)

@@ -5,7 +5,8 @@ import logging
 import random
 from collections.abc import Mapping
 
-from hitless.database.client import Database
+from hitless.database.client import Connection, Database
+from hitless.placement.model import Guest
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.checks import PROBE_QUERY
@@ -18,6 +19,7 @@ RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification wa
 _ROUND_INTERVAL_S = 0.05
 _MAX_CONFLICT_COUNT = 3  # In one round. The next round considers the guests again.
 _PRUNE_INTERVAL_S = 10.0
+_SCHEDULER_LOCK_KEY = 0x7363686564  # "sched". It precedes the ledger's lock.
 _log = logging.getLogger(__name__)
 
 
@@ -35,18 +37,35 @@ async def schedule_guests(
             capacity = await view.load_capacity(connection, pending) if pending else None
         proposals = view.propose_hosts(capacity, pending) if capacity else {}
         async with database.transaction() as connection:
-            needs_cleanup = await connection.fetchval(scheduling.NEEDS_CLEANUP_SQL)
-            async with change_ledger(connection) as change:
-                is_accepted = await scheduling.place_guests(change, proposals)
-                if needs_cleanup:
-                    await scheduling.release_deleted_resources(change, view.responsive_hosts)
-                await routes.mark_routed_guests(change)
+            is_accepted = await _commit_round(connection, proposals, view.responsive_hosts)
         if not is_accepted and conflict_count < _MAX_CONFLICT_COUNT:
             conflict_count += 1
         elif len(pending) == scheduling.BATCH_SIZE:
             after_key = pending[-1].key
         else:
             return
+
+
+async def _commit_round(
+    connection: Connection, proposals: Mapping[Guest, str], responsive_hosts: list[str]
+) -> bool:
+    """Return False if the ledger refused some proposal.
+
+    Every scheduler finds the same work. They take turns, so that only one takes the ledger's lock.
+    """
+    await connection.execute(f"SELECT pg_advisory_xact_lock({_SCHEDULER_LOCK_KEY})")
+    [(has_placements, needs_cleanup, has_routed_guests)] = await connection.fetch(
+        scheduling.REMAINING_WORK_SQL, [guest.guest_id for guest in proposals]
+    )
+    if not (has_placements or needs_cleanup or has_routed_guests):
+        return True
+    async with change_ledger(connection) as change:
+        is_accepted = await scheduling.place_guests(change, proposals)
+        if needs_cleanup:
+            await scheduling.release_deleted_resources(change, responsive_hosts)
+        if has_routed_guests:
+            await routes.mark_routed_guests(change)
+    return is_accepted
 
 
 class Scheduler(ControlBase):

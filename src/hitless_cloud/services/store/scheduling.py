@@ -23,10 +23,6 @@ SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND (state = 'pending' OR d
     OR EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})
     OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
 
-NEEDS_CLEANUP_SQL = f"""
-SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND deleted)
-    OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
-
 PRUNE_KEYS_SQL = """
 DELETE FROM idempotency_keys WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM idempotency_keys WHERE created_at < now() - interval '24 hours'
@@ -47,6 +43,13 @@ SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
 _STILL_PENDING_SQL = """
 SELECT id::text FROM guests
 WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted"""
+
+# Whether a guest of $1 is still pending, a resource needs cleanup, and a guest is newly routed.
+REMAINING_WORK_SQL = f"""
+SELECT EXISTS ({_STILL_PENDING_SQL}),
+    EXISTS (SELECT FROM guests WHERE host IS NULL AND deleted)
+        OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES}),
+    EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})"""
 
 _ASSIGN_HOSTS_SQL = """
 UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
@@ -138,8 +141,7 @@ async def place_guests(change: LedgerChange, proposals: Mapping[Guest, str]) -> 
 
 async def release_deleted_resources(change: LedgerChange, responsive_hosts: list[str]) -> None:
     """Forget deleted guests that have no host, and have a host erase each deleted volume."""
-    rows = await change.connection.fetch("SELECT id FROM guests WHERE host IS NULL AND deleted")
-    await ledger.delete_guests(change, [row["id"] for row in rows])
+    await change.run_statement(ledger.DELETE_GUESTS_SQL.format("host IS NULL AND deleted"))
     if responsive_hosts:
         rows = await change.connection.fetch(_ASSIGN_VOLUMES_SQL, responsive_hosts)
         change.notified_hosts.update(row["erasing_host"] for row in rows)
