@@ -1,6 +1,7 @@
 """Open-loop API load for a hollow lab, whose guests cannot be probed. It verifies each response."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import json
@@ -17,11 +18,12 @@ from hitless.rpc.tls import create_anonymous_context
 
 REQUESTS_PER_S_PER_PROCESS = 2000
 RETRY_TIMEOUT_S = 30
+SLOW_READ_S = 0.05
 PROCESSES = multiprocessing.get_context("spawn")
 
 
 class Sample(NamedTuple):
-    kind: str  # "start" lasts from a create until the server runs.
+    kind: str  # "start" lasts from a create until the server runs. "retry" is a failed attempt.
     started_at: float
     duration_s: float
     error: str
@@ -58,7 +60,7 @@ class ApiLoad:
             async with asyncio.timeout(RETRY_TIMEOUT_S):
                 await self._run_operation(kind)
         except (TimeoutError, ValueError) as failure:
-            error = repr(failure)
+            error = f"{kind}: {failure!r}"
         self.samples.append(Sample(kind, due_at, time.monotonic() - due_at, error))
 
     async def _run_operation(self, kind):
@@ -83,13 +85,18 @@ class ApiLoad:
         if body:
             headers += f"Idempotency-Key: {uuid.uuid4()}\r\n"
         while True:
-            with contextlib.suppress(OSError):
-                path = f"/v1/servers{suffix}"
+            path, started_at = f"/v1/servers{suffix}", time.monotonic()
+            try:
                 response = await self._client.send_request(method, path, headers, body, 5)
+            except OSError as error:
+                cause = type(error).__name__
+            else:
                 if response.status < 300:
                     return response.body
                 if response.retry_after_s is None:
                     raise ValueError(f"{method}: {response.status} {response.body[:200]}")
+                cause = json.loads(response.body)["error"]["message"][:40]
+            self.samples.append(Sample("retry", started_at, time.monotonic() - started_at, cause))
             await asyncio.sleep(1)
 
 
@@ -120,11 +127,24 @@ async def run_load(lab, database):
 
 
 def summarize_samples(samples, start, end):
+    """Give each kind's p50, p99 and maximum, and the commonest causes of errors and retries."""
     summary = {}
     samples = [item for item in samples if start <= item.started_at < end]
     for kind in ("get", "update", "list", "start"):
         if values := sorted(item.duration_s for item in samples if item.kind == kind):
-            indexes = {"p50": len(values) // 2, "p99": len(values) * 99 // 100, "max": -1}
-            summary[f"{kind}_ms"] = {key: round(values[i] * 1000) for key, i in indexes.items()}
-    errors = [item.error for item in samples if item.error]
-    return summary | {"count": len(samples), "error_count": len(errors), "errors": errors[:2]}
+            indexes = (len(values) // 2, len(values) * 99 // 100, -1)
+            summary[f"{kind}_ms"] = "/".join(f"{values[index] * 1000:.0f}" for index in indexes)
+    retries = collections.Counter(item.error for item in samples if item.kind == "retry")
+    errors = collections.Counter(s.error for s in samples if s.error and s.kind != "retry")
+    slow_counts = collections.Counter(
+        int(item.started_at - start)
+        for item in samples
+        if item.kind == "get" and item.duration_s > SLOW_READ_S
+    )
+    return summary | {
+        "count": len(samples) - retries.total(),
+        "error_count": errors.total(),
+        "errors": dict(errors.most_common(3)),
+        "retries": dict(retries.most_common(3)),
+        "slow_reads_by_second": dict(sorted(slow_counts.most_common(5))),
+    }

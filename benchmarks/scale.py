@@ -4,6 +4,7 @@
 
 upgrade  a handoff upgrade from release 1 to 2, from `apply` until it is finalized
 loss     the power loss of a control node that does not have the database primary
+failover the power loss of the one that has it
 ledger   migrations through the driver, each source host's guests in one reservation, two at a time
 burst    the same, eight at a time
 
@@ -49,6 +50,7 @@ SELECT count(DISTINCT node) FROM member_status WHERE NOT reachable AND node LIKE
 STATEMENTS_SQL = r"""
 SELECT coalesce(wait_event, 'CPU') || ' ' || left(regexp_replace(query, '\s+', ' ', 'g'), 90)
 FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"""
+DASHBOARD_INTERVAL_S = 2
 LOSS_DURATION_S = 25
 LEDGER_DURATION_S = 20
 LEDGER_SOURCE_COUNT = 400
@@ -132,7 +134,8 @@ async def run_upgrade(lab, database):
             started_at = time.monotonic()
             await client.plan(request)
             plan_durations_s.append(round(time.monotonic() - started_at, 1))
-        started_at, max_status_s, printed = time.monotonic(), 0, None
+        started_at, printed, step_starts_s = time.monotonic(), None, {}
+        max_status_s = max_dashboard_s = next_dashboard_at = 0
         status = await client.apply(request)
         while status.state != "finalized" and not status.needs_resume:
             await asyncio.sleep(0.5)
@@ -140,7 +143,13 @@ async def run_upgrade(lab, database):
                 break
             status = await client.get_status()
             max_status_s = max(max_status_s, time.monotonic() - requested_at)
+            if (dashboard_at := time.monotonic()) > next_dashboard_at:
+                await client.request("GET", "/v1/dashboard", dict)
+                max_dashboard_s = max(max_dashboard_s, time.monotonic() - dashboard_at)
+                next_dashboard_at = dashboard_at + DASHBOARD_INTERVAL_S
             steps = [step.name for step in status.steps if step.state == "running"]
+            for name in {"stage", "role:control", "role:host", "activate"}.intersection(steps):
+                step_starts_s.setdefault(name, round(requested_at - started_at))
             progress = (status.state, steps, status.completed_host_count // 500 * 500)
             if progress != printed:
                 print(f"{requested_at - started_at:.0f} s:", *progress, *status.blockers[:1])
@@ -153,16 +162,23 @@ async def run_upgrade(lab, database):
         "completed_host_count": status.completed_host_count,
         "pause_count": sum(isinstance(entry.record, records.Paused) for entry in history),
         "plan_s": plan_durations_s,
+        "step_starts_s": step_starts_s,
         "max_status_s": round(max_status_s, 2),
+        "max_dashboard_s": round(max_dashboard_s, 2),
     }
 
 
-async def power_off_control_node(lab, database):
+async def power_off_control_node(lab, database, has_primary=False):
     primary = await database.fetch_value("SELECT host(inet_server_addr())")
-    node = next(n for n in lab.get_nodes("control") if n.addresses["management"] != primary)
+    nodes = lab.get_nodes("control")
+    node = next(n for n in nodes if (n.addresses["management"] == primary) == has_primary)
     await send_request(Path(lab.directory), ControlRequest("power_off", (node.name,)))
     await asyncio.sleep(LOSS_DURATION_S)
     return {}
+
+
+async def power_off_primary(lab, database):
+    return await power_off_control_node(lab, database, has_primary=True)
 
 
 def plan_moves(hosts):
@@ -267,6 +283,7 @@ if __name__ == "__main__":
     operations = {
         "upgrade": run_upgrade,
         "loss": power_off_control_node,
+        "failover": power_off_primary,
         "ledger": run_migrations,
         "burst": run_many_migrations,
     }
@@ -280,8 +297,10 @@ if __name__ == "__main__":
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
     arguments = parser.parse_args()
-    if arguments.machines and "loss" in arguments.operations:
-        parser.error("loss cannot power off a node on another machine; omit --machines")
+    if arguments.machines and {"loss", "failover"}.intersection(arguments.operations):
+        parser.error(
+            "loss and failover cannot power off a node on another machine; omit --machines"
+        )
     scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         launch_options = LaunchOptions(
@@ -296,4 +315,5 @@ if __name__ == "__main__":
             selected = [operations[label] for label in arguments.operations]
             results = asyncio.run(run_benchmark(scaled, selected, launch_options))
             for label, result in zip(("steady", *arguments.operations), results, strict=True):
-                print(f"{label}, {arguments.hosts} hollow hosts: {result}")
+                figures = re.sub("[' ]", "", str({key: v for key, v in result.items() if v != {}}))
+                print(f"{label}, {arguments.hosts} hollow hosts: {figures}")

@@ -4,12 +4,22 @@ import asyncio
 
 import pytest
 
+from hitless.database.config import LockTimeoutError
 from hitless.orchestrator.driver import Move
 from hitless.protocol.node_api import StaleEpochError
-from hitless_cloud.services.conductor import service as conductor
+from hitless_cloud.services.conductor import closing, reachability
+from hitless_cloud.services.conductor.service import Conductor
+from hitless_cloud.services.messages import MigrationReport, WatchRoutes
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.store import desired_state, ledger, operations, scheduling
-from tests.support.control_plane import cordon_node, get_guests, uncordon_node
+from hitless_cloud.services.store import desired_state, ledger, migrations, operations, scheduling
+from hitless_cloud.services.store.script import LedgerScript
+from tests.support.control_plane import (
+    cordon_node,
+    get_guests,
+    import_release,
+    start_migration,
+    uncordon_node,
+)
 from tests.support.waiting import wait_until
 
 ADVANCE_SQL = "SELECT advance_revisions($1, '{}')"
@@ -84,14 +94,129 @@ async def test_concurrent_starts_share_a_fenced_transaction(cloud, create_driver
     assert len(await cloud.database.fetch("SELECT DISTINCT xmin::text FROM migrations")) == 1
 
 
-async def test_stopping_conductor_serves_the_members_that_it_has_not_closed(cloud, monkeypatch):
-    monkeypatch.setattr(conductor, "IMMEDIATE_CLOSE_COUNT", 1)
-    monkeypatch.setattr(conductor, "_CLOSE_BATCH_SIZE", 1)
-    monkeypatch.setattr(conductor, "_CLOSE_INTERVAL_S", 3)
-    links = [await cloud.add_node(f"host-{index}") for index in range(2)]
-    stop = asyncio.create_task(cloud.stop_service(cloud.conductor))
+async def test_stopping_conductor_closes_a_member_once_its_successor_admits_one(cloud, monkeypatch):
+    monkeypatch.setattr(closing, "WINDOW_SIZE", 1)
+    monkeypatch.setattr(closing, "MIN_CLOSES_PER_S", 0)
+    monkeypatch.setattr(closing, "_MAX_DURATION_S", 3600)
+    links = [await cloud.add_node(f"host-{index}") for index in range(3)]
+    predecessor = cloud.conductor
+    stop = asyncio.create_task(predecessor.stop())
     calls = [asyncio.create_task(get_guests(link)) for link in links]
-    await stop
-    assert sorted(call.done() for call in calls) == [False, True]
-    for call in calls:
-        call.cancel()
+    await wait_until(lambda: sum(call.done() for call in calls) >= 2)
+    assert sorted(call.done() for call in calls) == [False, True, True]
+    assert not stop.done()
+    codec = import_release(1, "messages").CODEC
+    await cloud.start_service(
+        "conductor", 1, lambda context: Conductor(context, codec), predecessor
+    )
+    await wait_until(stop.done)
+    await asyncio.gather(*calls, *map(get_guests, links))
+
+
+async def test_concurrent_cordons_share_a_transaction(cloud, create_driver):
+    names = ["host-2", "host-0", "host-1"]
+    for name in names:
+        await cloud.add_node(name)
+    driver = await create_driver(1)
+    await driver.list_nodes()
+    hosts = await asyncio.gather(*(driver.cordon(name, "upgrade") for name in names))
+    assert [(host.name, host.cordons) for host in hosts] == [(n, ("upgrade",)) for n in names]
+    sql = "SELECT DISTINCT xmin::text FROM node_state WHERE name = ANY ($1)"
+    assert len(await cloud.database.fetch(sql, names)) == 1
+
+
+async def test_handshake_queue_extends_only_reachable_hosts_for_a_bounded_time(monkeypatch, cloud):
+    await (await cloud.add_node("host")).close()
+    await (await cloud.add_node("network", "network")).close()
+    ages_s = {"host:reconnecting": 3.5, "host:expired": 6, "network:reconnecting": 3.5}
+    extended_rows, check_count = [], 0
+
+    class AgedDatabase:
+        """Runs each extension in the transaction that sets the ages, so no time passes."""
+
+        async def execute(self, sql):
+            async with cloud.database.transaction() as connection:
+                await connection.execute("DELETE FROM heartbeats WHERE incarnation ~ ':(re|ex)'")
+                await connection.executemany(
+                    "INSERT INTO heartbeats VALUES ($1, now() - make_interval(secs => $2))",
+                    ages_s.items(),
+                )
+                rows = await connection.fetch(f"{sql} RETURNING incarnation")
+            extended_rows.append(ages_s.keys() & {row[0] for row in rows})
+
+    def get_queue_delay_s():
+        nonlocal check_count
+        check_count += 1
+        assert check_count > 3 or not extended_rows
+        return 0 if check_count < 3 else 1
+
+    monkeypatch.setattr(reachability, "CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(reachability, "MAX_EXTENSION_COUNT", 2)
+    task = asyncio.create_task(reachability.extend_reachability(AgedDatabase(), get_queue_delay_s))
+    await wait_until(lambda: check_count > 10)
+    task.cancel()
+    assert extended_rows == [{"host:reconnecting"}] * 2
+
+
+@pytest.mark.parametrize("guest_count", [2, 3, 4, 5])
+async def test_routes_are_complete_across_pages(cloud, monkeypatch, guest_count):
+    monkeypatch.setattr(desired_state, "ROUTE_PAGE_SIZE", 2)
+    host = await cloud.add_node("host")
+    await cloud.run_server(host)
+    known = await desired_state.load_route_state(cloud.database, "network", -1)
+    servers = [await cloud.create_server() for _ in range(guest_count)]
+    await cloud.schedule_guests()
+    network = await cloud.add_node("network", "network")
+    state = await network.call(WatchRoutes(known.revision))
+    assert [route.address for route in state.routes] == [server["address"] for server in servers]
+    assert {route.tunnel_address for route in state.routes} == {"10.2.0.1"}
+
+
+async def test_concurrent_requests_for_one_server_each_get_their_own_result(cloud):
+    other_client = await cloud.add_tenant("bob")
+    paths = [f"/v1/servers/{(await cloud.create_server())['id']}" for _ in range(2)]
+
+    async def update_name(index):
+        headers = {"Idempotency-Key": f"key-{index}"}
+        response = await cloud.client.patch(paths[0], json={"name": f"n{index}"}, headers=headers)
+        return response.raise_for_status().json()
+
+    for indexes in (range(12), [*range(6, 18), *range(12, 18)]):  # The second round repeats keys.
+        servers = await asyncio.gather(*map(update_name, indexes))
+        assert [server["name"] for server in servers] == [f"n{index}" for index in indexes]
+        assert len({server["revision"] for server in servers}) == 12
+    requests = [(client, path) for client in (cloud.client, other_client) for path in paths] * 4
+    responses = await asyncio.gather(*(client.get(path) for client, path in requests))
+    assert [response.json().get("revision") for response in responses] == [19, 1, None, None] * 4
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected"),
+    [
+        ([("destination", "listening"), ("destination", "listening")], ("copying", False)),
+        ([("destination", "listening"), ("destination", "aborted")], None),
+        ([("source", "finished"), ("destination", "finished")], ("aborted", True)),
+    ],
+)
+async def test_reports_from_one_snapshot_merge_or_conflict(cloud, reports, expected):
+    source = await cloud.add_node("source")
+    await cloud.add_node("destination")
+    move = Move("move", await cloud.run_server(source), "source", "destination")
+    assert await cloud.run_operation(operations.reserve, [move], cordon=None, owner="upgrade")
+    await cloud.run_operation(start_migration, "move", 100, 0)
+    if reports[0][1] == "finished":
+        await cloud.run_operation(operations.cancel_migration, "move")
+    scripts = [LedgerScript(), LedgerScript()]
+    for script, (host, status) in zip(scripts, reports, strict=True):
+        report = MigrationReport("move", status, detail="' $$ $1::text \\")
+        await cloud.run_operation(migrations.apply_reports, script, [(host, report)])
+    await cloud.database.run_with_barrier(scripts[0].commit)
+    if expected is None:
+        with pytest.raises(LockTimeoutError, match="concurrent change"):
+            await cloud.database.run_with_barrier(scripts[1].commit)
+    else:
+        await cloud.database.run_with_barrier(scripts[1].commit)
+    [row] = await cloud.database.fetch("SELECT phase, finished FROM migrations")
+    assert tuple(row) == (expected or ("copying", False))
+    spare_host = await cloud.database.fetch_value("SELECT spare_host FROM guests")
+    assert spare_host == (None if row["finished"] else "destination")

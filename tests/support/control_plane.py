@@ -24,7 +24,6 @@ from hitless_cloud.services.messages import (
     WatchHost,
 )
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.service import LISTENER_KEY
 from hitless_cloud.services.store import operations
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.support.postgres import find_free_port
@@ -112,7 +111,7 @@ class ControlPlane:
         )
         await service.prepare()
         await service.register(sole=False)
-        await service.start({LISTENER_KEY: store[LISTENER_KEY]} if predecessor else {})
+        await service.start(dict(store) if predecessor else {})
         self.services.append(service)
         return service
 
