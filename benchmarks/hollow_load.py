@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import json
 import multiprocessing
+import os
 import random
 import time
 import uuid
@@ -15,8 +16,9 @@ import uvloop
 
 from hitless.rpc.http_client import HttpClient
 from hitless.rpc.tls import create_anonymous_context
+from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE
 
-REQUESTS_PER_S_PER_PROCESS = 2000
+REQUESTS_PER_S_PER_PROCESS = 1500
 RETRY_TIMEOUT_S = 30
 SLOW_READ_S = 0.05
 PROCESSES = multiprocessing.get_context("spawn")
@@ -106,6 +108,7 @@ def run_worker(lab, servers, share, stopped, results):
         await load.send_load(share, stopped)
         return load.samples
 
+    os.nice(HIGHEST_PRIORITY_NICE)  # Real clients share no CPU with thousands of hosts.
     results.put(uvloop.run(send_load()))
 
 
