@@ -15,6 +15,7 @@ import argparse
 import asyncio
 import collections
 import contextlib
+import json
 import os
 import random
 import re
@@ -315,5 +316,6 @@ if __name__ == "__main__":
             selected = [operations[label] for label in arguments.operations]
             results = asyncio.run(run_benchmark(scaled, selected, launch_options))
             for label, result in zip(("steady", *arguments.operations), results, strict=True):
-                figures = re.sub("[' ]", "", str({key: v for key, v in result.items() if v != {}}))
-                print(f"{label}, {arguments.hosts} hollow hosts: {figures}")
+                figures = {key: value for key, value in result.items() if value != {}}
+                content = json.dumps(figures, separators=(",", ":"))
+                print(f"{label}, {arguments.hosts} hollow hosts: {content}")
