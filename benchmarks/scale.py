@@ -8,7 +8,8 @@ failover the power loss of the one that has it
 ledger   migrations through the driver, each source host's guests in one reservation, two at a time
 burst    the same, eight at a time
 
-With --machines, run it on each machine. The first has the hollow hosts and the load.
+With --machines, run it on each machine. The first has the hollow hosts and the load, and
+says which machine to power off.
 """
 
 import argparse
@@ -169,11 +170,24 @@ async def run_upgrade(lab, database):
     }
 
 
+async def is_reachable(database, node):
+    with contextlib.suppress(ConnectionError):
+        sql = "SELECT bool_or(reachable) FROM member_status WHERE node = $1"
+        return await database.fetch_value(sql, node)
+    return True
+
+
 async def power_off_control_node(lab, database, has_primary=False):
     primary = await database.fetch_value("SELECT host(inet_server_addr())")
     nodes = lab.get_nodes("control")
     node = next(n for n in nodes if (n.addresses["management"] == primary) == has_primary)
-    await send_request(Path(lab.directory), ControlRequest("power_off", (node.name,)))
+    if lab.machines:
+        print(f"Power off machine {node.machine} now")
+        async with asyncio.timeout(lab.scenario.deadline_s):
+            while await is_reachable(database, node.name):
+                await asyncio.sleep(0.5)
+    else:
+        await send_request(Path(lab.directory), ControlRequest("power_off", (node.name,)))
     await asyncio.sleep(LOSS_DURATION_S)
     return {}
 
@@ -298,14 +312,11 @@ if __name__ == "__main__":
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
     arguments = parser.parse_args()
-    if arguments.machines and {"loss", "failover"}.intersection(arguments.operations):
-        parser.error(
-            "loss and failover cannot power off a node on another machine; omit --machines"
-        )
     scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         launch_options = LaunchOptions(
             Path(name),
+            report_progress=lambda text: print(time.strftime("%X"), text),
             machines=resolve_machines(arguments.machines, arguments.machine),
             machine=arguments.machine,
             credentials=arguments.credentials,
