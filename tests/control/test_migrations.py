@@ -239,3 +239,12 @@ def test_switch_is_final_and_only_the_source_ends_a_copy(events):
             assert row.phase == before
         if before in ("copying", "aborting") and row.phase == "aborted":
             assert sender == "source"
+
+
+async def test_sources_detail_is_stored_after_the_destination_reported_the_switch(fleet):
+    await fleet.begin_copy()
+    await fleet.report(fleet.destination, "switched")
+    await fleet.report(fleet.source, "switched", detail="the pause")
+    await fleet.confirm_routes()
+    row = await fleet.get_row()
+    assert (row.phase, row.detail) == ("completed", "the pause")

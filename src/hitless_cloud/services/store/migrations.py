@@ -121,7 +121,8 @@ WITH edited AS ({{}}), merged AS (
            m.phase <> e.phase AND e.phase = 'switched' AS has_switched,
            greatest(m.copied_mib, e.copied_mib) AS copied_mib,
            CASE WHEN m.phase = e.phase THEN m.reason ELSE e.reason END AS reason,
-           CASE WHEN m.phase = e.phase THEN m.detail ELSE e.detail END AS detail,
+           CASE WHEN m.phase = e.phase AND (e.detail = '' OR m.reason <> e.reason)
+                THEN m.detail ELSE e.detail END AS detail,
            m.source_finished OR e.source_finished AS source_finished,
            m.destination_finished OR e.destination_finished AS destination_finished
     FROM edited e JOIN migrations m USING (id) WHERE NOT m.finished
