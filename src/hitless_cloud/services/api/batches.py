@@ -25,7 +25,8 @@ def render_batch_read(sql: str) -> str:
     # A parameter of type uuid[] would cost each new connection a query of the catalog.
     return f"""SELECT ARRAY(
         SELECT ({single})
-        FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::uuid[])) WITH ORDINALITY request (tenant, id)
+        FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::uuid[]))
+        WITH ORDINALITY request (tenant, id)
         ORDER BY ordinality)"""
 
 
