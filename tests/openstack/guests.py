@@ -68,11 +68,12 @@ def _create_network(cloud, neutron):
     for rule in ({"protocol": "icmp"}, {"protocol": "tcp", **ports}):
         neutron.create_security_group_rule(security_group_id=group.id, direction="ingress", **rule)
     port = neutron.create_port(network_id=network.id, name="clients", binding_host_id=INFRA_NODE)
+    # A veth's packet socket would overflow if the clients' own ovs-vswitchd stalled for 0.4 s.
     cloud.infra.run_script(f"""
-        ip link add guests address {port.mac_address} mtu 1400 up type veth peer clients
-        ip link set clients up
+        ovs-vsctl add-port br-int guests -- set Interface guests type=internal mtu_request=1400 \\
+            'mac="{port.mac_address}"' external_ids:iface-id={port.id}
+        ip link set guests txqueuelen 10000 up
         ethtool -K guests tx off
         ip address add {port.fixed_ips[0]["ip_address"]}/22 dev guests
-        ovs-vsctl add-port br-int clients -- set Interface clients external_ids:iface-id={port.id}
     """)
     return network
