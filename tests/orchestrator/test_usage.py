@@ -35,3 +35,22 @@ async def test_growth_from_guests_and_a_flood_is_excluded(is_loaded, expected):
 
     growth = [rounds[9][name] - rounds[4][name] for name in ("memory", "descriptors")]
     assert (*growth, rounds[9]["cpu"]) == expected
+
+
+@pytest.mark.parametrize(("wait_ratio", "expected_cores"), [(0.75, 0.7), (0.25, 0.175)])
+async def test_busy_loop_counts_in_full_on_a_saturated_machine(wait_ratio, expected_cores):
+    class SaturatedNode(GrowingNode):
+        """Its hypervisor gets a quarter of a core, of which its packets explain 30%."""
+
+        async def query(self, node, component, name):
+            time_s = self.time_s = self.time_s + 1
+            service = ServiceUsage("2", "first", 0, 0, time_s / 4, time_s * wait_ratio)
+            load = NodeLoad(time_s, {"eth0": 5000 * time_s}, 0)
+            return msgspec.msgpack.encode(NodeUsage("", "boot", {"hypervisor": service}, load))
+
+    evidence = UsageEvidence(SaturatedNode(False), create_bundle(2, {}).manifest)
+    for _ in range(2):
+        samples = await evidence.collect_evidence([Node("host-0", "host", "")])
+
+    [sample] = [item for item in samples if item.metric == "hypervisor.cpu"]
+    assert sample.values == pytest.approx((expected_cores,))

@@ -71,7 +71,7 @@ class UsageMeter:
 
 
 def _measure_service(process: ProcessStatus, children: Mapping[int, list[int]]) -> ServiceUsage:
-    memory_kib = descriptor_count = tick_count = 0
+    memory_kib = descriptor_count = tick_count = wait_ns = 0
     namespace, pending_pids = "", [process.pid]
     while pending_pids:
         pid = pending_pids.pop()
@@ -85,7 +85,14 @@ def _measure_service(process: ProcessStatus, children: Mapping[int, list[int]]) 
             directory = f"/proc/{pid}/fd"  # Since Linux 6.2, its size is the descriptor count.
             descriptor_count += os.stat(directory).st_size or len(os.listdir(directory))
             pending_pids += children.get(pid, ())
+            for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):  # CONFIG_SCHED_INFO.
+                wait_ns += int(path.read_bytes().split()[1])
     cpu_s = tick_count / _TICKS_PER_S
     return ServiceUsage(
-        process.release, process.incarnation, memory_kib << 10, descriptor_count, cpu_s
+        process.release,
+        process.incarnation,
+        memory_kib << 10,
+        descriptor_count,
+        cpu_s,
+        wait_ns / 1e9,
     )

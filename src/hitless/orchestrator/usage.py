@@ -13,6 +13,7 @@ from hitless.protocol.usage import NodeLoad, NodeUsage, ServiceUsage, fetch_usag
 _QUERY_TIMEOUT_S = 0.8
 # Upper bounds of what serving tenants costs. Only CPU time beyond them counts.
 _CPU_S_PER_PACKET, _CPU_S_PER_BYTE = 15e-6, 5e-9
+_ALWAYS_RUNNABLE_RATIO = 0.9
 _LOAD_PEAK_FACTOR = 1.2
 _EXCUSED_INTERVAL_COUNT = 2  # A service may allocate for a guest after its interface appears.
 
@@ -69,7 +70,7 @@ class _NodeHistory:
                 for metric, value in _list_levels(name, service):
                     self._gauges.setdefault(metric, _PeakGauge(value, value)).peak = value
                 continue
-            cpu_ratio = max(service.cpu_s - before.cpu_s - serving_cpu_s, 0) / interval_s
+            cpu_ratio = _compute_excess_cpu(before, service, serving_cpu_s, interval_s)
             yield Sample(self._node, f"{name}.cpu", values=(cpu_ratio,))
             for metric, value in _list_levels(name, service):
                 gauge = self._gauges.setdefault(metric, _PeakGauge(value, value))
@@ -84,6 +85,21 @@ class _NodeHistory:
         if packets_per_s > self._peak_packets_per_s * _LOAD_PEAK_FACTOR:
             self._peak_packets_per_s = packets_per_s
             self._excused_interval_count = _EXCUSED_INTERVAL_COUNT
+
+
+def _compute_excess_cpu(
+    before: ServiceUsage, after: ServiceUsage, serving_cpu_s: float, interval_s: float
+) -> float:
+    """Return the cores beyond `serving_cpu_s`.
+
+    A busy loop gets little of a saturated machine, so a service that hardly sleeps counts as if it
+    had got a whole core.
+    """
+    cpu_s, wait_s = after.cpu_s - before.cpu_s, after.cpu_wait_s - before.cpu_wait_s
+    if cpu_s <= serving_cpu_s:
+        return 0
+    is_always_runnable = cpu_s + wait_s >= _ALWAYS_RUNNABLE_RATIO * interval_s
+    return (cpu_s - serving_cpu_s) / (min(cpu_s, interval_s) if is_always_runnable else interval_s)
 
 
 def _list_levels(name: str, service: ServiceUsage) -> list[tuple[str, float]]:

@@ -19,6 +19,7 @@ class ServiceUsage(msgspec.Struct, frozen=True):
     memory_bytes: int = 0  # Anonymous and swapped. A guest's mapped RAM is neither.
     descriptor_count: int = 0
     cpu_s: float = 0
+    cpu_wait_s: float = 0  # Of its current threads, runnable without a CPU.
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

@@ -51,8 +51,10 @@ class DefectAnalysis:
             return False
         processes = self._timeline.guest_processes.get(finding.guest_id, [])
         hosts = {process.node for process in processes}
+        # What a guest's death breaks, no restoration repairs.
+        time = min(finding.time, max((get_lifetime(item).end for item in processes), default=0))
         return not hosts or any(
-            finding.time <= exposure.end + _RECOVERY_S
+            time <= exposure.end + _RECOVERY_S
             for node, exposure in self._exposures.items()
             if node in hosts
             or f" on {node} " in finding.detail
