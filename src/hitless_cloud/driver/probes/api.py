@@ -84,6 +84,11 @@ class _Resource(msgspec.Struct):
     id: uuid.UUID
 
 
+class _Page(msgspec.Struct):
+    items: list[_Resource]
+    next: uuid.UUID | None
+
+
 class _OpenApiDocument(msgspec.Struct):
     paths: dict[str, dict[str, msgspec.Raw]]
 
@@ -153,7 +158,23 @@ class ApiProber:
                 if number % _RESOURCE_CYCLE_COUNT == 0:
                     index = number // _RESOURCE_CYCLE_COUNT
                     await self._probe_resource(send_request, replica, index)
+                    await self._probe_pages(send_request, replica)
                 await asyncio.sleep(due_at - time.monotonic())
+
+    async def _probe_pages(self, send_request: SendRequest, replica: str) -> None:
+        """A page of one server and the following page must list every record once, in order."""
+        record_ids = {record.server_id for record in self._records.values()}
+        is_correct = False
+        with contextlib.suppress(msgspec.DecodeError):
+            pages = [await _fetch_page(send_request, "limit=1")]
+            if pages[0].next:
+                pages.append(await _fetch_page(send_request, f"limit=1000&after={pages[0].next}"))
+            ids = [str(item.id) for page in pages for item in page.items]
+            is_ordered = ids == sorted(set(ids))
+            is_correct = is_ordered and len(pages[0].items) <= 1 and record_ids <= set(ids)
+        self._context.measurements.record_outcome(
+            replica, API_RESOURCE_ERRORS, has_failed=not is_correct
+        )
 
     async def _probe_resource(self, send_request: SendRequest, replica: str, index: int) -> None:
         """Create a volume or a group twice with one key, then read and delete it."""
@@ -244,6 +265,11 @@ class ApiProber:
         measurements.record_outcome(replica, API_READ_ERRORS, has_failed=not reply.is_success)
         if reply.is_success:
             measurements.record_latency(replica, API_READ_LATENCY, reply.latency_s)
+
+
+async def _fetch_page(send_request: SendRequest, query: str) -> _Page:
+    reply = await send_request("GET", f"/v1/servers?{query}")
+    return msgspec.json.decode(reply.content, type=_Page)
 
 
 async def _fetch_readable_paths(send_request: SendRequest) -> list[str]:

@@ -1,4 +1,4 @@
-"""Datagrams between the resident probe guests, and fragmented ones to them.
+"""Datagrams between probe guests, and fragmented ones to the residents.
 
 Both take other rules than the single packets of `traffic`. No capture shows their network node, so
 the losses that no single host explains count for all network nodes.
@@ -9,9 +9,10 @@ import collections
 import contextlib
 import ipaddress
 import itertools
+import random
 import secrets
 import socket
-from collections.abc import Awaitable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from hitless.orchestrator.driver import Metric
@@ -50,33 +51,48 @@ def list_network_flows(flows: Sequence[Flow]) -> list[Flow]:
     return [flow for flow in flows if worst_host not in flow.hosts]
 
 
-async def probe_flows(context: ProbeContext, traffic: TrafficProber) -> None:
-    async def record_flows(
-        pending: Iterable[Awaitable[Flow | None]], host_metric: Metric, network_metric: Metric
+class FlowProber:
+    def __init__(self, context: ProbeContext, traffic: TrafficProber) -> None:
+        self._context = context
+        self._traffic = traffic
+        self._peer_flows: list[Flow | None] = []  # Since the previous round.
+
+    async def probe_forever(self) -> None:
+        for number in itertools.count():
+            residents = dict(self._context.residents)
+            peers, fragments, _ = await asyncio.gather(
+                asyncio.gather(*itertools.starmap(_measure_peers, _list_pairs(residents, number))),
+                asyncio.gather(*itertools.starmap(_measure_fragments, residents.items())),
+                asyncio.sleep(_FLOW_DURATION_S),
+            )
+            self._record_flows([*peers, *self._peer_flows], HOST_PEER_LOSS, NETWORK_PEER_LOSS)
+            self._record_flows(fragments, HOST_FRAGMENT_LOSS, NETWORK_FRAGMENT_LOSS)
+            self._peer_flows.clear()
+
+    async def probe_from_guest(self, host: str, guest: ProbeGuest) -> None:
+        """The residents' few flows can all miss a network node. Each new guest is hashed anew."""
+        if peers := [item for item in self._context.residents.items() if item[0] != host]:
+            peer_host, peer = random.choice(peers)
+            address = random.choice((peer.address, peer.floating_address))
+            flow = await _measure_peers((host, peer_host), guest, peer, address)
+            self._peer_flows.append(flow)
+
+    def _record_flows(
+        self, results: Iterable[Flow | None], host_metric: Metric, network_metric: Metric
     ) -> None:
-        flows = [flow for flow in await asyncio.gather(*pending) if flow]
-        record_counts = context.measurements.record_counts
+        flows = [flow for flow in results if flow]
+        record_counts = self._context.measurements.record_counts
         for flow in flows:
             for host in flow.hosts:
                 record_counts(host, host_metric, flow.sent_count, flow.lost_count)
-        for flow, gateway in itertools.product(list_network_flows(flows), traffic.gateways):
+        for flow, gateway in itertools.product(list_network_flows(flows), self._traffic.gateways):
             record_counts(gateway, network_metric, flow.sent_count, flow.lost_count)
-
-    for number in itertools.count():
-        residents = dict(context.residents)
-        peers = itertools.starmap(_measure_peer_flow, _list_pairs(residents, number))
-        fragments = itertools.starmap(_measure_fragments, residents.items())
-        await asyncio.gather(
-            record_flows(peers, HOST_PEER_LOSS, NETWORK_PEER_LOSS),
-            record_flows(fragments, HOST_FRAGMENT_LOSS, NETWORK_FRAGMENT_LOSS),
-            asyncio.sleep(_FLOW_DURATION_S),
-        )
 
 
 def _list_pairs(
     residents: dict[str, ProbeGuest], number: int
 ) -> Iterator[tuple[tuple[str, str], ProbeGuest, ProbeGuest, str]]:
-    """Each round has other peers and addresses, which the hosts hash to other network nodes."""
+    """Return each flow's hosts, source, peer and peer address. Each round has other ones."""
     hosts = sorted(residents)
     for index, host in enumerate(hosts if len(hosts) > 1 else ()):
         cycle, offset = divmod(number, len(hosts) - 1)
@@ -86,7 +102,7 @@ def _list_pairs(
         yield (host, peer_host), residents[host], peer, address
 
 
-async def _measure_peer_flow(
+async def _measure_peers(
     hosts: tuple[str, str], source: ProbeGuest, peer: ProbeGuest, peer_address: str
 ) -> Flow | None:
     """Return None unless both programs answer the prober before and after the flow."""

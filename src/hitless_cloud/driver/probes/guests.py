@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Sequence
 from hitless_cloud.driver.probes.api import ApiProber
 from hitless_cloud.driver.probes.conductors import supports_probes
 from hitless_cloud.driver.probes.context import ProbeContext, ProbeGuest
+from hitless_cloud.driver.probes.flows import FlowProber
 from hitless_cloud.driver.probes.measurements import (
     BOOT_FAILURES,
     BOOT_LATENCY,
@@ -54,12 +55,14 @@ class GuestProber:
         context: ProbeContext,
         api: ApiProber,
         traffic: TrafficProber,
+        flows: FlowProber,
         memory_sizes_mib: Sequence[int],
     ) -> None:
         self.memory_sizes_mib = memory_sizes_mib  # Only one, once a guest has booted.
         self._context = context
         self._api = api
         self._traffic = traffic
+        self._flows = flows
         self._measurements = context.measurements
         self._placement_numbers = itertools.count()
         self._create_lock = asyncio.Lock()
@@ -119,7 +122,9 @@ class GuestProber:
         await self._wait_for_routes(guest)
         for _ in self._traffic.gateways * 2:  # Finds a network node that learns no new routes.
             self._traffic.send_probes(host, guest.floating_address)
-        await asyncio.sleep(LOSS_TIMEOUT_S)
+        await asyncio.gather(
+            asyncio.sleep(LOSS_TIMEOUT_S), self._flows.probe_from_guest(host, guest)
+        )
         path = f"/v1/servers/{guest.id}"
         body = {"rules": build_rules(SPARE_PORT)}
         if (await self._api.change_server("PUT", f"{path}/rules", body)).is_success:

@@ -19,7 +19,7 @@ from hitless.rpc.tasks import TaskSet
 from hitless_cloud.driver.probes.api import ApiProber
 from hitless_cloud.driver.probes.conductors import probe_conductor
 from hitless_cloud.driver.probes.context import OpenChange, ProbeContext
-from hitless_cloud.driver.probes.flows import probe_flows
+from hitless_cloud.driver.probes.flows import FlowProber
 from hitless_cloud.driver.probes.guests import GuestProber
 from hitless_cloud.driver.probes.lost_guests import count_lost_guests
 from hitless_cloud.driver.probes.placement import probe_anti_affinity
@@ -77,7 +77,8 @@ class ProbeSession:
         self._token = secrets.token_urlsafe(32)
         self._api = ApiProber(context, tls_context, self._token)
         self._traffic = TrafficProber(context)
-        self.guests = GuestProber(context, self._api, self._traffic, memory_sizes_mib)
+        self._flows = FlowProber(context, self._traffic)
+        self.guests = GuestProber(context, self._api, self._traffic, self._flows, memory_sizes_mib)
         self._tasks_by_node: dict[str, TaskSet] = {}
         self._tasks = TaskSet()
 
@@ -86,7 +87,7 @@ class ProbeSession:
             await probes.delete_guests(connection, None)
             await probes.create_tenant(connection, hashlib.sha256(self._token.encode()).digest())
         traffic = self._traffic
-        flows = functools.partial(probe_flows, self.context, traffic)
+        flows = self._flows.probe_forever
         for run in (traffic.send_forever, traffic.settle_forever, flows, self._sweep_guests):
             self._tasks.spawn_isolated(_restart_after_errors(run))
 
