@@ -20,7 +20,8 @@ class GrowingNode:
         time_s = self.time_s = self.time_s + 1
         counts = {"eth0": 100_000 * time_s * self.is_loaded}
         counts |= {f"vm{index}": 0 for index in range(time_s * self.is_loaded)}
-        services = {"hypervisor": ServiceUsage("2", "first", time_s << 21, 8 * time_s, time_s)}
+        service = ServiceUsage("2", "first", time_s << 21, 8 * time_s, time_s, 0, time_s / 2)
+        services = {"hypervisor": service}
         load = NodeLoad(time_s, counts, 0)
         return msgspec.msgpack.encode(NodeUsage("", "boot", services, load, {"hypervisor": 0}))
 
@@ -37,14 +38,21 @@ async def test_growth_from_guests_and_a_flood_is_excluded(is_loaded, expected):
     assert (*growth, rounds[9]["cpu"]) == expected
 
 
-@pytest.mark.parametrize(("wait_ratio", "expected_cores"), [(0.75, 0.7), (0.25, 0.175)])
-async def test_busy_loop_counts_in_full_on_a_saturated_machine(wait_ratio, expected_cores):
+@pytest.mark.parametrize(
+    ("wait_ratio", "system_ratio", "expected_cores"),
+    [(0.75, 0.1, 0.7), (0.25, 0.1, 0.175), (0.75, 0, 1)],
+)
+async def test_busy_loop_counts_in_full_on_a_saturated_machine(
+    wait_ratio, system_ratio, expected_cores
+):
     class SaturatedNode(GrowingNode):
         """Its hypervisor gets a quarter of a core, of which its packets explain 30%."""
 
         async def query(self, node, component, name):
             time_s = self.time_s = self.time_s + 1
-            service = ServiceUsage("2", "first", 0, 0, time_s / 4, time_s * wait_ratio)
+            service = ServiceUsage(
+                "2", "first", 0, 0, time_s / 4, time_s * wait_ratio, time_s * system_ratio
+            )
             load = NodeLoad(time_s, {"eth0": 5000 * time_s}, 0)
             return msgspec.msgpack.encode(NodeUsage("", "boot", {"hypervisor": service}, load))
 

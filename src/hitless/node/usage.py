@@ -71,7 +71,7 @@ class UsageMeter:
 
 
 def _measure_service(process: ProcessStatus, children: Mapping[int, list[int]]) -> ServiceUsage:
-    memory_kib = descriptor_count = tick_count = wait_ns = 0
+    memory_kib = descriptor_count = tick_count = system_tick_count = wait_ns = 0
     namespace, pending_pids = "", [process.pid]
     while pending_pids:
         pid = pending_pids.pop()
@@ -79,7 +79,9 @@ def _measure_service(process: ProcessStatus, children: Mapping[int, list[int]]) 
             own_namespace = os.readlink(f"/proc/{pid}/ns/pid")
             if own_namespace != (namespace := namespace or own_namespace):
                 continue
-            tick_count += sum(map(int, _read_stat_fields(pid)[11:15]))  # With reaped children.
+            ticks = [int(field) for field in _read_stat_fields(pid)[11:15]]  # With reaped children.
+            tick_count += sum(ticks)
+            system_tick_count += sum(ticks[1::2])
             status = Path(f"/proc/{pid}/status").read_bytes()
             memory_kib += sum(map(int, _MEMORY_KIB.findall(status)))
             directory = f"/proc/{pid}/fd"  # Since Linux 6.2, its size is the descriptor count.
@@ -95,4 +97,5 @@ def _measure_service(process: ProcessStatus, children: Mapping[int, list[int]]) 
         descriptor_count,
         cpu_s,
         wait_ns / 1e9,
+        system_tick_count / _TICKS_PER_S,
     )

@@ -14,6 +14,7 @@ _QUERY_TIMEOUT_S = 0.8
 # Upper bounds of what serving tenants costs. Only CPU time beyond them counts.
 _CPU_S_PER_PACKET, _CPU_S_PER_BYTE = 15e-6, 5e-9
 _ALWAYS_RUNNABLE_RATIO = 0.9
+_MIN_SERVING_SYSTEM_RATIO = 0.1  # A service that moves packets spends this much in the kernel.
 _LOAD_PEAK_FACTOR = 1.2
 _EXCUSED_INTERVAL_COUNT = 2  # A service may allocate for a guest after its interface appears.
 
@@ -96,6 +97,8 @@ def _compute_excess_cpu(
     had got a whole core.
     """
     cpu_s, wait_s = after.cpu_s - before.cpu_s, after.cpu_wait_s - before.cpu_wait_s
+    system_cpu_s = max(after.system_cpu_s - before.system_cpu_s, 0)
+    serving_cpu_s = min(serving_cpu_s, system_cpu_s / _MIN_SERVING_SYSTEM_RATIO)
     if cpu_s <= serving_cpu_s:
         return 0
     is_always_runnable = cpu_s + wait_s >= _ALWAYS_RUNNABLE_RATIO * interval_s

@@ -20,6 +20,7 @@ class ServiceUsage(msgspec.Struct, frozen=True):
     descriptor_count: int = 0
     cpu_s: float = 0
     cpu_wait_s: float = 0  # Of its current threads, runnable without a CPU.
+    system_cpu_s: float = 0  # The part of `cpu_s` in the kernel.
 
 
 class NodeLoad(msgspec.Struct, frozen=True):
