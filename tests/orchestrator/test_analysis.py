@@ -146,3 +146,18 @@ def test_latency_after_a_change_of_all_nodes(slowdown, wait_factor, delay_ms, ex
         samples = [Sample(m.roles[0], m.name, values=values[m.roles[0]]) for m in metrics]
         harmful += analyzer.add_interval(Interval(elapsed_s, nodes, samples))
     assert {item.metric for item in harmful} == expected_metrics
+
+
+def test_load_that_began_after_a_nodes_change_is_no_harm_of_the_activation():
+    metrics = [Metric(role, "latency", (role,), 20, unit="ms") for role in ("control", "host")]
+    analyzer = Analyzer(metrics, {})
+    for elapsed_s in range(400):
+        nodes = {"control": NodeState("control", "changed", "control")}
+        nodes |= dict.fromkeys(("first", "last"), NodeState("host", "unchanged"))
+        if elapsed_s >= 100:
+            nodes["first"] = NodeState("host", "changed", "host")
+        if elapsed_s >= 300:
+            nodes = {name: NodeState(n.role, "shared", "activate") for name, n in nodes.items()}
+        values = (200 if elapsed_s >= 150 else 20,)
+        samples = [Sample(name, state.role, values=values) for name, state in nodes.items()]
+        assert analyzer.add_interval(Interval(elapsed_s, nodes, samples)) == []

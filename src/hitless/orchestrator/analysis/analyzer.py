@@ -134,9 +134,15 @@ class Analyzer:
                 subject.test, subject.harm, subject.score = None, None, 0
                 subject.series.recent.clear()
                 subject.series.restart_block()
+            is_latency, is_shared = metric.kind == "latency", state.phase == "shared"
+            if is_latency and is_shared and subject.state.phase != "shared":
+                # The other roles' slowdown applies only to a past of the same period as theirs.
+                subject.series.replace_history_with_latest()
             subject.state = state
             if subject.series.add_sample(sample, interval.monotonic_s):
                 subjects.append(subject)
+                if is_latency and not is_shared:
+                    subject.series.extend_latest()
         return subjects
 
     def _estimate_slowdowns(self, subjects: list[_Subject]) -> dict[tuple[str, str], float]:

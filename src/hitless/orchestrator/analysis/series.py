@@ -39,6 +39,7 @@ class Series(abc.ABC):
         self.metric = metric
         self.recent: collections.deque[Point] = collections.deque(maxlen=_RECENT_POINT_COUNT)
         self._history: collections.deque[Point] = collections.deque(maxlen=_HISTORY_POINT_COUNT)
+        self._latest: collections.deque[Point] = collections.deque(maxlen=_HISTORY_POINT_COUNT)
         self._past = journaled_past
         self._min_history_count = 1 if journaled_past is None else _RECENT_POINT_COUNT
         self._is_past_outdated = False
@@ -53,6 +54,14 @@ class Series(abc.ABC):
     def extend_history(self) -> None:
         self._history.append(self.recent[-1])
         self._is_past_outdated = len(self._history) >= self._min_history_count
+
+    def extend_latest(self) -> None:
+        """Unlike the history, the latest points include those after the node's change."""
+        self._latest.append(self.recent[-1])
+
+    def replace_history_with_latest(self) -> None:
+        if len(self._latest) >= self._min_history_count:
+            self._history, self._is_past_outdated = self._latest.copy(), True
 
     def get_past(self) -> float | None:
         if self._is_past_outdated:
