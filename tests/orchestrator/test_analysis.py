@@ -161,3 +161,12 @@ def test_load_that_began_after_a_nodes_change_is_no_harm_of_the_activation():
         values = (200 if elapsed_s >= 150 else 20,)
         samples = [Sample(name, state.role, values=values) for name, state in nodes.items()]
         assert analyzer.add_interval(Interval(elapsed_s, nodes, samples)) == []
+
+
+def test_rare_failures_in_few_trials_stay_undecided_until_enough_trials_succeed():
+    analyzer, undecided_s = Analyzer([replace(LOSS, is_required=True)], {}), []
+    for elapsed_s in range(100):
+        samples = [Sample("canary", LOSS.name, 10, elapsed_s in (10, 30))]
+        analyzer.add_interval(Interval(elapsed_s, {"canary": NodeState("host", "canary")}, samples))
+        undecided_s += [elapsed_s] * analyzer.is_undecided()
+    assert undecided_s == list(range(30, 55))

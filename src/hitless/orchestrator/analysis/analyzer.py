@@ -36,6 +36,14 @@ class _Subject:
     def group(self) -> tuple[str, str]:
         return self.state.role, self.series.metric.name
 
+    @property
+    def is_undecided(self) -> bool:
+        metric = self.series.metric
+        if metric.kind == "ratio" and metric.is_required and self.test:
+            # A slow machine fits few trials into a soak, so rare failures score little in it.
+            return self.score > _UNDECIDED_SCORE or self.test.consecutive_worse_count >= 2
+        return self.score > _UNDECIDED_SCORE and metric.kind != "event"
+
 
 class Analyzer:
     def __init__(
@@ -105,11 +113,7 @@ class Analyzer:
 
     def is_undecided(self) -> bool:
         """Whether a test has evidence of harm that more samples will confirm or refute."""
-        return any(
-            subject.score > _UNDECIDED_SCORE and self._is_current(subject)
-            for subject in self._subjects.values()
-            if subject.series.metric.kind != "event"
-        )
+        return any(s.is_undecided and self._is_current(s) for s in self._subjects.values())
 
     def _is_current(self, subject: _Subject | None) -> bool:
         if not (subject and subject.series.recent):

@@ -37,6 +37,7 @@ class SequentialTest:
         self._likelihood_ratios = [0.0] * len(_ALTERNATIVES)
         self.block_count = 0
         self.worse_count = 0
+        self.consecutive_worse_count = 0
         self.score = 0.0  # The logarithm of the e-value, scaled so that 1 rejects.
 
     def add_block(self, grade: Grade) -> None:
@@ -46,5 +47,7 @@ class SequentialTest:
             factor = harmful / null if grade >= min_grade else (1 - harmful) / (1 - null)
             ratios[index] = (ratios[index] + weight) * factor
         self.block_count += 1
-        self.worse_count += grade >= Grade.WORSE
+        is_worse = grade >= Grade.WORSE
+        self.worse_count += is_worse
+        self.consecutive_worse_count = self.consecutive_worse_count + 1 if is_worse else 0
         self.score = min(math.log(max(sum(ratios), 1), self._threshold), 1)
