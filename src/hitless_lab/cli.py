@@ -25,6 +25,7 @@ from hitless_lab.launcher import lifecycle
 from hitless_lab.launcher.control import get_supervisor_pid
 from hitless_lab.launcher.credentials import create_credentials, load_credentials, save_credentials
 from hitless_lab.launcher.lifecycle import LaunchOptions
+from hitless_lab.own_bundles import use_own_bundles
 from hitless_lab.report import Report, format_report, write_report
 from hitless_lab.scenario import Scenario, load_scenario
 
@@ -54,6 +55,29 @@ def _add_machine_options(command: Callable[..., None]) -> Callable[..., None]:
     ):
         command = option(command)
     return command
+
+
+def _add_bundle_options(command: Callable[..., None]) -> Callable[..., None]:
+    for option in (
+        click.option("--release-key", type=_FILE, help="The public key that verifies --bundle."),
+        click.option(
+            "--bundle",
+            "bundles",
+            type=_FILE,
+            multiple=True,
+            help="Your own release to upgrade to. If it is repeated, the first is the start.",
+        ),
+    ):
+        command = option(command)
+    return command
+
+
+def _apply_bundle_options(scenario: Scenario, arguments: dict[str, Any]) -> Scenario:
+    """Removes those options from `arguments`."""
+    bundles, release_key = arguments.pop("bundles"), arguments.pop("release_key")
+    if bool(bundles) != bool(release_key):
+        raise click.UsageError("--bundle and --release-key need each other")
+    return use_own_bundles(scenario, bundles, release_key) if bundles else scenario
 
 
 class _LabGroup(click.Group):
@@ -100,10 +124,11 @@ def _create_options(
 @_seed_option
 @click.option("--keep-on-failure", is_flag=True, help="Leave a lab that fails to start running.")
 @click.option("--timeout", "timeout_s", type=float, help="Seconds to wait for each phase.")
+@_add_bundle_options
 @_add_machine_options
 def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
     """Start the cloud of SCENARIO on its first release, and return when it is ready."""
-    scenario = _read_scenario(scenario_path, seed)
+    scenario = _apply_bundle_options(_read_scenario(scenario_path, seed), arguments)
     options = _create_options(**arguments, detach=True)
 
     async def launch_lab() -> None:
@@ -247,22 +272,25 @@ def _run_and_report(
 @_report_option
 @_run_directory_option
 @_seed_option
+@_add_bundle_options
 @_add_machine_options
 def run_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
     """Start SCENARIO, upgrade it under load and faults, check the promises, and stop it.
 
     Exits with 0 only if the result is "pass".
     """
-    _run_and_report(_read_scenario(scenario_path, seed), **arguments)
+    scenario = _apply_bundle_options(_read_scenario(scenario_path, seed), arguments)
+    _run_and_report(scenario, **arguments)
 
 
 @lab.command("demo")
 @_report_option
 @_run_directory_option
-def run_demo(report_path: Path | None, directory: Path | None) -> None:
+@_add_bundle_options
+def run_demo(report_path: Path | None, directory: Path | None, **arguments: Any) -> None:
     """Upgrade a small cloud under load, and check that no guest noticed."""
     with resources.as_file(resources.files("hitless_lab") / "demo.toml") as path:
-        scenario = load_scenario(path)
+        scenario = _apply_bundle_options(load_scenario(path), arguments)
     _run_and_report(scenario, report_path, directory, machines="", machine=0, credentials=None)
 
 

@@ -10,12 +10,19 @@ from hitless.protocol.configuration import Name, Strict
 from hitless_lab.scenario_values import RELEASE_NUMBERS, FormatVersion, Release
 
 
+class OwnBundle(Strict, frozen=True):
+    path: str
+    release_key: str
+    manifest_version: int  # 1 is that of hitless 0.1.0.
+
+
 class ReleaseChain(Strict, frozen=True):
     releases: Annotated[tuple[Release, ...], Meta(min_length=2)] = (1, 2)
     format_versions: dict[Name, FormatVersion] = {}  # By name; a number's default is itself.
     reboot_releases: tuple[Release, ...] | None = None  # Those with a new kernel. Default: all.
     # The next release replaces the upgrade to each of these, once that pauses or holds.
     replaced_releases: tuple[Release, ...] = ()
+    own_bundles: dict[Name, OwnBundle] = {}  # By name. `--bundle` sets it.
 
     def __post_init__(self) -> None:
         names = list(map(str, self.releases))

@@ -10,6 +10,7 @@ from hitless_lab.defects.model import resolve_defect
 from hitless_lab.description import LabDescription
 from hitless_lab.launcher.node_init import NODE_MOUNT
 from hitless_lab.launcher.released import build_released_bundles
+from hitless_lab.own_bundles import collect_own_files
 from hitless_lab.scenario_values import RELEASE_NUMBERS, Release
 
 KERNEL_TOOL_VARIABLE = "kernel_tool"
@@ -45,13 +46,16 @@ def build_bundles(description: LabDescription, private_key_pem: bytes) -> None:
         reboots = {number: _plan_reboot(description, number) for number in numbers}
         released = build_released_bundles(upgrade.released_commit, reboots, private_key_pem)
     for release in releases:
-        content = released.get(release) if isinstance(release, int) else None
+        is_own = str(release) in upgrade.own_bundles
+        content = released.get(release) if isinstance(release, int) and not is_own else None
         content = content or pack_bundle(_collect_files(description, release), private_key_pem)
         get_bundle_path(description, release).write_bytes(content)
 
 
 def _collect_files(description: LabDescription, release: Release) -> dict[str, bytes]:
     upgrade = description.scenario.upgrade
+    if own := upgrade.own_bundles.get(str(release)):
+        return collect_own_files(own, _plan_reboot(description, release))
     sources = [str(upgrade.get_source(release))] if release in upgrade.releases[1:] else []
     files = collect_bundle_files(
         upgrade.get_format_version(release),
