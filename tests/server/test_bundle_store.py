@@ -8,13 +8,14 @@ from hitless.orchestrator import records
 from hitless.orchestrator.bundles import BundleCatalog
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.driver import Guarantees
-from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.environment import RefusedError, Transition
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.recorder import Recorder
 from hitless.protocol.bundle import open_bundle, pack_bundle
 from hitless.protocol.node_api import StaleEpochError
-from hitless.server.bundle_store import RETAINED_BUNDLE_COUNT, PostgresBundleStore
+from hitless.server.bundle_store import MAX_UPLOAD_COUNT, RETAINED_BUNDLE_COUNT, PostgresBundleStore
+from hitless.server.bundles import BundleDirectory
 from hitless.server.election import Candidate
 from hitless.server.store import JournalStore, PostgresJournal
 
@@ -83,3 +84,32 @@ async def test_only_the_leader_stores_and_only_recent_bundles_stay(servers):
         await store.save([build_bundle(number)], epoch)
     await store.refresh()
     assert set(store.bundles) == {str(number + 2) for number in range(RETAINED_BUNDLE_COUNT)}
+
+
+async def test_uploads_are_limited_fenced_and_replaced_only_on_request(servers):
+    uploads, epoch = servers.create_store().uploads, servers.recorder.epoch
+    with pytest.raises(StaleEpochError):
+        await uploads.save_bundle(NEW, epoch - 1, replace=False)
+    for number in (2, *range(1, MAX_UPLOAD_COUNT + 1)):
+        await uploads.save_bundle(build_bundle(number), epoch, replace=False)
+    with pytest.raises(RefusedError, match="hitless release remove"):
+        await uploads.save_bundle(build_bundle("other"), epoch, replace=True)
+    with pytest.raises(RefusedError, match="pass --replace"):
+        await uploads.save_bundle(REBUILT["2"], epoch, replace=False)
+    await uploads.save_bundle(REBUILT["2"], epoch, replace=True)
+    assert [await uploads.remove_bundle("1", epoch) for _ in range(2)] == [True, False]
+
+    await (successor := servers.create_store()).refresh()
+    assert successor.uploads.bundles == uploads.bundles
+    assert (len(uploads.bundles), uploads.bundles["2"]) == (MAX_UPLOAD_COUNT - 1, REBUILT["2"])
+
+
+def test_file_that_differs_from_the_upload_makes_the_release_ambiguous(tmp_path):
+    (tmp_path / "release.pub").write_bytes(KEYS.public)
+    bundles = BundleDirectory(tmp_path, tmp_path / "release.pub", lambda: {"2": NEW})
+    assert dict(bundles) == {"2": NEW}
+    (tmp_path / "same.bundle").write_bytes(NEW.content)
+    assert bundles["2"] == NEW
+    (tmp_path / "other.bundle").write_bytes(REBUILT["2"].content)
+    with pytest.raises(RefusedError, match="another bundle of release 2 than the uploaded"):
+        bundles["2"]

@@ -23,6 +23,7 @@ _COMMANDS = {
     "host": "host:host",
     "member": "host:member",
     "release": "release:release",
+    "journal": "journal:journal",
     "node": "node:node",
     "self": "installation:installation",
     "certificate": "certificate:certificate",

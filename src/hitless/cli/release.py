@@ -9,7 +9,7 @@ from hitless.cli.groups import LazyGroup
 from hitless.cli.options import json_option, report_errors
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.linux.files import write_file
-from hitless.protocol.bundle import extract_bundle, load_bundle, pack_bundle
+from hitless.protocol.bundle import MAX_BUNDLE_BYTES, extract_bundle, load_bundle, pack_bundle
 from hitless.server.client import OperatorClient
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -60,6 +60,35 @@ def unpack_bundle(bundle_path: Path, directory: Path, release_key: Path) -> None
     print_lines([f"Unpacked release {bundle.manifest.release} into {directory}."])
 
 
+@release.command("upload")
+@click.argument("bundle_path", metavar="BUNDLE", type=INPUT_FILE)
+@click.option("--replace", is_flag=True, help="Replace another upload of the same release.")
+@json_option
+@pass_client
+async def upload_bundle(
+    client: OperatorClient, bundle_path: Path, replace: bool, as_json: bool
+) -> None:
+    """Give BUNDLE to every server, through the journal's database."""
+    with open(bundle_path, "rb") as file:
+        content = file.read(MAX_BUNDLE_BYTES + 1)
+    if len(content) > MAX_BUNDLE_BYTES:
+        raise click.ClickException(f"{bundle_path} exceeds {MAX_BUNDLE_BYTES} bytes")
+    status = await client.upload_release(content, replace=replace)
+    if as_json:
+        print_json(status)
+    else:
+        print_lines([f"Uploaded release {status.release}, with digest {status.digest[:12]}."])
+
+
+@release.command("remove")
+@click.argument("name", metavar="RELEASE")
+@pass_client
+async def remove_upload(client: OperatorClient, name: str) -> None:
+    """Delete the upload of RELEASE. An upgrade keeps its own copy."""
+    reply = await client.remove_upload(name)
+    print_lines([f"Removed release {name}." if reply.was_uploaded else f"{name} is not uploaded."])
+
+
 @release.command("list")
 @json_option
 @pass_client
@@ -75,7 +104,7 @@ async def list_releases(client: OperatorClient, as_json: bool) -> None:
             ",".join(item.upgrades_from),
             ",".join(item.reboot_nodes),
             item.digest[:12],
-            item.file or "(journal)",
+            item.file or ("(upload)" if item.is_uploaded else "(journal)"),
         )
         for item in releases
     ]

@@ -49,6 +49,11 @@ class BundleCatalog(Mapping[str, Bundle]):
     def __len__(self) -> int:
         return sum(1 for _ in self)
 
+    def get_in_use(self, release: str) -> Bundle | None:
+        """Return the bundle of `release` if nodes run it or may have to."""
+        stored = self._get_stored().get(release)
+        return stored if stored and self._is_in_use(stored) else None
+
     async def load(self) -> None:
         """Call at the start of a term. Raises ConnectionError."""
         if self._store is None:

@@ -95,6 +95,9 @@ class Orchestrator:
         self._command_lock = asyncio.Lock()
         self._recovery = UpgradeRecovery(self.environment, self._bundles, self._command_lock)
 
+    def get_bundle_in_use(self, release: str) -> Bundle | None:
+        return self._bundles.get_in_use(release)
+
     async def run(self) -> None:
         """Lead until cancelled. Raises StaleEpochError once a newer leader exists."""
         try:

@@ -142,3 +142,4 @@ class ReleaseStatus(msgspec.Struct, frozen=True):
     reboot_nodes: tuple[str, ...]
     file: str = ""  # In the leader's bundle_directory. Empty if only the journal's database has it.
     error: str = ""  # Why the file is unusable. An unreadable one has no release and no digest.
+    is_uploaded: bool = False

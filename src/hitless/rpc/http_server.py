@@ -13,9 +13,10 @@ import asyncio
 import socket
 import ssl
 import time
+import weakref
 
 import uvicorn
-from starlette.types import ASGIApp
+from starlette.types import ASGIApp, Scope
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 from uvicorn.server import ServerState
 
@@ -31,13 +32,22 @@ KEEP_ALIVE_TIMEOUT_S = 120  # Longer than HAProxy's, so that HAProxy closes firs
 IDLE_DRAIN_TIMEOUT_S = 5.0
 REQUEST_DRAIN_TIMEOUT_S = 15.0
 _DRAIN_POLL_INTERVAL_S = 0.01
+_PROTOCOL_KEY = "hitless.protocol"
+
+
+def extend_request_timeout(scope: Scope, timeout_s: float) -> None:
+    """Give the rest of an authorized request's body `timeout_s` to arrive."""
+    protocol = scope["state"][_PROTOCOL_KEY]()
+    if protocol and protocol.scope is scope and protocol._request_timer is not None:
+        protocol._cancel_request_timer()
+        protocol._start_request_timer(timeout_s)
 
 
 class _Protocol(HttpToolsProtocol):
     def __init__(
         self, config: uvicorn.Config, state: ServerState, connections: dict["_Protocol", None]
     ) -> None:
-        super().__init__(config, state, {})
+        super().__init__(config, state, {_PROTOCOL_KEY: weakref.ref(self)})
         self._connections = connections  # An ordered set: the least recent request first.
         self._is_receiving = True
         self._header_bytes = 0  # Of the request line and headers, or of the trailers.
@@ -96,12 +106,11 @@ class _Protocol(HttpToolsProtocol):
     def _is_waiting_for_client(self) -> bool:
         return self._is_receiving or self.cycle.response_complete or self.flow.write_paused
 
-    def _start_request_timer(self) -> None:
+    def _start_request_timer(self, timeout_s: float | None = None) -> None:
         if self._request_timer is None:
-            message = f"The request was not complete within {REQUEST_TIMEOUT_S:g} s."
-            self._request_timer = self.loop.call_later(
-                REQUEST_TIMEOUT_S, self._reject_request, message
-            )
+            timeout_s = timeout_s or REQUEST_TIMEOUT_S
+            message = f"The request was not complete within {timeout_s:g} s."
+            self._request_timer = self.loop.call_later(timeout_s, self._reject_request, message)
 
     def _cancel_request_timer(self) -> None:
         if self._request_timer is not None:

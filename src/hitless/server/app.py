@@ -17,7 +17,7 @@ from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
-from hitless.server import fleet_routes, monitor_routes, upgrade_routes
+from hitless.server import fleet_routes, monitor_routes, release_routes, upgrade_routes
 from hitless.server.config import ServerConfig
 from hitless.server.dashboard import routes as dashboard_routes
 from hitless.server.dashboard.origins import OriginPolicy
@@ -31,6 +31,7 @@ from hitless.server.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_ro
 
 def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
     endpoints = [
+        *release_routes.ENDPOINTS,
         *upgrade_routes.ENDPOINTS,
         *fleet_routes.ENDPOINTS,
         *monitor_routes.create_endpoints(monitor),

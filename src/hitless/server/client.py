@@ -35,6 +35,7 @@ from hitless.server.messages import (
     ReleaseRequest,
     RemoveHostReply,
     RemoveHostRequest,
+    RemoveUploadReply,
     RollbackRequest,
 )
 
@@ -80,10 +81,7 @@ class OperatorClient:
             context = ssl.create_default_context(cafile=config.authority)
         self._http = httpx.AsyncClient(
             verify=context,
-            headers={
-                b"Authorization": f"Bearer {token}".encode(),
-                b"Content-Type": b"application/json",
-            },
+            headers={b"Authorization": f"Bearer {token}".encode()},
             timeout=_RESPONSE_TIMEOUT_S,
             # A cancelled request may keep its connection, which must not block later requests.
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
@@ -174,6 +172,13 @@ class OperatorClient:
     async def list_releases(self) -> list[ReleaseStatus]:
         return await self.request("GET", "/v1/releases", list[ReleaseStatus])
 
+    async def upload_release(self, content: bytes, *, replace: bool = False) -> ReleaseStatus:
+        path = "/v1/releases?replace=true" if replace else "/v1/releases"
+        return await self.request("POST", path, ReleaseStatus, content)
+
+    async def remove_upload(self, release: str) -> RemoveUploadReply:
+        return await self.request("DELETE", _format_path("releases", release), RemoveUploadReply)
+
     async def get_node_status(self, node: str) -> NodeStatus:
         return await self.request("GET", _format_path("nodes", node), NodeStatus)
 
@@ -217,7 +222,9 @@ class OperatorClient:
             self._leader_url = None
 
     async def request(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
-        content = None if body is None else msgspec.json.encode(body)
+        """`body` is sent as JSON, unless it is bytes."""
+        content = body if isinstance(body, bytes | None) else msgspec.json.encode(body)
+        media_type = "application/octet-stream" if isinstance(body, bytes) else "application/json"
         summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
         loop = asyncio.get_running_loop()
         total_deadline = loop.time() + self._total_retry_timeout_s
@@ -228,7 +235,7 @@ class OperatorClient:
             attempt_count += 1
             self._leader_url, sent_at = url, loop.time()
             try:
-                response = await self._send_to_leader(url, method, path, content)
+                response = await self._send_to_leader(url, method, path, content, media_type)
                 _check_response(response)
                 return msgspec.json.decode(response.content, type=reply_type)
             except (httpx.TransportError, ConnectionError) as error:
@@ -271,12 +278,15 @@ class OperatorClient:
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _send_to_leader(
-        self, url: str, method: str, path: str, content: bytes | None
+        self, url: str, method: str, path: str, content: bytes | None, media_type: str
     ) -> httpx.Response:
         """A command may run for hours, so it waits for as long as `url` remains the leader."""
-        timeout = httpx.Timeout(_RESPONSE_TIMEOUT_S, read=None)
+        timeout = httpx.Timeout(_RESPONSE_TIMEOUT_S, read=None, write=None)
+        headers = {"Content-Type": media_type}
         sending = asyncio.create_task(
-            self._http.request(method, url + path, content=content, timeout=timeout)
+            self._http.request(
+                method, url + path, content=content, headers=headers, timeout=timeout
+            )
         )
         try:
             while not (await asyncio.wait([sending], timeout=1))[0]:

@@ -206,8 +206,10 @@ class Leadership:
         self.store = JournalStore(database)
         self.has_tables = asyncio.Event()
         self.create_driver = create_driver
-        self.bundles = BundleDirectory(config.bundle_directory, config.release_key)
         self.bundle_store = PostgresBundleStore(database, config.release_key)
+        self.bundles = BundleDirectory(
+            config.bundle_directory, config.release_key, lambda: self.bundle_store.uploads.bundles
+        )
         self.candidate = Candidate(database, config.name)
         self._term: Term | None = None
 

@@ -79,3 +79,7 @@ class RemoveHostReply(msgspec.Struct, frozen=True):
 
 class CheckReply(msgspec.Struct, frozen=True):
     blockers: tuple[Blocker, ...]
+
+
+class RemoveUploadReply(msgspec.Struct, frozen=True):
+    was_uploaded: bool

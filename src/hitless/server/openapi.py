@@ -31,6 +31,8 @@ def _describe_endpoint(endpoint: Endpoint, builder: DocumentBuilder) -> Document
     ]
     if endpoint.path in _PAGED_PATHS:
         parameters.append(("query", "after", SequenceNumber))
+    if endpoint.request_type is bytes:
+        parameters.append(("query", "replace", bool))
     media_type = _MEDIA_TYPES.get(endpoint.path, "application/json")
     responses = {200: builder.describe_content(endpoint.reply_type, media_type)}
     responses |= dict.fromkeys(STATUS_CODES.values(), builder.describe_content(ErrorReply))
@@ -45,7 +47,10 @@ def _describe_endpoint(endpoint: Endpoint, builder: DocumentBuilder) -> Document
             for status, content in responses.items()
         },
     }
-    if endpoint.request_type is not None:
+    if endpoint.request_type is bytes:
+        binary = {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}}
+        description["requestBody"] = {"required": True, "content": binary}
+    elif endpoint.request_type is not None:
         is_required = any(field.required for field in msgspec.structs.fields(endpoint.request_type))
         content = builder.describe_content(endpoint.request_type)
         description["requestBody"] = {"required": is_required, **content}

@@ -5,7 +5,7 @@ import dataclasses
 import hashlib
 import hmac
 from collections.abc import Callable, Coroutine
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal
 
 import msgspec
 import structlog
@@ -18,15 +18,17 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
+from hitless.protocol.bundle import MAX_BUNDLE_BYTES
 from hitless.protocol.escaping import encode_json
 from hitless.protocol.node_api import StaleEpochError
+from hitless.rpc.http_server import extend_request_timeout
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.config import User
 from hitless.server.leadership import Leadership, Term
 from hitless.server.messages import MAX_TEXT_LENGTH, ErrorCode, ErrorReply
 
-T = TypeVar("T")
 MAX_BODY_BYTES = 1 << 20
+UPLOAD_TIMEOUT_S = 600.0
 REQUESTS_PER_S = 200.0  # For one user on one server.
 MAX_CONCURRENT_REQUESTS = 200  # Likewise. An event stream counts for as long as it is open.
 PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
@@ -62,6 +64,9 @@ class Call:
     def get_path_parameter(self, name: str) -> str:
         return str(_convert(name, self.request.path_params[name], PathName))
 
+    def get_flag(self, name: str) -> bool:
+        return bool(_convert(name, self.request.query_params.get(name, "false"), bool))
+
     def get_after_sequence(self) -> int:
         return int(_convert("after", self.request.query_params.get("after", "0"), SequenceNumber))
 
@@ -74,7 +79,7 @@ class Endpoint:
     # Returns a Response, a value of `reply_type`, or None for an empty object.
     handler: Callable[[Call], Coroutine[Any, Any, object]]
     reply_type: Any = dict
-    request_type: Any = None
+    request_type: Any = None  # `bytes` is a bundle, and every other type is JSON.
     # Answers on a server that is not the leader. It receives the request and its decoded body.
     follower_handler: Callable[[Request, Any], Coroutine[Any, Any, Response]] | None = None
     is_compressed: bool = False
@@ -173,12 +178,20 @@ async def _call_endpoint(
     )
 
 
-async def _read_body(request: Request, body_type: type[T]) -> T:
+async def _receive_body(request: Request, max_bytes: int) -> bytes:
     content = bytearray()
     async for chunk in request.stream():
         content += chunk
-        if len(content) > MAX_BODY_BYTES:
-            raise RequestError("invalid_request", f"the body exceeds {MAX_BODY_BYTES} bytes")
+        if len(content) > max_bytes:
+            raise RequestError("invalid_request", f"the body exceeds {max_bytes} bytes")
+    return bytes(content)
+
+
+async def _read_body(request: Request, body_type: Any) -> Any:
+    if body_type is bytes:
+        extend_request_timeout(request.scope, UPLOAD_TIMEOUT_S)
+        return await _receive_body(request, MAX_BUNDLE_BYTES)
+    content = await _receive_body(request, MAX_BODY_BYTES)
     try:
         document = msgspec.json.Decoder(float_hook=_parse_number).decode(content or b"{}")
         _check_text_lengths(document, "$")

@@ -34,6 +34,11 @@ CREATE TABLE IF NOT EXISTS journal (
 );
 CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
 CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
+CREATE TABLE IF NOT EXISTS uploaded_bundles (
+    release text PRIMARY KEY,
+    digest text NOT NULL,
+    content bytea NOT NULL
+);
 CREATE TABLE IF NOT EXISTS bundles (
     release text PRIMARY KEY,
     digest text NOT NULL,
@@ -68,6 +73,14 @@ class Lease(NamedTuple):
     epoch: int
     name: str
     renewal_count: int
+
+
+def check_format_version(sequence: int, format_version: int) -> None:
+    if not 1 <= format_version <= JOURNAL_FORMAT_VERSION:
+        raise JournalError(
+            f"entry {sequence} has format version {format_version},"
+            f" and this server reads versions 1 to {JOURNAL_FORMAT_VERSION}"
+        )
 
 
 def decode_entry(sequence: int, text: str) -> Entry:
@@ -118,11 +131,7 @@ class JournalStore:
             PAGE_SIZE,
         )
         for row in rows:
-            if not 1 <= row["format_version"] <= JOURNAL_FORMAT_VERSION:
-                raise JournalError(
-                    f"entry {row['sequence']} has format version {row['format_version']},"
-                    f" and this server reads versions 1 to {JOURNAL_FORMAT_VERSION}"
-                )
+            check_format_version(row["sequence"], row["format_version"])
         return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
     async def read_entries(self, sequences: Sequence[int]) -> list[Entry]:

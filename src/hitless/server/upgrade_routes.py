@@ -8,8 +8,7 @@ from hitless.orchestrator.driver import CloudVersion
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import Entry, Event
-from hitless.orchestrator.status import ReleaseStatus, Status
-from hitless.server.bundles import describe_bundles
+from hitless.orchestrator.status import Status
 from hitless.server.events import stream_events
 from hitless.server.messages import (
     ApplyRequest,
@@ -63,13 +62,6 @@ async def get_recording(call: Call) -> Recording:
     """The samples that this leader has analyzed in the last hour of the latest operation."""
     evidence = call.term.orchestrator.executor.evidence
     return await evidence.export_recording() if evidence else Recording([], [])
-
-
-async def list_releases(call: Call) -> list[ReleaseStatus]:
-    """This server's bundle files, and the bundles in the journal's database."""
-    leadership = call.leadership
-    stored = leadership.bundle_store.bundles.values()
-    return describe_bundles(leadership.bundles.load_bundles(), stored)
 
 
 async def check_release(call: Call) -> CheckReply:
@@ -143,7 +135,6 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/history", "viewer", get_history, list[Entry]),
     Endpoint("GET", "/v1/recording", "viewer", get_recording, Recording),
     Endpoint("GET", "/v1/events", "viewer", stream_events, Event),
-    Endpoint("GET", "/v1/releases", "viewer", list_releases, list[ReleaseStatus]),
     Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, ReleaseRequest),
     Endpoint("POST", "/v1/plan", "viewer", plan_upgrade, Plan, ApplyRequest),
     Endpoint("POST", "/v1/rollback/plan", "viewer", plan_rollback, Plan, RollbackRequest),

@@ -1,0 +1,128 @@
+"""Copies the journal and its bundles between their database and a file.
+
+The file is `MAGIC`, a SHA-256 digest, and the `Backup` that it covers, as compressed MessagePack.
+"""
+
+import asyncio
+import hashlib
+import itertools
+import time
+import zlib
+from pathlib import Path
+
+import msgspec
+
+from hitless.database.client import Database
+from hitless.linux.files import write_file
+from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from hitless.server.election import LEASE_S
+from hitless.server.store import JournalStore, Lease, check_format_version, decode_entry
+
+MAGIC = b"hitless-journal-backup-1\n"
+_CONTENT_OFFSET = len(MAGIC) + 32
+_TRANSFER_TIMEOUT_S = 600.0
+_POLL_INTERVAL_S = 0.25
+EntryRow = tuple[int, int, str]  # Sequence, format version and JSON, as they are stored.
+BundleRow = tuple[str, str, bytes]  # Release, digest and content.
+_TAKE_LEASE_SQL = """
+UPDATE leader_lease SET epoch = greatest(epoch, $3) + 1, name = ''
+WHERE epoch = $1 AND renewal_count = $2 RETURNING epoch"""
+# The database's own bundles are more recent, and the cloud may run them.
+_RESTORE_BUNDLE_SQL = "INSERT INTO bundles VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING"
+_RESTORE_UPLOAD_SQL = "INSERT INTO uploaded_bundles VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"
+_FINISH_RESTORE_SQL = """
+UPDATE webhook_cursors SET sequence = (SELECT coalesce(max(sequence), 0) FROM journal);
+UPDATE restore_marker SET transaction_id = '0'"""
+
+
+class BackupError(Exception):
+    pass
+
+
+class Backup(msgspec.Struct, frozen=True):
+    time: float
+    epoch: int
+    entries: list[EntryRow]
+    bundles: list[BundleRow]  # Oldest first.
+    uploads: list[BundleRow]
+
+    def verify_entries(self) -> None:
+        """Replay them as a server would. Raises JournalError."""
+        state = JournalState()
+        for sequence, format_version, text in self.entries:
+            check_format_version(sequence, format_version)
+            apply_entry(state, decode_entry(sequence, text))
+
+    def count_missing_entries(self, other: "Backup") -> int:
+        """Return how many entries of `other` this backup lacks."""
+        return len(set(other.entries).difference(self.entries))
+
+
+def write_backup(path: Path, backup: Backup) -> None:
+    content = zlib.compress(msgspec.msgpack.encode(backup))
+    write_file(path.absolute(), MAGIC + hashlib.sha256(content).digest() + content)
+
+
+def read_backup(path: Path) -> Backup:
+    """Return only a backup that a server can load."""
+    with open(path, "rb") as file:
+        header = file.read(_CONTENT_OFFSET)
+        if not header.startswith(MAGIC):
+            raise BackupError(f"{path} is not a journal backup: expected the header {MAGIC!r}")
+        content = file.read()
+    if header != MAGIC + hashlib.sha256(content).digest():
+        raise BackupError(f"{path} is incomplete or damaged: its SHA-256 does not match")
+    try:
+        backup = msgspec.msgpack.decode(zlib.decompress(content), type=Backup)
+        backup.verify_entries()
+    except (zlib.error, msgspec.DecodeError, JournalError) as error:
+        raise BackupError(f"{path}: {error}") from None
+    return backup
+
+
+async def fetch_backup(database: Database) -> Backup:
+    """Return one consistent state that a quorum has confirmed. The servers may be running."""
+    async with database.transaction(_TRANSFER_TIMEOUT_S) as connection:
+        await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        await connection.execute("SET LOCAL idle_in_transaction_session_timeout = '1min'")
+        tables = [
+            await connection.fetch(sql)
+            for sql in (
+                "SELECT sequence, format_version, entry FROM journal ORDER BY sequence",
+                "SELECT release, digest, content FROM bundles ORDER BY save_order",
+                "SELECT release, digest, content FROM uploaded_bundles ORDER BY release",
+            )
+        ]
+        epoch = await connection.fetchval("SELECT epoch FROM leader_lease")
+    entries, bundles, uploads = ([(a, b, c) for a, b, c in rows] for rows in tables)
+    return Backup(time.time(), epoch, entries, bundles, uploads)
+
+
+async def wait_for_idle_lease(store: JournalStore) -> Lease:
+    """Return the lease once it has expired. Raises BackupError if a server renews or takes it."""
+    lease = await store.get_lease()
+    for _ in range(round(LEASE_S / _POLL_INTERVAL_S)):
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        if (latest := await store.get_lease()) != lease:
+            raise BackupError(f"{latest.name} is the leader; stop every server before a restore")
+    return lease
+
+
+async def restore_backup(database: Database, backup: Backup, lease: Lease) -> None:
+    """Replace the journal in one transaction, unless `lease` has changed.
+
+    The new epoch fences a leader that was only paused or partitioned. The next leader finds the
+    changed `restore_marker`, and then compares the cloud with the journal.
+    """
+    async with database.transaction(_TRANSFER_TIMEOUT_S) as connection:
+        await connection.execute("SET LOCAL idle_in_transaction_session_timeout = '1min'")
+        arguments = (lease.epoch, lease.renewal_count, backup.epoch)
+        if not await connection.fetch(_TAKE_LEASE_SQL, *arguments):
+            raise BackupError("a server has become the leader; stop every server before a restore")
+        await connection.execute("DELETE FROM journal")
+        await connection.copy_records_to_table("journal", records=backup.entries)
+        save_orders = itertools.count(-len(backup.bundles))
+        rows = [(*row, next(save_orders)) for row in backup.bundles]
+        await connection.executemany(_RESTORE_BUNDLE_SQL, rows)
+        await connection.executemany(_RESTORE_UPLOAD_SQL, backup.uploads)
+        await connection.execute(_FINISH_RESTORE_SQL)
