@@ -32,3 +32,12 @@ groups:
         expr: increase(hitless_api_probes_total{result="error"}[5m]) > 5
         annotations:
           summary: Probes of the cloud's API are failing.
+      - alert: HitlessCertificateExpiring
+        expr: hitless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: "The certificate {{ $labels.location }} of {{ $labels.subject }} expires within 30 days."
+      - alert: HitlessCertificateError
+        expr: hitless_certificate_error == 1
+        for: 10m
+        annotations:
+          summary: "{{ $labels.subject }} cannot use the certificate {{ $labels.location }}. Its log has the cause."

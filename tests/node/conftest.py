@@ -56,9 +56,10 @@ class NodeHarness:
         self.client = self.create_client()
 
     def issue_certificate(self, name, role):
+        stem = name if name == self.name else f"{name}-{role}"  # A renewal cannot change the role.
         credential = certificates.issue_certificate(self.authority, name, role)
         authority = self.authority.certificate
-        return certificates.write_credential(self.directory, name, credential, authority)
+        return certificates.write_credential(self.directory, stem, credential, authority)
 
     def create_client(self, epoch=1, role="orchestrator"):
         async def resolve_address(node):

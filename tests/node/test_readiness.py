@@ -45,7 +45,7 @@ async def test_certificate_must_be_valid_for_this_node_until_the_window_ends(nod
     write_certificate(node, node.name, authority=certificates.create_authority("other"))
     assert "unable to get local issuer" in await find_problems(node)
     Path(node.config.tls.key).unlink()
-    assert f"with {node.config.tls.key}" in await find_problems(node)
+    assert f"{node.config.tls.key}: No such file" in await find_problems(node)
 
 
 async def test_expiry_of_the_authority_is_reported(node):

@@ -1,16 +1,23 @@
 """Renewed and invalid certificates, on both event loops that the product uses."""
 
 import asyncio
+import codecs
 import contextlib
+import logging
+import os
 import shutil
 import socket
+import time
+from pathlib import Path
 
 import pytest
 import uvloop
 
 from hitless.node import certificates
+from hitless.rpc import pem_files
 from hitless.rpc.peer import connect_tls, serve
-from hitless.rpc.tls import create_context
+from hitless.rpc.tls import create_context, follow_certificate
+from hitless.rpc.warning_throttle import WarningThrottle
 
 AUTHORITY = certificates.create_authority()
 EXPIRED_DAYS = -0.5
@@ -60,17 +67,74 @@ def test_expiry_is_named_and_renewal_needs_no_restart(run, tmp_path, name, messa
     run(renew_certificate())
 
 
-def test_partly_copied_renewal_keeps_the_previous_certificate(run, tmp_path, caplog):
-    server, client = (write_certificate(tmp_path, name) for name in ("server", "client"))
-    renewed = write_certificate(tmp_path / "renewed", "server")
+def copy_certificate_only(config):
+    shutil.copy(
+        write_certificate(Path(config.key).parent, "server").certificate, config.certificate
+    )
 
-    async def copy_certificate_without_key():
+
+def truncate_file(path, size=200):
+    os.truncate(path, size)
+
+
+def write_other_identity(config):
+    credential = certificates.issue_certificate(AUTHORITY, "server", "orchestrator")
+    certificates.write_credential(
+        Path(config.key).parent, "server", credential, AUTHORITY.certificate
+    )
+
+
+FAULTY_RENEWALS = {
+    "key belongs to another certificate": copy_certificate_only,
+    "server.key: incomplete or invalid PEM": lambda config: truncate_file(config.key, 100),
+    "server.crt with": lambda config: truncate_file(config.certificate),
+    "authority.crt: incomplete or invalid PEM": lambda config: truncate_file(config.authority, 0),
+    "server.key: No such file": lambda config: os.unlink(config.key),
+    "has expired": lambda config: write_certificate(
+        Path(config.key).parents[1], "server", EXPIRED_DAYS
+    ),
+    "unable to get local issuer": lambda config: write_certificate(
+        Path(config.key).parents[1], "server", authority=certificates.create_authority("other")
+    ),
+    "role='orchestrator'), expected": write_other_identity,
+}
+
+
+@pytest.mark.parametrize("message", FAULTY_RENEWALS)
+def test_faulty_renewal_keeps_the_previous_certificate(run, tmp_path, caplog, monkeypatch, message):
+    monkeypatch.setattr(pem_files, "_warnings", WarningThrottle(logging.getLogger()))
+    server, client = (write_certificate(tmp_path, name) for name in ("server", "client"))
+
+    async def renew_certificate():
         async with start_server(server, client) as call_server:
-            shutil.copy(renewed.certificate, server.certificate)
+            files = follow_certificate(server)
+            previous = files.load_contents()
+            FAULTY_RENEWALS[message](server)
+            assert await call_server() == b"client"
+            async with start_server(server, client) as call_new_listener:
+                assert await call_new_listener() == b"client"
+            assert files.load_contents() is previous
+            assert message in files.error
+            assert f"keeping the previous certificate: {files.error}" in caplog.text
+
+            write_certificate(tmp_path, "server", valid_days=730)
+            assert await call_server() == b"client"
+            assert files.get_details().expires_at > time.time() + 700 * 86400
+            assert not files.error
+
+    run(renew_certificate())
+
+
+def test_byte_order_mark_and_crlf_are_accepted(run, tmp_path):
+    server, client = (write_certificate(tmp_path, name) for name in ("server", "client"))
+    for path in map(Path, server.list_paths()):
+        path.write_bytes(codecs.BOM_UTF8 + path.read_bytes().replace(b"\n", b"\r\n").rstrip())
+
+    async def connect_client():
+        async with start_server(server, client) as call_server:
             assert await call_server() == b"client"
 
-    run(copy_certificate_without_key())
-    assert f"keeping the previous certificate: cannot load {server.certificate}" in caplog.text
+    run(connect_client())
 
 
 def test_replaced_authority_is_no_longer_trusted(run, tmp_path):
@@ -80,7 +144,8 @@ def test_replaced_authority_is_no_longer_trusted(run, tmp_path):
     async def replace_authority():
         async with start_server(server, client) as call_server:
             write_certificate(tmp_path, "server", authority=successor, trusted=successor)
-            write_certificate(tmp_path, "client", trusted=successor)
+            both = successor._replace(certificate=AUTHORITY.certificate + successor.certificate)
+            write_certificate(tmp_path, "client", trusted=both)
             with pytest.raises(ConnectionError, match="UNKNOWN_CA"):
                 await call_server()
             write_certificate(tmp_path, "client", authority=successor, trusted=successor)

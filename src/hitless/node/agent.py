@@ -17,6 +17,7 @@ from typing import NoReturn, get_args
 import msgspec
 
 from hitless.linux.notify import notify_ready
+from hitless.node.certificate_keeper import CertificateKeeper
 from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.installation_steps import InstallationSteps
 from hitless.node.installations import InstallationError
@@ -31,6 +32,7 @@ from hitless.node.supervisor import ProcessSupervisor
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
+from hitless.protocol.certificates import CERTIFICATES_QUERY
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
@@ -40,7 +42,7 @@ from hitless.protocol.supervised import configure_process
 from hitless.protocol.usage import NODE_AGENT
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import TaskSet
-from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_context
+from hitless.rpc.tls import ORCHESTRATOR_ROLE, TlsConfig, create_context
 
 _log = logging.getLogger(__name__)
 
@@ -78,6 +80,7 @@ class NodeAgent:
         self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
         self._queries = NodeQueries(config.hardware_class or None, self._boot_id, self._services)
+        self._certificates = CertificateKeeper(config)
         self._tasks = TaskSet()
 
     async def run(self) -> None:
@@ -92,6 +95,7 @@ class NodeAgent:
         except OSError as error:
             _log.error("cannot write the node state, so steps will be refused: %s", error)
         await serve(listener, self._handle_frame, context)
+        self._tasks.spawn_isolated(self._certificates.run())
         await notify_ready()
 
     def _resolve_running_steps(self) -> None:
@@ -220,18 +224,26 @@ class NodeAgent:
 
     async def _check_readiness(self, content: bytes) -> ReadinessReport:
         request = msgspec.msgpack.decode(content, type=ReadinessRequest)
+        tls_configs = await self._list_service_tls_configs()
+        report = await asyncio.to_thread(
+            check_readiness, self._config, self._releases, tls_configs, request
+        )
+        problems = (*report.problems, *await self._certificates.update_haproxy())
+        return msgspec.structs.replace(report, problems=problems)
+
+    async def _list_service_tls_configs(self) -> list[TlsConfig]:
         serving = [
             process
             for supervisor in self._services.supervisors.values()
             if isinstance(supervisor, ProcessSupervisor) and (process := supervisor.get_serving())
         ]
         diagnostics = await asyncio.gather(*(process.get_diagnostics() for process in serving))
-        tls_configs = [config for item in diagnostics for config in item.tls_configs]
-        return await asyncio.to_thread(
-            check_readiness, self._config, self._releases, tls_configs, request
-        )
+        return [config for item in diagnostics for config in item.tls_configs]
 
     async def _query(self, request: NodeRequest) -> bytes:
+        if (request.component, request.name) == (NODE_AGENT, CERTIFICATES_QUERY):
+            statuses = self._certificates.list_statuses(await self._list_service_tls_configs())
+            return msgspec.msgpack.encode(statuses)
         if request.component == NODE_AGENT:
             reply = await self._queries.answer_query(request.name, request.content)
             return msgspec.msgpack.encode(reply)

@@ -53,7 +53,7 @@ def issue_certificate(
     name: str,
     role: str,
     addresses: Iterable[str] = (),
-    valid_days: int = 365,
+    valid_days: float = 365,
 ) -> Credential:
     """Return a client and server certificate for `name`, also valid for the IP `addresses`."""
     authority_key = serialization.load_pem_private_key(authority.key, password=None)
@@ -115,7 +115,7 @@ def write_credential(
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, valid_days: int
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, valid_days: float
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     return x509.CertificateBuilder(

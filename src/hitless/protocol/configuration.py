@@ -38,6 +38,14 @@ def load_toml(path: str | Path, result_type: type[T]) -> T:
     return decode_toml(content, result_type, str(path))
 
 
+class HaproxyConfig(Strict, frozen=True):
+    """An HAProxy that uses the node's certificate. The paths are spelled as in haproxy.cfg."""
+
+    admin_socket: str  # A `stats socket` with `level admin`.
+    certificate: str  # Its `crt`, which the node agent writes.
+    authority: str = ""  # Its `ca-file`; by default `tls.authority`.
+
+
 class NodeConfig(Strict, frozen=True):
     """The file of `hitless node serve`."""
 
@@ -54,3 +62,4 @@ class NodeConfig(Strict, frozen=True):
     variables: dict[str, str] = {}  # Further {placeholders} for the manifest's commands.
     # Each class gets a canary. By default it is derived from the hardware.
     hardware_class: Name | msgspec.UnsetType = msgspec.UNSET
+    haproxy: HaproxyConfig | msgspec.UnsetType = msgspec.UNSET

@@ -26,9 +26,11 @@ def format_follower_metrics() -> bytes:
     return generate_latest(_Families([_build_leader_gauge(0)]))
 
 
-def format_leader_metrics(monitor: Monitor, status: Status, fleet: Fleet) -> bytes:
+def format_leader_metrics(
+    monitor: Monitor, status: Status, fleet: Fleet, certificates: list[Metric]
+) -> bytes:
     families = [_build_leader_gauge(1), *_build_gauges(status, fleet), *monitor.registry.collect()]
-    return generate_latest(_Families(families))
+    return generate_latest(_Families(families + certificates))
 
 
 def _build_leader_gauge(value: int) -> Metric:

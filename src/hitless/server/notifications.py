@@ -18,6 +18,7 @@ from hitless.orchestrator.descriptions import describe_record
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
 from hitless.protocol.escaping import encode_json
 from hitless.rpc.backoff import Backoff
+from hitless.rpc.tls import create_anonymous_context
 from hitless.server.config import Webhook
 from hitless.server.leadership import Leadership
 
@@ -67,7 +68,11 @@ class WebhookSender:
         self._name = webhook.name
         self._url = read_secret(webhook.url_file)
         self._secret = read_secret(webhook.secret_file).encode()
-        self._tls_context = ssl.create_default_context(cafile=webhook.authority or None)
+        self._tls_context = (
+            create_anonymous_context(webhook.authority, any_curve=True)
+            if webhook.authority
+            else ssl.create_default_context()
+        )
         self._leadership = leadership
 
     async def run(self) -> NoReturn:

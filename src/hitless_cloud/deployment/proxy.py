@@ -4,7 +4,12 @@ import json
 import textwrap
 from pathlib import Path
 
-from hitless_cloud.deployment.ports import API_PORT, PROXY_HEALTH_PORT, PROXY_PORT
+from hitless_cloud.deployment.ports import (
+    API_PORT,
+    PROXY_ADMIN_SOCKET,
+    PROXY_HEALTH_PORT,
+    PROXY_PORT,
+)
 from hitless_cloud.deployment.site import Node, Site
 from hitless_cloud.failover.config import REFUSAL_PORT
 from hitless_cloud.services.api.application import MAX_BODY_BYTES
@@ -36,6 +41,8 @@ _PROXY_SETTINGS = """
 global
     # A request takes a connection to an API only once it is whole, so this holds the largest.
     tune.bufsize {buffer_bytes}
+    # The node agent loads renewed certificates through it.
+    stats socket {admin_socket} mode 600 level admin
 
 listen api
     mode http
@@ -103,6 +110,7 @@ def format_proxy_config(
     ]
     return COMMON_SETTINGS + _PROXY_SETTINGS.format(
         directory=directory,
+        admin_socket=PROXY_ADMIN_SOCKET,
         api_endpoint=node.format_endpoint(PROXY_PORT, "public"),
         health_endpoint=node.format_endpoint(PROXY_HEALTH_PORT, "public"),
         refusal_port=REFUSAL_PORT,

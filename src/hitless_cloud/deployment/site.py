@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.configuration import HaproxyConfig, NodeConfig
 from hitless.rpc.tls import TlsConfig
 from hitless.server.config import ServerConfig, User
 from hitless_cloud.compat.membership import NodeDescription
@@ -140,6 +140,7 @@ def describe_tls(directory: Path) -> TlsConfig:
 
 
 def describe_node_agent(node: Node, directory: Path, tls: TlsConfig) -> NodeConfig:
+    haproxy = HaproxyConfig(ports.PROXY_ADMIN_SOCKET, f"{directory}/haproxy.pem")
     return NodeConfig(
         name=node.name,
         role=node.role,
@@ -149,6 +150,7 @@ def describe_node_agent(node: Node, directory: Path, tls: TlsConfig) -> NodeConf
         initial_bundle=f"{directory}/initial.bundle",
         service_config=f"{directory}/cloud.toml",
         hardware_class=node.hardware_class or msgspec.UNSET,
+        haproxy=haproxy if node.role == "control" else msgspec.UNSET,
     )
 
 

@@ -37,6 +37,7 @@ class Detector:
     def __init__(self, config: AgentConfig, disk: Disk) -> None:
         self._config = config
         self._disk = disk
+        self._tls_context = create_anonymous_context(config.tls.authority)
         self._unresponsive_s = self._slow_s = self._stalled_s = self._own_commit_s = 0.0
         self._replayed_lsn: int | None = None
         self._timeout_s = FAILURE_TIMEOUT_S
@@ -105,7 +106,7 @@ class Detector:
             user=REPLICATION_USER,
             password=read_secret(self._config.replication_password_file),
             database="postgres",
-            ssl=create_anonymous_context(self._config.tls.authority),
+            ssl=self._tls_context,
             timeout=self._timeout_s,
         )
 

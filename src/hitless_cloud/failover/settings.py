@@ -1,5 +1,6 @@
 """PostgreSQL's configuration. It is in the runtime directory, where a full disk cannot block it."""
 
+import hashlib
 import os
 import re
 from collections.abc import Mapping
@@ -7,6 +8,8 @@ from pathlib import Path
 
 from hitless.database.config import WAIT_REASON_SETTING
 from hitless.linux.files import read_secret, write_file
+from hitless.rpc.pem_files import Contents
+from hitless.rpc.tls import follow_certificate
 from hitless_cloud.failover.config import FIXED_PARAMETERS, REPLICATION_USER, AgentConfig
 from hitless_cloud.failover.rules import get_majority
 
@@ -54,18 +57,23 @@ class Settings:
         self._config = config
         self._directory = Path(config.runtime_directory)
         self._content = b""
+        self._certificate_files = follow_certificate(config.tls)
+        self._certificate_path = self._directory / "server.pem"
+        self._authority_path = self._directory / "authority.crt"
+        self._copied_contents: Contents | None = None
         self.upstream: tuple[str, int] | None = None  # The primary's name and epoch.
         self.wait_reason = ""
 
     def format_connection(self, member: str, **options: object) -> str:
         config = self._config
+        self._copy_certificate()  # A clone needs the authority before any server has started.
         values = {
             "host": config.members[member],
             "port": config.postgres_port,
             "user": REPLICATION_USER,
             "passfile": self._directory / "pgpass",
             "sslmode": "verify-ca",
-            "sslrootcert": config.tls.authority,
+            "sslrootcert": self._authority_path,
             "keepalives_idle": 1,
             "keepalives_interval": 1,
             "tcp_user_timeout": 2000,
@@ -90,7 +98,7 @@ class Settings:
         values: dict[str, object] = {**_DEFAULT_PARAMETERS, **config.parameters}
         values[WAIT_REASON_SETTING] = self.wait_reason
         # So that PostgreSQL loads a renewed certificate.
-        values["hitless.certificate_time"] = os.stat(config.tls.certificate).st_mtime_ns
+        values["hitless.certificate_digest"] = self._copy_certificate()
         if self.upstream is not None:
             member, epoch = self.upstream
             values["primary_slot_name"] = get_slot_name(config, config.name, epoch)
@@ -106,6 +114,16 @@ class Settings:
         write_file(self._directory / "postgresql.conf", content, sync=False)
         self._content = content
         return True
+
+    def _copy_certificate(self) -> str:
+        """Return the digest of PostgreSQL's copy, which no half-written renewal reaches."""
+        contents = self._certificate_files.load_contents()
+        content = self._config.tls.join_key_pair(contents)
+        if contents is not self._copied_contents:
+            write_file(self._certificate_path, content, sync=False)
+            write_file(self._authority_path, contents[self._config.tls.authority], sync=False)
+            self._copied_contents = contents
+        return hashlib.sha256(content).hexdigest()[:16]
 
     def list_arguments(self, replay_limits: Mapping[str, int]) -> list[str]:
         config = self._config
@@ -127,8 +145,8 @@ class Settings:
                 "listen_addresses": config.members[config.name],
                 "port": config.postgres_port,
                 "ssl": "on",
-                "ssl_cert_file": config.tls.certificate,
-                "ssl_key_file": config.tls.key,
+                "ssl_cert_file": self._certificate_path,
+                "ssl_key_file": self._certificate_path,
             }
         )
         return ["-D", config.data_directory, *(f"--{key}={value}" for key, value in values.items())]

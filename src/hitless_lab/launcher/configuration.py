@@ -188,6 +188,8 @@ def _configure_node_agent(
         boot_id_file=BOOT_ID_FILE,
         variables={bundles.KERNEL_TOOL_VARIABLE: bundles.KERNEL_TOOL_PATH},
     )
+    if config.haproxy:
+        config = msgspec.structs.replace(config, haproxy=proxy.describe_paths(config.haproxy))
     config_path = _write_toml(directory / "node.toml", config)
     command = (*installations.get_command(description), "node", "serve", "--config", config_path)
     return Unit("node_agent", command, {"SSLKEYLOGFILE": str(node.key_log)}, NODE_AGENT_WATCHDOG_S)

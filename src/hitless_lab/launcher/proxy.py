@@ -5,6 +5,7 @@ from pathlib import Path
 
 from hitless.control_node import MONOTONIC_TIME_SOURCE
 from hitless.linux.files import write_file
+from hitless.protocol.configuration import HaproxyConfig
 from hitless.rpc.tls import TlsConfig
 from hitless_cloud.deployment import proxy
 from hitless_cloud.deployment.ports import PROXY_HEALTH_PORT, PROXY_PORT
@@ -21,6 +22,12 @@ global
     hard-stop-after 2s
 
 """
+
+
+def describe_paths(config: HaproxyConfig) -> HaproxyConfig:
+    """The lab's HAProxy names its files under the node's mount."""
+    paths = (str(_CONFIG_DIRECTORY / name) for name in ("haproxy.pem", "authority.crt"))
+    return HaproxyConfig(config.admin_socket, *paths)
 
 
 def configure_api_proxy(
