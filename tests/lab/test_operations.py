@@ -89,9 +89,9 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
     processes = cloud.list_processes()
     with run_load(cloud, tmp_path, old.certificate + new.certificate):
         write_authority(description, old.certificate + new.certificate)
-        for node in cloud.servers:  # A certificate arrives without its key.
-            for path in node.config_directory.rglob("node.crt"):
-                shutil.copyfile(description.get_node("host-0").config_directory / "node.crt", path)
+        for node in cloud.servers:  # A key arrives without its certificate.
+            for path in node.config_directory.rglob("node.key"):
+                shutil.copyfile(description.get_node("host-0").config_directory / "node.key", path)
         assert "key belongs to another certificate" in cloud.find_blockers()
         errors = {(node.name, "node.crt") for node in cloud.servers}
         block_until(lambda: {k for k, v in fetch_metric(cloud, ERROR).items() if v} == errors, 60)
@@ -102,7 +102,7 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
 
         def count_database_blockers():
             reply = cloud.run_hitless("check", "--to", "2", "--json", expected_code=3)
-            return reply.count("certificate of postgresql://")
+            return reply.count('"subject": "database ')
 
         block_until(lambda: count_database_blockers() == 3, 60)
         renew_certificates(description, new, valid_s=730 * DAY_S)
@@ -136,8 +136,8 @@ def test_uploaded_bundle_outlives_the_leader(cloud, tmp_path):
     assert "signature does not match" in output
     (tmp_path / "large").write_bytes(bytes(MAX_BUNDLE_BYTES + 1))
     url, options = cloud.description.server_urls[0], ("--data-binary", f"@{tmp_path}/large")
-    assert "forbidden" in call_server(cloud, f"{url}/v1/releases", *options)
-    assert "exceeds" in call_server(cloud, f"{url}/v1/releases", *options, user="operator")
+    assert "forbidden" in call_server(cloud, f"{url}/v1/uploads", *options)
+    assert "exceeds" in call_server(cloud, f"{url}/v1/uploads", *options, user="operator")
     assert "no bundle of release '2'" in cloud.run_hitless("check", "--to", "2", expected_code=1)
     run_journal_command(cloud, "backup", Path(cloud.description.directory, "before.backup"))
 

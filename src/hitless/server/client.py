@@ -173,11 +173,11 @@ class OperatorClient:
         return await self.request("GET", "/v1/releases", list[ReleaseStatus])
 
     async def upload_release(self, content: bytes, *, replace: bool = False) -> ReleaseStatus:
-        path = "/v1/releases?replace=true" if replace else "/v1/releases"
+        path = "/v1/uploads?replace=true" if replace else "/v1/uploads"
         return await self.request("POST", path, ReleaseStatus, content)
 
     async def remove_upload(self, release: str) -> RemoveUploadReply:
-        return await self.request("DELETE", _format_path("releases", release), RemoveUploadReply)
+        return await self.request("DELETE", _format_path("uploads", release), RemoveUploadReply)
 
     async def get_node_status(self, node: str) -> NodeStatus:
         return await self.request("GET", _format_path("nodes", node), NodeStatus)

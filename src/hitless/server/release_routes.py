@@ -8,7 +8,7 @@ from hitless.orchestrator.status import ReleaseStatus
 from hitless.protocol.bundle import Bundle, BundleError
 from hitless.server.bundles import describe_bundle, describe_bundles
 from hitless.server.messages import RemoveUploadReply
-from hitless.server.routing import Call, Endpoint, RequestError
+from hitless.server.routing import Call, Endpoint
 
 
 async def list_releases(call: Call) -> list[ReleaseStatus]:
@@ -23,7 +23,7 @@ async def upload_release(call: Call) -> ReleaseStatus:
     try:
         bundle = await asyncio.to_thread(uploads.open_bundle, call.body)
     except BundleError as error:
-        raise RequestError("invalid_request", str(error)) from None
+        raise RefusedError(str(error)) from None
     _check_conflicts(call, bundle)
     await uploads.save_bundle(bundle, call.term.epoch, replace=replace)
     record = ManualCommand("release upload", bundle.manifest.release, bundle.digest)
@@ -58,6 +58,6 @@ def _check_conflicts(call: Call, bundle: Bundle) -> None:
 
 ENDPOINTS = (
     Endpoint("GET", "/v1/releases", "viewer", list_releases, list[ReleaseStatus]),
-    Endpoint("POST", "/v1/releases", "operator", upload_release, ReleaseStatus, bytes),
-    Endpoint("DELETE", "/v1/releases/{release}", "operator", remove_release, RemoveUploadReply),
+    Endpoint("POST", "/v1/uploads", "operator", upload_release, ReleaseStatus, bytes),
+    Endpoint("DELETE", "/v1/uploads/{release}", "operator", remove_release, RemoveUploadReply),
 )
