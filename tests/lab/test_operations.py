@@ -77,6 +77,16 @@ def restore_journal(cloud, path):
         run_journal_command(cloud, "restore", path, "--yes")
 
 
+def run_check(cloud):
+    command = [*LAB_COMMAND, "exec", *cloud.options, "--", "hitless", "check", "--to", "2"]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def restart_processes(cloud, nodes, *components):
+    cloud.kill_processes(nodes, *components)
+    block_until(lambda: run_check(cloud).returncode == 0, 90)
+
+
 def drain_host(cloud, host):
     cloud.run_hitless("host", "drain", host)
     cloud.run_hitless("host", "uncordon", host)
@@ -86,9 +96,15 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
     """A process that kept any of its first files could connect to nothing afterwards."""
     description, old, new = cloud.description, cloud.credentials.authority, create_authority("new")
     drain_host(cloud, "host-0")  # The hypervisors load their certificates for migrations.
+    write_authority(description, old.certificate + new.certificate)
+    block_until(lambda: "reload HAProxy" in " ".join(run_check(cloud).stderr.split()), 60)
+    restart_processes(cloud, [node.name for node in cloud.servers], "haproxy")
+    proxies = {((node.name, "haproxy.pem"), 0) for node in cloud.servers}
+    block_until(lambda: proxies <= fetch_metric(cloud, ERROR).items(), 60)
+    retry = ("--retry", "30", "--retry-delay", "1", "--retry-all-errors")  # For the balancer.
+    call_server(cloud, f"{description.api_url}/health", "--fail", *retry)
     processes = cloud.list_processes()
     with run_load(cloud, tmp_path, old.certificate + new.certificate):
-        write_authority(description, old.certificate + new.certificate)
         for node in cloud.servers:  # A key arrives without its certificate.
             for path in node.config_directory.rglob("node.key"):
                 shutil.copyfile(description.get_node("host-0").config_directory / "node.key", path)
@@ -97,7 +113,6 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
         block_until(lambda: {k for k, v in fetch_metric(cloud, ERROR).items() if v} == errors, 60)
         drain_host(cloud, "host-1")
 
-        # HAProxy must trust the new authority before an API presents a certificate from it.
         renew_certificates(description, old, valid_s=7200)
 
         def count_database_blockers():
@@ -114,15 +129,15 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
             return len(expiries) == 8 * 2 + 3 * 3 and min(expiries.values()) > min_expiry
 
         block_until(is_renewed, 60)
-        write_authority(description, new.certificate)
         cloud.run_hitless("check", "--to", "2")
+        write_authority(description, new.certificate)
         drain_host(cloud, "host-2")
     assert cloud.list_processes() == processes
 
     # New connections: to the conductors, to and between the databases, and to the node agents.
-    cloud.kill_processes([cloud.get_leader()], "server", "conductor", "database_agent", "postgres")
-    check = [*LAB_COMMAND, "exec", *cloud.options, "--", "hitless", "check", "--to", "2"]
-    block_until(lambda: subprocess.run(check).returncode == 0, 90)
+    cloud.kill_processes([node.name for node in cloud.servers], "haproxy")
+    components = ("server", "conductor", "database_agent", "postgres")
+    restart_processes(cloud, [cloud.get_leader()], *components)
 
 
 def test_uploaded_bundle_outlives_the_leader(cloud, tmp_path):

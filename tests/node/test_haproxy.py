@@ -33,7 +33,9 @@ global
 listen api
     mode http
     bind 127.0.0.1:{port} ssl crt {haproxy.certificate}
-    http-request return status 200
+    # It is its own backend, so a request also needs its `ca-file`.
+    http-request return status 200 if {{ hdr(x-proxied) -m found }}
+    http-request set-header x-proxied 1
     server api 127.0.0.1:{port} ssl verify required ca-file {tls.authority}
 """)
     node.config = msgspec.structs.replace(node.config, haproxy=haproxy)
@@ -71,8 +73,6 @@ async def test_renewal_keeps_connections_and_ignores_a_mismatched_pair(stopped_n
     assert "key belongs to another certificate" in before[path.name].error
 
     write_certificate(node, node.name, valid_days=730)
-    with open(node.config.tls.authority, "ab") as file:
-        file.write(create_authority("successor").certificate)
 
     async def is_renewed():
         return await fetch_certificate(port) == path.read_text()
@@ -87,6 +87,9 @@ async def test_renewal_keeps_connections_and_ignores_a_mismatched_pair(stopped_n
     assert b"200" in await reader.readline()
     writer.close()
 
+    with open(node.config.tls.authority, "ab") as file:
+        file.write(create_authority("successor").certificate)
+    assert "authority.crt has changed; reload HAProxy" in await find_problems(node)
     Path(node.config.haproxy.admin_socket).unlink()
     assert "cannot update the certificate of HAProxy" in await find_problems(node)
     assert node.config.haproxy.admin_socket in (await list_statuses(node))["haproxy.pem"].error

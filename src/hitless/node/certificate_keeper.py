@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Iterable
 
-from hitless.node.haproxy import install_certificate
+from hitless.node.haproxy import check_authorities, install_certificate
 from hitless.protocol.certificates import CertificateStatus
 from hitless.protocol.configuration import HaproxyConfig, NodeConfig
 from hitless.rpc.tls import TlsConfig, follow_certificate
@@ -39,14 +39,19 @@ class CertificateKeeper:
             except OSError:  # HAProxy keeps its certificate, and the files' own check fails.
                 return []
             try:
-                await install_certificate(self._haproxy, self._tls, contents)
-            except OSError as error:
+                await install_certificate(self._haproxy, self._tls.join_key_pair(contents))
+                self._haproxy_expires_at = expires_at
+                authority = self._haproxy.authority or self._tls.authority
+                await check_authorities(
+                    self._haproxy.admin_socket, authority, contents[self._tls.authority]
+                )
+            except (OSError, ValueError) as error:
                 cause = str(error) or "timeout"
                 self._haproxy_error = f"cannot update the certificate of HAProxy: {cause}"
                 _warnings.log_warning(self._haproxy_error)
                 is_down = isinstance(error, ConnectionError | TimeoutError)
                 return [] if is_down else [self._haproxy_error]
-            self._haproxy_expires_at, self._haproxy_error = expires_at, ""
+            self._haproxy_error = ""
             return []
 
     def list_statuses(self, service_configs: Iterable[TlsConfig]) -> list[CertificateStatus]:

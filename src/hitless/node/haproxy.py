@@ -1,6 +1,7 @@
 """Loads this node's renewed certificate into a running HAProxy, through its runtime API.
 
-A reload would start another process, and end the old one's connections.
+A reload would start another process, and end the old one's connections. The `ca-file` is only
+compared, because HAProxy 2.6 can crash after a change of it (journal/renewal-upload-backup.md).
 """
 
 import asyncio
@@ -13,38 +14,39 @@ from cryptography.hazmat.primitives import hashes
 
 from hitless.linux.files import write_file
 from hitless.protocol.configuration import HaproxyConfig
-from hitless.rpc.pem_files import Contents
-from hitless.rpc.tls import TlsConfig
 
 _TIMEOUT_S = 1.0
 
 
-async def install_certificate(config: HaproxyConfig, tls: TlsConfig, contents: Contents) -> None:
-    """Change only what differs.
-
-    Raises ConnectionError or TimeoutError if HAProxy is down or stalled, and else OSError.
-    """
-    path, content = Path(config.certificate), tls.join_key_pair(contents)
-    authority = config.authority or tls.authority
+async def install_certificate(config: HaproxyConfig, content: bytes) -> None:
+    """Raises ConnectionError or TimeoutError if HAProxy is down or stalled, and else OSError."""
+    path, admin_socket = Path(config.certificate), config.admin_socket
     if not path.exists() or path.read_bytes() != content:  # For HAProxy's next start.
         await asyncio.to_thread(write_file, path, content)
+    subject = f"ssl cert {config.certificate}"
     async with asyncio.timeout(_TIMEOUT_S):
-        await _replace_file(config.admin_socket, "ca-file", authority, contents[tls.authority])
-        await _replace_file(config.admin_socket, "cert", config.certificate, content)
+        if await _fetch_fingerprints(admin_socket, subject) != _list_fingerprints(content)[:1]:
+            await _run_command(admin_socket, f"abort {subject}", "")  # An interrupted attempt.
+            await _run_command(admin_socket, f"set {subject}", "Transaction created", content)
+            await _run_command(admin_socket, f"commit {subject}", "Success!")
 
 
-async def _replace_file(admin_socket: str, kind: str, path: str, content: bytes) -> None:
+async def check_authorities(admin_socket: str, path: str, content: bytes) -> None:
+    """Raise OSError unless HAProxy has loaded `content` from its `ca-file` at `path`."""
+    async with asyncio.timeout(_TIMEOUT_S):
+        fingerprints = await _fetch_fingerprints(admin_socket, f"ssl ca-file {path}")
+    if set(fingerprints) != set(_list_fingerprints(content)):
+        raise OSError(f"{path} has changed; reload HAProxy")
+
+
+def _list_fingerprints(content: bytes) -> list[str]:
     certificates = x509.load_pem_x509_certificates(content)
-    expected = {
-        item.fingerprint(hashes.SHA1()).hex().upper()
-        for item in (certificates[:1] if kind == "cert" else certificates)
-    }
-    subject = f"ssl {kind} {path}"
+    return [certificate.fingerprint(hashes.SHA1()).hex().upper() for certificate in certificates]
+
+
+async def _fetch_fingerprints(admin_socket: str, subject: str) -> list[str]:
     description = await _run_command(admin_socket, f"show {subject}", "SHA1 FingerPrint")
-    if set(re.findall(r"^SHA1 FingerPrint: (\w+)", description, re.MULTILINE)) != expected:
-        await _run_command(admin_socket, f"abort {subject}", "")  # Of an interrupted attempt.
-        await _run_command(admin_socket, f"set {subject}", "ransaction created", content)
-        await _run_command(admin_socket, f"commit {subject}", "Success!")
+    return re.findall(r"^SHA1 FingerPrint: (\w+)", description, re.MULTILINE)
 
 
 async def _run_command(
