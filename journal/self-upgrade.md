@@ -55,3 +55,16 @@ On 32 cores that other labs shared, with 50 API requests a second:
 | A node agent that exits at its start | Paused and restored 9 to 12 s after `apply` |
 | A node agent that answers only handshakes | Paused and restored after 66 s |
 | From Patroni to the database agents | Writes stopped for 4.0 and 4.1 s |
+
+## The outage when Patroni leaves
+
+Those 4 s became 5.2 to 7.9 s on a busy machine, which breaks A1. The logs of one run showed 2.3 s between the primary's and the standbys'
+stops, up to 2 s for Patroni's own exit, and a second for the agent's imports, all with the primary down.
+
+| Design | Outage, on CPUs that other labs shared |
+|---|---|
+| A second rendezvous after the slow steps; Patroni is killed, so PostgreSQL serves until the agent stops it | 2.1 s under systemd, and 9.1 s in the lab. The agent's immediate stop made each start sync every file, for up to 2.5 s, and a race in the lab's `systemctl` restarted one script |
+| That, with a clean stop by an agent that has no promise yet | 3.0 s in the lab, one run |
+
+A PostgreSQL without any supervisor must not outlast Patroni's lease, or another node could be promoted beside it. So the script
+stops it after 10 s if the agent has not.

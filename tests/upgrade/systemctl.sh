@@ -15,9 +15,10 @@ for argument; do
     start:* | enable:true) rm -f "/run/hold-$unit" ;;
     stop:* | disable:true)
         touch "/run/hold-$unit"
-        ! is_active "$unit" || kill "$(cat "/run/pid-$unit")"
+        ! is_active "$unit" || kill "$(cat "/run/pid-$unit")" || true
         while is_active "$unit"; do sleep 0.02; done
         ;;
+    kill:*) is_active "$unit" && kill -KILL "$(cat "/run/pid-$unit")" ;;
     disable:false) touch "/run/hold-$unit" ;;
     enable:false) ;;
     is-active:*) is_active "$unit" ;;

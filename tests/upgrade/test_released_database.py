@@ -14,6 +14,7 @@ from hitless.drivers.discovery import load_driver_factory
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
+from hitless_cloud.failover.settings import SLOT_PREFIX
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
 from tests.failover.load import Load
@@ -119,6 +120,8 @@ def test_released_database_changes_to_the_agents_and_loses_no_write(machines):
     assert len(commit_times) > 300 and outages[-1] < MAX_OUTAGE_S
     for name in NAMES:
         assert machines[name].try_script("pgrep -f 'bin/patron[i]|^etcd'").stdout == ""
+        slots = machines[name].run_script(f"{PSQL} -c 'SELECT slot_name FROM pg_replication_slots'")
+        assert all(slot.startswith(SLOT_PREFIX) for slot in slots.split())
     config = load_toml(machines[NAMES[0]].root / "etc/hitless/server/server.toml", OperatorConfig)
     assert config.server.driver["database_agents"]["control-1"] == "10.1.0.11:8008"
     assert load_driver_factory(config.server.driver)
