@@ -5,6 +5,7 @@ import signal
 
 from playwright.async_api import expect
 
+from hitless.server.messages import PolicyChange, RollbackRequest
 from tests.dashboard import drivers
 from tests.dashboard.servers import TOKENS, run_servers
 from tests.support.browser import open_page, sign_in, wait_for_refreshes
@@ -44,6 +45,19 @@ async def test_evidence_survives_the_leader_and_a_rollback(start_servers, api):
         await expect(page.locator("#handoff-summary")).to_contain_text("2 handoffs;")
         await expect(page.locator("#handoff-chart")).to_contain_text("rollback")
         assert await read_error_count(page) >= error_count
+
+
+async def test_analysis_is_still_shown_after_a_rollback(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["viewer"])
+        await expect(page.locator("#analysis")).to_contain_text("node-0")
+        await servers.client.change_policy(PolicyChange(soak_s=1))
+        await expect(page.locator("#state")).to_have_text("ready to finalize")
+        await servers.client.roll_back(RollbackRequest())
+        await expect(page.locator("#state")).to_have_text("rolled back")
+        await expect(page.locator("#analysis-note")).to_contain_text("as recorded for")
+        await expect(page.locator("#analysis")).to_contain_text("node-0")
 
 
 async def test_errors_before_the_first_answer_of_the_api_are_no_outage(start_servers, api):

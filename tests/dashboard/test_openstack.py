@@ -1,4 +1,4 @@
-"""The page with the OpenStack driver, on the mock of Nova. tests/openstack uses the real one."""
+"""The page with the OpenStack driver, on the mock of Nova."""
 
 import json
 import re

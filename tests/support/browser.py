@@ -1,14 +1,11 @@
 """Opens the dashboard in Chromium."""
 
-import asyncio
 import contextlib
 import shutil
 
 from playwright.async_api import async_playwright, expect
 
 _FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
-_READ_TEXTS = """() => Object.fromEntries(
-    [...document.querySelectorAll("[id]")].map((element) => [element.id, element.textContent]))"""
 
 
 @contextlib.asynccontextmanager
@@ -44,17 +41,3 @@ async def wait_for_refreshes(page, refresh_count):
     for _ in range(refresh_count):
         footer = page.locator("#session")
         await expect(footer).not_to_have_text(await footer.text_content())
-
-
-def read_dashboard(url, token):
-    """Return the text of each element by its ID, once the page is current and shows nodes."""
-
-    async def read_texts():
-        async with open_page(url) as page:
-            await sign_in(page, token)
-            await expect(page.locator("#fleet .cell").first).to_be_visible()
-            await expect(page.locator("#fleet-age")).not_to_have_class("error")
-            await expect(page.locator("#stale")).to_be_hidden()
-            return await page.evaluate(_READ_TEXTS)
-
-    return asyncio.run(read_texts())

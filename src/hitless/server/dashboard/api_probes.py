@@ -99,7 +99,10 @@ class ApiProber:
             sql = "SELECT number, sample FROM api_samples ORDER BY number"
             rows = await self._leadership.database.fetch(sql)
             if self._loaded_epoch != term.epoch:  # Otherwise a save may have followed the read.
-                self._stored = {row[0]: msgspec.json.decode(row[1], type=ApiSample) for row in rows}
+                self._stored = {}
+                for number, text in rows:
+                    with contextlib.suppress(ValueError):  # A chart must not end a leader.
+                        self._stored[number] = msgspec.json.decode(text, type=ApiSample)
                 self._loaded_epoch = term.epoch
         return self._stored
 
