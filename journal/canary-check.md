@@ -34,6 +34,33 @@ The client saw no failure before any upgrade, except the first 3,000-byte ping t
 Six misses are of one kind: the probes used one value of each feature, or did not use the feature, and real tenants' failures
 were no evidence. The catalogue's defects mostly hit every request or packet with some probability, so it could not show this.
 
+## After the fixes
+
+On `adb25d3`, the eight were run again. So were four new defects (‡), written before the fixes and not shown to their author.
+In every stopped run the process table showed no node on release 2 by the time of the pause, and the client saw no new harm in the last 8 s.
+
+| Defect | Reached | Result | Metric |
+|---|---|---|---|
+| `compute_agent_kills_old_guests_later` | 1 of each class | Stopped in 5 s; 2 guests died | `guest.losses` |
+| `hypervisor_freezes_guests` | 1 of each class | Stopped in 30 s | `packets.stalls` |
+| `gateway_drops_guest_to_guest` | 1 of 3 | Stopped in 34 s | `peers.network_loss` |
+| `host_drops_fragments_on_one_class` | 1 of 2 | Stopped in 14 s | `fragments.host_loss` |
+| `conductor_truncates_port_ranges_later` | 1 of 3 | Stopped in 6 s | `conductor.errors` |
+| `scheduler_ignores_groups` | 1 of 3 | Stopped in 9 s | `scheduler.violations` |
+| `storage_agent_fails_large_volumes` | 1 of each class | Stopped in 39 s | `guest.boot_failures` |
+| `schema_rejects_long_labels` | The schema only | Stopped in 25 s; the harm ended | `api.write_errors` |
+| `api_fails_non_ascii_names` ‡ | 1 of 3 | Stopped in 13 s | `api.write_errors` |
+| `api_ignores_idempotency_keys` ‡ | 1 of 3 | Stopped in 12 s | `api.resource_errors` |
+| `conductor_drops_rules_beyond_16` ‡ | 1 of 3 | Stopped in 6 s | `conductor.errors` |
+| `api_omits_next_page` ‡ | 3 of 3 | **Missed:** 217 lists ended early | |
+| The same, with the probe of `c3bbeb6` | 1 of 3 | Stopped in 14 s | `api.resource_errors` |
+
+The median of these twelve detections is 14 s. The client of the conductor and storage defects waits 6 s for a new guest, so their harm
+began that much earlier. The three defects that the first runs stopped were not run again. None of the 24 runs paused before its defect was active.
+
+The eight reruns show only that known defects were fixed. On unseen ones the result went from 3 of 11 to 3 of 4, and those four are all of
+control services. A defect in a feature that no probe uses still passes its canary, so O6 holds only for what the probes cover.
+
 ## Review of changed tests and checks
 
 | Change | As strict as before? |
@@ -44,8 +71,9 @@ were no evidence. The catalogue's defects mostly hit every request or packet wit
 | The tutorial's soak of 5 s | Yes, the expected output is the same |
 | `test_control_reboots.py` accepts a second cause | Yes for safety: the kernels and the recovery are asserted as before. Both causes name control-0's address |
 | O4 excuses a canary's restoration | At first no. Synthetic histories passed with a revert in an unrelated pause, three nodes reverted in an operator's hold, and a switch to a newer release. Since `760959c` it needs a soak's verdict on that node and an older release; all three are reported, and it has tests |
-| `test_qemu.py` waits for kernel forwarding before it kills the hypervisor | No: a kill directly after a migration, while packets are still relayed, is no longer covered. Keep the wait, and add a case that kills at once and requires an answer after the restart |
-| `traffic.toml`, `dense.toml` | They are new, but lighter than their targets. `traffic` sends 20,000 small packets a second, a fifth of its first version. In `dense`, pings every 50 ms can pass a pause of 149 ms under the limit of 100 ms; a limit of 50 ms for those guests would prove it. Neither passes reliably, so those targets are missed |
-| `tests/openstack/test_driver.py` was deleted in `70592f6`, whose subject does not say so | No. Six tests ran on real Nova and Placement: aborts, an operator's migration, a refusal for VCPUs, a failing cell, and two of the gate. Only the mock covers these now, and three of the five tests on the real lab fail. Port the six to that lab |
-| The simulator's O5 accepts an early drain; a test's peak is 3, not 2 | Weaker by design. It rejected two mutants that start drains without destinations. It checks only the returning host's memory, not its anti-affinity or who cordoned it, and no test triggers its rule against two waiting drains |
-| `test_monitoring.py` soaks for 5 s, not 600 s | The assertions are as strict, but the pause must now arrive within those 5 s. Raise the soak before the first wave |
+| `test_qemu.py` waits for kernel forwarding before it kills the hypervisor | No: a kill directly after a migration, while packets are still relayed, is no longer covered. `0868ba4` then added a case that kills at once, which closes the gap |
+| `traffic.toml`, `dense.toml` | They are new, but lighter than their targets. `traffic` sends 20,000 small packets a second, a fifth of its first version. In `dense`, pings every 50 ms could pass a pause of 149 ms under the limit of 100 ms; since `6d24835` the limit applies to the longest pause that they could hide. Neither passed reliably at the time of this review |
+| `tests/openstack/test_driver.py` was deleted in `70592f6`, whose subject does not say so | No. Six tests ran on real Nova and Placement: aborts, an operator's migration, a refusal for VCPUs, a failing cell, and two of the gate. Three were then ported to the real lab. The failing cell, the operator's migration and the guest that its tenant stopped remain on the mock only |
+| The simulator's O5 accepts an early drain; a test's peak is 3, not 2 | Weaker by design. It rejected two mutants that start drains without destinations. It checks only the returning host's memory, not its anti-affinity or who cordoned it. `fcf611d` added the missing test of its rule against two waiting drains |
+| `test_monitoring.py` soaks for 5 s, not 600 s | The assertions are as strict, but the pause had to arrive within those 5 s. `b6deba1` raises the soak once the control nodes' canary has soaked |
+| Probe guests may remain when a run ends paused (`3dcba49`) | Slightly weaker. It covers any pause, also one in which no canary is observed, and that commit has no test. The limit of 8 on a host remains. Strict: only a pause that needs `resume` |
