@@ -6,7 +6,8 @@ from pathlib import Path
 from hitless.database.client import Database
 from hitless.node.state import NodeState, Selection
 from hitless.orchestrator import records
-from hitless.orchestrator.state import JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalState
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome

@@ -19,7 +19,8 @@ from hitless.orchestrator.environment import Transition
 from hitless.orchestrator.plan import NodePlan
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.state import JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalState
 from tests.orchestrator.harness import ACTOR, create_world
 
 BUNDLES = create_world().bundles

@@ -4,7 +4,8 @@ import msgspec
 import pytest
 
 from hitless.orchestrator import records
-from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalError, JournalState
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 

@@ -11,7 +11,8 @@ from hitless.cli.durations import parse_duration, parse_window
 from hitless.linux import netlink, packets
 from hitless.node.state import Header, NodeState, NodeStateError, Selection, StepRecord
 from hitless.orchestrator.policy import MAX_DURATION_S
-from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalError, JournalState
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome

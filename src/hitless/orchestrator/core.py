@@ -25,12 +25,13 @@ from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.preflight import find_unmet_preconditions
+from hitless.orchestrator.reboot_state import carry_platforms, carry_reboots
 from hitless.orchestrator.recorder import Recorder, Subscriber
 from hitless.orchestrator.recovery import UpgradeRecovery
 from hitless.orchestrator.replacement import find_replacement_problems, has_same_platform
 from hitless.orchestrator.reporting import LiveProgress, build_status, find_rollback_boundary
 from hitless.orchestrator.signals import MIXED_FLEET_GATES, Signals
-from hitless.orchestrator.state import Operation, carry_platforms, carry_reboots
+from hitless.orchestrator.state import Operation
 from hitless.orchestrator.status import Status
 from hitless.orchestrator.survey import (
     add_hardware_classes,

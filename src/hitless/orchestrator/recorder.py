@@ -8,7 +8,8 @@ from typing import NoReturn, TypeVar
 from hitless.orchestrator import records
 from hitless.orchestrator.clock import Clock
 from hitless.orchestrator.journal import Journal
-from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalError, JournalState
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless.rpc.warning_throttle import WarningThrottle
 

@@ -8,7 +8,8 @@ from hitless.orchestrator import records
 from hitless.orchestrator.analysis.model import Comparison
 from hitless.orchestrator.plan import Direction
 from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.state import JournalState, Operation, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalState, Operation
 
 
 class Span(msgspec.Struct):

@@ -14,7 +14,8 @@ import msgspec
 
 from hitless.database.client import Database
 from hitless.linux.files import write_file
-from hitless.orchestrator.state import JournalError, JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalError, JournalState
 from hitless.server.election import LEASE_S
 from hitless.server.store import JournalStore, Lease, check_format_version, decode_entry
 

@@ -9,7 +9,8 @@ from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.state import JournalState, apply_entry
+from hitless.orchestrator.replay import apply_entry
+from hitless.orchestrator.state import JournalState
 from hitless.rpc.tasks import Signal
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.report import Operation
