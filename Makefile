@@ -7,7 +7,7 @@ setup:
 
 lock:
 	.tools/bin/uv pip compile --quiet --universal --python-version 3.11 --generate-hashes \
-		--no-header --no-annotate --group dev --group benchmark --extra openstack pyproject.toml -o requirements.lock
+		--no-header --no-annotate --group dev --extra deploy --extra openstack pyproject.toml -o requirements.lock
 
 demo: setup
 	$(BIN)/hitless lab demo
@@ -48,7 +48,8 @@ lint: setup
 
 # Labs check time limits, so they run apart from the other tests and with 8 cores each.
 test: lint
-	@scripts/setup.sh chromium etcd-client etcd-server fonts-dejavu-core prometheus sqlite3 systemd
+	@scripts/setup.sh chromium dropbear-bin etcd-client etcd-server fonts-dejavu-core openssh-client \
+		prometheus sqlite3 systemd
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 

@@ -21,8 +21,10 @@ done
 chmod 1777 tmp
 [ ! -e /usr/bin/etcd ] || chown etcd var/lib/etcd
 chown postgres var/lib/postgresql
-mkdir -p dev/net dev/shm opt/clone opt/site-packages
+mkdir -p dev/net dev/pts dev/shm opt/clone opt/site-packages
 for device in null zero full random urandom fuse net/tun; do cp -a /dev/$device dev/$device; done
+mount -t devpts -o newinstance devpts dev/pts
+ln -s pts/ptmx dev/ptmx
 touch dev/log  # HAProxy's unit mounts it.
 mount --bind -o ro "$2" opt/clone
 mount --bind -o ro "$3" opt/site-packages

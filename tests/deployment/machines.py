@@ -93,7 +93,7 @@ def build_boot_command(group, root_directory, hostname, *, unshare_options=(), m
 
 @contextlib.contextmanager
 def boot_machine(name, directory, source=".", mounts=()):
-    """Yield a machine with hitless installed from `source`, and with no link but its loopback."""
+    """Yield a machine with no link but its loopback, and with hitless from `source`, if any."""
     root_directory = directory / name
     root_directory.mkdir()
     with create_control_group() as group:
@@ -104,7 +104,8 @@ def boot_machine(name, directory, source=".", mounts=()):
             try:
                 machine = Machine(name, wait_for_systemd(process))
                 machine.wait_until_succeeds("systemctl is-active multi-user.target", 30)
-                machine.install_hitless("0.1.0", source)
+                if source:
+                    machine.install_hitless("0.1.0", source)
                 yield machine
             finally:
                 process.kill()

@@ -1,4 +1,4 @@
-"""Follows docs/deployment.md on nine machines. Python does only what the guide says in prose."""
+"""Follows docs/deployment.md on ten machines. Python does only what the guide says in prose."""
 
 import contextlib
 import json
@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.deployment.machines import REPOSITORY, boot_machine
+from tests.deployment.wheelhouse import build_wheelhouse
 from tests.support.waiting import block_until
 from tests.support.wheels import build_wheel
 
@@ -19,16 +20,40 @@ NETWORK_NUMBERS = {"management": 1, "tenant": 2, "migration": 3, "storage": 4, "
 ROLES = {
     "control": (3, 0, ("management", "public")),
     "network": (2, 1, ("management", "tenant", "public")),
-    "host": (2, 2, ("management", "tenant", "migration", "storage")),
-    "storage": (1, 0, ("storage",)),
+    "host": (3, 2, ("management", "tenant", "migration", "storage")),
+    "storage": (1, 3, ("management", "storage")),
 }
-ROLES_BY_HEADING = {
-    "the operator's machine": ("operator",),
-    "each control node": ("control",),
-    "the storage machine": ("storage",),
-    "each host": ("host",),
-    "every node": ("control", "network", "host"),
-}
+NODE_ROLES = ("control", "network", "host")
+CONTROL_NODES = {"control-0", "control-1", "control-2"}
+# Ansible runs on the operator's machine, whose only links lead to the other machines.
+OPERATOR_SCRIPT = """
+prefix=/opt/hitless/0.2.0
+python3 -m venv --without-pip $prefix
+packages=$(echo $prefix/lib/*/site-packages)
+python3 -m zipfile -e ~/.hitless/wheels/hitless-*.whl $packages
+echo /opt/site-packages >$packages/dependencies.pth
+printf '#!/bin/sh\\nexec %s -Pm hitless "$@"\\n' $prefix/bin/python3 >/usr/local/bin/hitless
+chmod +x /usr/local/bin/hitless
+cp deploy/examples/inventory.toml ~/.hitless/
+mkdir ~/.ssh; ssh-keygen -q -t ed25519 -N '' -f ~/.ssh/id_ed25519
+echo 'StrictHostKeyChecking accept-new' >~/.ssh/config
+printf '[ssh_connection]\\ntransfer_method = piped\\n' >~/.ansible.cfg  # Dropbear has no SFTP.
+cat ~/.ssh/id_ed25519.pub
+"""
+NODE_SCRIPT = """
+mkdir -p ~/.ssh /etc/dropbear; echo "$key" >~/.ssh/authorized_keys
+systemd-run --quiet --unit=ssh dropbear -FRs
+cd /; umount --lazy /opt/clone /opt/site-packages; rm /usr/bin/gcc
+"""
+ADDITIONS = """
+[[users]]
+name = "bob"
+role = "viewer"
+[database.parameters]
+shared_buffers = "128MB"
+"""
+LIST_SERVICES = "pgrep -f 'hitless_cloud[.]releases|^/usr/local/bin/hitless-guest'"
+INSTALL = "hitless deploy install ~/.hitless/inventory.toml"
 CLIENT = "export HITLESS_CONFIG=~/.hitless/client.toml; hitless"
 DATABASE_STATUS = "hitless database status --config /etc/hitless/database/database.toml"
 CURL = (
@@ -68,40 +93,82 @@ def connect_machines(machines):
                 machine.run_script("ip route add 100.64.0.0/16 via 10.5.1.1")
 
 
-def adapt_example(example, role, index, repository=REPOSITORY):
-    """Give the example the node's own name and addresses. Lines that list peers stay."""
-
-    def adapt_line(line):
-        if line.startswith("ETCDCTL_ENDPOINTS"):
-            return line.replace(f"10.1.0.1{index}", "10.1.0.10")
-        if re.search(r"10\.1\.0\.11|node = |^control-\d = |server control-|storage_addr", line):
-            return line
-        line = re.sub(rf"\b({role}|server)-0", rf"\1-{index}", line)
-        return re.sub(r"\b(10\.\d\.\d\.1?1)0\b(?!/2)", rf"\g<1>{index}", line)
-
-    text = (repository / "deploy/examples" / example).read_text()
-    if example == "node.toml":
-        text = text.replace('"host', f'"{role}').replace("10.1.2.", f"10.1.{ROLES[role][1]}.")
-    return "".join(map(adapt_line, text.splitlines(keepends=True)))
+def prepare_machines(machines, wheel_directory):
+    """Step 1 of the guide, without an index. Nodes get SSH, and lose the clone and the compiler."""
+    operator = machines["operator"]
+    shutil.copytree(wheel_directory, operator.root / "root/.hitless/wheels")
+    public_key = operator.run_script(OPERATOR_SCRIPT)
+    nodes = [machine for machine in machines.values() if machine is not operator]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda node: node.run_script(f"key='{public_key}'{NODE_SCRIPT}"), nodes))
+    # As after `apt-get install haproxy`, which starts it with Debian's configuration.
+    machines["control-1"].run_script("mkdir /run/haproxy; systemctl enable --now haproxy")
 
 
-def distribute_files(machines):
-    home = machines["operator"].root / "root/.hitless"
-    shutil.copy(REPOSITORY / "deploy/examples/client.toml", home)
-    digest = (home / "alice.sha256").read_text().strip()
-    for issued in (home / "authority/issued").iterdir():
-        if issued.name not in machines:
-            continue
-        directory = machines[issued.name].root / "etc/hitless"
-        shutil.copytree(issued, directory, dirs_exist_ok=True)
-        role, index = issued.name.split("-")
-        examples = {"node.toml": "node.toml", "cloud.toml": f"cloud-{role}.toml"}
-        if role == "control":
-            examples |= {"haproxy.cfg": "haproxy.cfg", "database/database.toml": "database.toml"}
-            examples["server/server.toml"] = "server.toml"
-        for name, example in examples.items():
-            text = adapt_example(example, role, index)
-            (directory / name).write_text(text.replace("0" * 64, digest))
+def install_inventory(operator, options=""):
+    """Return the nodes that have changed."""
+    output = operator.run_script(f"{INSTALL} {options}")
+    return set(re.findall(r"^(\S+) +: ok=\d+ +changed=[1-9]", output, re.M))
+
+
+def list_process_ids(machines):
+    script = (
+        f"{LIST_SERVICES} || true; pgrep -ox postgres || true; pgrep -x haproxy || true\n"
+        "systemctl show --property=MainPID hitless-{node,server,database} nbdkit"
+    )
+    return {name: item.run_script(script) for name, item in machines.items() if name != "operator"}
+
+
+def add_host(machines):
+    operator = machines["operator"]
+    others = {name: machine for name, machine in machines.items() if name != "host-2"}
+    process_ids = list_process_ids(others)
+    operator.run_script(r"sed -i 's/host-\[0:1/host-[0:2/' ~/.hitless/inventory.toml")
+    assert install_inventory(operator) == {"host-2"}
+    assert list_process_ids(others) == process_ids
+    wait_for_members(operator)
+
+
+def change_inventory(machines):
+    """New certificates, a user, a database setting and the release, all at once."""
+    operator, control = machines["operator"], machines["control-0"]
+    hosts = {name: item for name, item in machines.items() if not name.startswith("control")}
+    process_ids, proxy_ids = list_process_ids(hosts), control.run_script("pgrep -x haproxy")
+    operator.run_script(
+        "cd ~/.hitless; hitless certificate renew --within-days 365\n"
+        "sed -i 's/^release = .1./release = 2/' inventory.toml\n"
+        f"echo '{ADDITIONS}' >>inventory.toml"
+    )
+    show_setting = "cd /; runuser -u postgres -- psql -XAtc 'SHOW shared_buffers'"
+    assert install_inventory(operator) == machines.keys() - {"operator", "storage-0"}
+    assert control.run_script(show_setting) == "512MB"
+    assert (
+        install_inventory(operator, "--restart-database --limit hitless_control") == CONTROL_NODES
+    )
+    assert {machines[name].run_script(show_setting) for name in CONTROL_NODES} == {"128MB"}
+    assert list_process_ids(hosts) == process_ids
+    assert control.run_script("pgrep -x haproxy") == proxy_ids
+    assert list_daemon_versions(machines) == {"0.3.0"}
+    for address, name in (("10.5.0.10:443", "control-0"), ("10.1.0.10:7003", "control-0-server")):
+        operator.wait_until_succeeds(
+            f"openssl s_client -connect {address} </dev/null | openssl x509"
+            f" | cmp - ~/.hitless/authority/issued/{name}/node.crt"
+        )
+    operator.wait_until_succeeds(
+        "cd ~/.hitless; sed s/alice/bob/ client.toml >bob.toml; hitless --config bob.toml status"
+    )
+
+
+def refuse_another_cloud(machines):
+    """The same inventory in another directory gets other keys."""
+    read_files = "find /etc/hitless -type f | sort | xargs sha256sum"
+    digests = machines["control-0"].run_script(read_files)
+    result = machines["operator"].try_script(
+        "mkdir ~/other; cd ~/other; cp -r ~/.hitless/{inventory.toml,wheels,hitless-guest} .\n"
+        "hitless deploy install inventory.toml --new-cloud --limit control-0"
+    )
+    assert result.returncode and "is of another certificate authority" in result.stdout, result
+    assert machines["control-0"].run_script(read_files) == digests
 
 
 def find_primary(machines):
@@ -111,19 +178,10 @@ def find_primary(machines):
     return next(machines[name] for name, item in statuses.items() if item["role"] == "primary")
 
 
-def run_block(machines, heading, script):
-    if heading == "the primary":
-        targets = [find_primary(machines)]
-    else:
-        roles = ROLES_BY_HEADING[heading]
-        targets = [item for name, item in machines.items() if name.startswith(roles)]
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda machine: machine.run_script(script), targets))
-
-
-def wait_for_members(operator):
-    operator.wait_until_succeeds(f"[ $({CLIENT} member list | grep -c 'yes *yes') = 19 ]")
-    operator.wait_until_succeeds(f"{CLIENT} check --to 2")
+def wait_for_members(operator, host_count=3):
+    count = 11 + 4 * host_count
+    operator.wait_until_succeeds(f"[ $({CLIENT} member list | grep -c 'yes *yes') = {count} ]")
+    operator.wait_until_succeeds(f"{CLIENT} node check host-0")
 
 
 def create_guest(operator, host):
@@ -137,10 +195,13 @@ def create_guest(operator, host):
 
 def disturb_daemons(machines):
     host = machines["host-0"]
-    list_services = "pgrep -f 'hitless_cloud[.]releases|^/usr/local/bin/hitless-guest'"
-    service_pids = host.run_script(list_services)
-    for machine in machines.values():
-        machine.install_hitless("0.2.0", is_current=machine is host)
+    service_pids = host.run_script(LIST_SERVICES)
+    nodes = {name: machine for name, machine in machines.items() if name.startswith(NODE_ROLES)}
+    for machine in nodes.values():
+        machine.run_script(
+            "cd /opt/hitless; cp -al 0.2.0 0.2.1; sed -i s/0.2.0/0.2.1/ 0.2.1/bin/hitless"
+        )
+    host.run_script("ln -sfn 0.2.1 /opt/hitless/current")
     for script in (
         "systemctl kill --kill-whom=main --signal=KILL hitless-node",
         "systemctl stop hitless-node; sleep 1; systemctl start hitless-node",
@@ -151,22 +212,21 @@ def disturb_daemons(machines):
         host.wait_until_succeeds(
             f"! [ -e /proc/{previous_pid} ] && systemctl is-active hitless-node"
         )
-    assert "0.2.0" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
-    for name, machine in machines.items():
-        if name.startswith(ROLES_BY_HEADING["every node"]):
-            machine.run_script("/opt/hitless/0.2.0/bin/hitless self replace")
+    assert "0.2.1" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
+    for name, machine in nodes.items():
+        machine.run_script("/opt/hitless/0.2.1/bin/hitless self replace")
         if name.startswith("control"):
             machine.run_script("systemctl restart hitless-server")
-    assert list_daemon_versions(machines) == {"0.2.0"}
+    assert list_daemon_versions(machines) == {"0.2.1"}
     wait_for_members(machines["operator"])
     upgrade_hitless(machines)
-    assert host.run_script(list_services) == service_pids
+    assert host.run_script(LIST_SERVICES) == service_pids
 
 
 def list_daemon_versions(machines):
     versions = set()
     for name, machine in machines.items():
-        units = ["node"] if name.startswith(ROLES_BY_HEADING["every node"]) else []
+        units = ["node"] if name.startswith(NODE_ROLES) else []
         for unit in units + ["server", "database"] * name.startswith("control"):
             command = machine.run_script(f"ps -o args= {machine.get_main_pid(f'hitless-{unit}')}")
             versions.add(command.split("/")[3])
@@ -180,16 +240,14 @@ def upgrade_hitless(machines):
 
     def apply_release(appended_sources):
         wheel = build_wheel(operator.root / "root", "0.3.0", appended_sources).name
-        options = "--upgrades-from 0.2.0 --key ~/.hitless/authority/release.key"
+        options = "--upgrades-from 0.2.1 --key ~/.hitless/authority/release.key"
         bundle = operator.run_script(f"cd; hitless self pack {wheel} {options}")
-        for index in range(3):
-            directory = machines[f"control-{index}"].root / "etc/hitless/server/bundles"
-            shutil.copy(operator.root / "root" / bundle, directory)
+        operator.run_script(f"cd; {CLIENT} release upload --replace {bundle}")
         options = "--soak 0s --yes --wait-on-pause"
         return operator.try_script(f"{CLIENT} apply --to hitless-0.3.0 {options}")
 
     result = apply_release({"hitless/server/app.py": "raise SystemExit('defective')\n"})
-    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.2.0"}), result
+    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.2.1"}), result
     assert "`hitless server` of version 0.3.0 exited" in operator.run_script(
         f"{CLIENT} status --json"
     )
@@ -230,28 +288,32 @@ def machines(tmp_path):
     names = [f"{role}-{index}" for role, (count, *_) in ROLES.items() for index in range(count)]
     with contextlib.ExitStack() as stack:
         yield {
-            name: stack.enter_context(boot_machine(name, tmp_path)) for name in ("operator", *names)
+            name: stack.enter_context(boot_machine(name, tmp_path, source=None))
+            for name in ("operator", *names)
         }
 
 
-def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines):
+@pytest.mark.timeout(900)
+def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines, tmp_path):
     guide = (REPOSITORY / "docs/deployment.md").read_text()
-    first_block, *blocks, upgrade_block = re.findall(r"```sh\n# On (.*?)\.\n(.*?)```", guide, re.S)
+    install_block, upgrade_block = re.findall(r"```sh\n(.*?)```", guide, re.S)
     operator = machines["operator"]
     connect_machines(machines)
-    run_block(machines, *first_block)
-    distribute_files(machines)
-    for block in blocks:
-        run_block(machines, *block)
-    wait_for_members(operator)
+    build_wheelhouse(tmp_path / "wheels")
+    prepare_machines(machines, tmp_path / "wheels")
+    operator.run_script(install_block)
+    wait_for_members(operator, host_count=2)
     body = json.dumps({"token": "a-token-of-the-first-tenant"})
     operator.run_script(f"{CURL} -X PUT --json '{body}' https://10.5.0.10/admin/tenants/first")
     address = [create_guest(operator, host) for host in ("host-1", "host-0")][-1]
     guest_pid = machines["host-0"].run_script("pgrep -x hitless-guest")
-    ping_pid = operator.run_script(f"ping -qi 0.02 -w 500 {address} >/tmp/pings 2>&1 & echo $!")
+    ping_pid = operator.run_script(f"ping -qi 0.02 -w 800 {address} >/tmp/pings 2>&1 & echo $!")
 
+    add_host(machines)
     disturb_daemons(machines)
-    run_block(machines, *upgrade_block)
+    operator.run_script(upgrade_block)
+    change_inventory(machines)
+    refuse_another_cloud(machines)
 
     assert json.loads(operator.run_script(f"{CLIENT} status --json"))["state"] == "finalized"
     assert machines["host-0"].run_script("pgrep -x hitless-guest") == guest_pid
@@ -260,7 +322,7 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines):
     sent, received = map(int, re.findall(r"\d+", output)[:2])
     assert received >= sent - 1 > 100  # SIGINT may precede the last reply.
     # After a cloud upgrade, no service on a host uses the previous installation.
-    assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]1'").stdout == ""
+    assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]2'").stdout == ""
     kill_node_agent_and_hypervisor(machines, address)
     operator.wait_until_succeeds(f"{CLIENT} node check host-0")
     operator.run_script(f"{CLIENT} host drain host-0; ping -c 1 {address}")

@@ -1,23 +1,15 @@
-"""The files that the deployment guide copies, and the manifest guide's example, stay valid."""
+"""The example files, and the manifest guide's example, stay valid."""
 
 from pathlib import Path
-
-import pytest
 
 from hitless.drivers.discovery import load_driver_factory
 from hitless.protocol.configuration import NodeConfig, decode_toml, load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.server.config import OperatorConfig
 from hitless_cloud.failover.config import AgentConfig
-from hitless_cloud.services.config import CloudConfig
 
 REPOSITORY = Path(__file__).parents[2]
 EXAMPLES = REPOSITORY / "deploy/examples"
-
-
-@pytest.mark.parametrize("role", ["control", "network", "host"])
-def test_cloud_example_loads(role):
-    assert load_toml(EXAMPLES / f"cloud-{role}.toml", CloudConfig).node.role == role
 
 
 def test_daemon_and_client_examples_load():

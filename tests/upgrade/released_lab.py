@@ -26,6 +26,7 @@ from tests.support.lab import SCENARIO_DIRECTORY
 
 COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit
 DATA_DIRECTORY = f"{NODE_MOUNT}/disk/postgres/data"
+_SUBNETS = {"control": 0, "network": 1, "host": 2}  # In the released guide's addresses.
 # Gives a node the paths of docs/deployment.md, in its own mount namespace.
 MOUNT_SCRIPT = f"""
 for directory in /etc /opt /usr/local /var/lib/postgresql; do
@@ -48,6 +49,23 @@ touch /run/hold-hitless-database /run/hold-hitless-leave-patroni
 
 def list_blocks(path):
     return re.findall(r"```sh\n# On .*?\.\n(.*?)```", path.read_text(), re.S)
+
+
+def adapt_example(example, role, index, repository=REPOSITORY):
+    """Give the example the node's own name and addresses. Lines that list peers stay."""
+
+    def adapt_line(line):
+        if line.startswith("ETCDCTL_ENDPOINTS"):
+            return line.replace(f"10.1.0.1{index}", "10.1.0.10")
+        if re.search(r"10\.1\.0\.11|node = |^control-\d = |server control-|storage_addr", line):
+            return line
+        line = re.sub(rf"\b({role}|server)-0", rf"\1-{index}", line)
+        return re.sub(r"\b(10\.\d\.\d\.1?1)0\b(?!/2)", rf"\g<1>{index}", line)
+
+    text = (repository / "deploy/examples" / example).read_text()
+    if example == "node.toml":
+        text = text.replace('"host', f'"{role}').replace("10.1.2.", f"10.1.{_SUBNETS[role]}.")
+    return "".join(map(adapt_line, text.splitlines(keepends=True)))
 
 
 def extract_released_commit(directory):

@@ -16,9 +16,9 @@ from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
 from hitless_cloud.failover.settings import SLOT_PREFIX
 from tests.deployment.machines import REPOSITORY, boot_machine
-from tests.deployment.test_guide import adapt_example, connect_machines, find_primary
+from tests.deployment.test_guide import connect_machines, find_primary
 from tests.failover.load import Load
-from tests.upgrade.released_lab import extract_released_commit, list_blocks
+from tests.upgrade.released_lab import adapt_example, extract_released_commit, list_blocks
 
 pytestmark = pytest.mark.lab
 NAMES = ("control-0", "control-1", "control-2")

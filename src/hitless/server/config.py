@@ -9,7 +9,7 @@ from hitless.orchestrator.hooks import HookKind
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig
-from hitless.server.signal_config import PrometheusConfig, SignalConfig
+from hitless.server.signal_config import PrometheusConfig, SignalConfig, check_signals
 
 HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://[^\s/]+/?$")]
 
@@ -52,12 +52,7 @@ class ServerConfig(Strict, frozen=True, omit_defaults=True):
     signals: tuple[SignalConfig, ...] = ()
 
     def __post_init__(self) -> None:
-        names = [signal.name for signal in self.signals]
-        for signal in self.signals:
-            if names.count(signal.name) > 1:
-                raise ValueError(f"signal {signal.name} is declared twice")
-            if not (signal.command or self.prometheus):
-                raise ValueError(f"signal {signal.name} needs the table [server.prometheus]")
+        check_signals(self.signals, self.prometheus)
 
 
 class ClientConfig(Strict, frozen=True):

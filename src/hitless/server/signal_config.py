@@ -46,3 +46,12 @@ class SignalConfig(Strict, frozen=True):
             raise ValueError(f"signal {self.name}: a query, and only a query, needs min or max")
         if not self.min <= self.max:
             raise ValueError(f"signal {self.name}: no value fits min={self.min}, max={self.max}")
+
+
+def check_signals(signals: tuple[SignalConfig, ...], prometheus: PrometheusConfig | None) -> None:
+    names = [signal.name for signal in signals]
+    for signal in signals:
+        if names.count(signal.name) > 1:
+            raise ValueError(f"signal {signal.name} is declared twice")
+        if not (signal.command or prometheus):
+            raise ValueError(f"signal {signal.name} needs the table [server.prometheus]")

@@ -51,13 +51,17 @@ class AgentConfig(Strict, frozen=True):
             ipaddress.ip_address(address)
         for network in self.client_networks:
             ipaddress.ip_network(network)
-        for name, value in self.parameters.items():
-            if not re.fullmatch(r"[a-z_][a-z0-9_.]*", name):
-                raise ValueError(f"parameters: {name!r} is not a setting's name in lower case")
-            if name in REPLAY_LIMITS and not isinstance(value, int):
-                raise ValueError(f"parameters.{name}={value!r} is not an integer")
-            if name in (*FIXED_PARAMETERS, *_MANAGED_PARAMETERS):
-                raise ValueError(f"parameters.{name} is set by the database agent; remove it")
+        check_parameters(self.parameters)
 
     def get_agent_addresses(self) -> dict[str, str]:
         return {name: f"{address}:{self.port}" for name, address in self.members.items()}
+
+
+def check_parameters(parameters: dict[str, str | int | float]) -> None:
+    for name, value in parameters.items():
+        if not re.fullmatch(r"[a-z_][a-z0-9_.]*", name):
+            raise ValueError(f"parameters: {name!r} is not a setting's name in lower case")
+        if name in REPLAY_LIMITS and not isinstance(value, int):
+            raise ValueError(f"parameters.{name}={value!r} is not an integer")
+        if name in (*FIXED_PARAMETERS, *_MANAGED_PARAMETERS):
+            raise ValueError(f"parameters.{name} is set by the database agent; remove it")

@@ -1,0 +1,26 @@
+- name: Install the control nodes
+  hosts: hitless_control
+  gather_facts: false
+  become: true
+  roles: [hitless]
+
+# A failure ends the run, so a bad change reaches only one control node's daemons.
+- name: Restart what has changed, on one control node at a time
+  hosts: hitless_control
+  gather_facts: false
+  become: true
+  serial: 1
+  tasks:
+    - name: Restart what has changed
+      ansible.builtin.include_role: { name: hitless, tasks_from: restart }
+      when: hitless_files.pending | length > 0
+
+- name: Install the storage nodes, the network nodes and the hosts
+  hosts: hitless_storage:hitless_network:hitless_host
+  gather_facts: false
+  become: true
+  roles: [hitless]
+  tasks:
+    - name: Restart what has changed
+      ansible.builtin.include_role: { name: hitless, tasks_from: restart }
+      when: hitless_files.pending | length > 0
