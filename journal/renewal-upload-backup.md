@@ -28,7 +28,8 @@ Tried and changed:
 
 One run of that benchmark (`--lifetime 60`; 3 hosts, a busy shared machine) passed the checker: 15 certificates were truncated for 5 s
 and renewed 36 s before their expiry. An upgrade with a drain, a killed primary and a killed leader began 16 s after it, and lost
-none of 23,383 pings.
+none of 23,383 pings. A second run (`--lifetime 45`) passed too, with none of 24,825 lost. In the control (`--no-renewal`),
+clients could not connect after the expiry, and the upgrade never started.
 
 A process of 0.1.0 does not answer the diagnostics query, and its node agent did not record which certificate it loaded. A
 finding for every such process would block the upgrade that replaces it, so there is none.
