@@ -77,6 +77,7 @@ class Servers:
                         for url in self.urls
                         for origin in self.urls
                     ]
+                    assert 500 not in [response.status_code for response in responses]
                     return all(response.is_success for response in responses)
 
             await wait_until(allows_all_origins, 60)

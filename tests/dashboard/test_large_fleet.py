@@ -1,6 +1,8 @@
 """The page at 4,000 hosts, with a real server and a driver that has them in memory."""
 
-import pytest
+import os
+from pathlib import Path
+
 from playwright.async_api import expect
 
 from tests.dashboard import drivers
@@ -9,17 +11,20 @@ from tests.support.browser import open_page, sign_in, wait_for_refreshes
 
 READ_DURATIONS_MS = """() => performance.getEntriesByType("resource")
     .filter((entry) => entry.name.endsWith("/v1/dashboard")).map((entry) => entry.duration)"""
-TIME_NODE_VIEW_MS = """async () => {
-    const startedAt = performance.now();
-    document.querySelector("[data-name=host-3999]").click();
-    while (!document.getElementById("node-facts").textContent.includes("hypervisor 7, unreachable"))
-        await new Promise(requestAnimationFrame);
-    return performance.now() - startedAt;
-}"""
 
 
-@pytest.mark.lab
-async def test_page_answers_within_1_s_at_4000_hosts(database_config, tmp_path):
+async def read_cpu_time_s(servers, session):
+    """Of both servers and the page's main thread. Unlike a latency, it ignores other processes."""
+    tick_count = 0
+    for process in servers.processes.values():
+        fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+        tick_count += int(fields[11]) + int(fields[12])
+    metrics = (await session.send("Performance.getMetrics"))["metrics"]
+    [page_s] = (item["value"] for item in metrics if item["name"] == "TaskDuration")
+    return tick_count / os.sysconf("SC_CLK_TCK") + page_s
+
+
+async def test_refresh_takes_under_1_s_of_cpu_time_at_4000_hosts(database_config, tmp_path):
     (faults := tmp_path / "faults").write_text("")
     table = {"kind": "fleet", "host_count": 4000, "faults": str(faults)}
     async with (
@@ -30,9 +35,15 @@ async def test_page_answers_within_1_s_at_4000_hosts(database_config, tmp_path):
         await expect(page.locator("#legend")).to_have_text("Hosts: 4,000 idle")
         faults.write_text("host-3999")
         await expect(page.locator("#fleet .unreachable")).to_have_count(1)
-        await wait_for_refreshes(page, 2)
+        session = await page.context.new_cdp_session(page)
+        await session.send("Performance.enable", {"timeDomain": "threadTicks"})
 
-        open_ms = await page.evaluate(TIME_NODE_VIEW_MS)
+        start_s = await read_cpu_time_s(servers, session)
+        await page.evaluate("performance.clearResourceTimings()")
+        await page.click("[data-name=host-3999]")
+        await expect(page.locator("#node-facts")).to_contain_text("hypervisor 7, unreachable")
+        await wait_for_refreshes(page, 5)
         durations_ms = await page.evaluate(READ_DURATIONS_MS)
-        print(f"opening a node: {open_ms:.0f} ms; snapshots: {list(map(round, durations_ms))} ms")
-        assert max(open_ms, *durations_ms) < 1000
+        refresh_s = (await read_cpu_time_s(servers, session) - start_s) / len(durations_ms)
+        print(f"{refresh_s:.2f} s of CPU a refresh; answers in {list(map(round, durations_ms))} ms")
+        assert refresh_s < 1

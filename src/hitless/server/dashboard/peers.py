@@ -40,7 +40,8 @@ class Peers:
 
     async def forward_request(self, request: Request, body: object) -> Response:
         """A browser may reach or trust only one of the servers."""
-        url = await find_leader_url(self._leadership.database)
+        has_tables = self._leadership.has_tables.is_set()
+        url = await find_leader_url(self._leadership.database) if has_tables else None
         if url is None or _FORWARDED_HEADER in request.headers:
             raise ConnectionError(self._leadership.describe_refusal())
         headers = {"Authorization": request.headers["authorization"], _FORWARDED_HEADER: "1"}
