@@ -11,10 +11,10 @@ guests.
   operator's. Eight nodes boot in 2 s; OpenStack takes 35 to 47 s, eight guests 41 s and hitless 37 s.
 - The second versions of the native programs come from a Debian 13 root. `run-on-debian` mounts its `/usr` in a
   private mount namespace. A chroot would need a mount for each socket and state directory.
-- QEMU is behind a wrapper, so that libvirt can change in place while QEMU changes only with a reboot. The
+- QEMU is behind a wrapper, so that libvirt can change in place while QEMU changes only in a drain. The
   wrapper also removes 8 KiB of RAM, against the stale pages of `qemu-runtime.md`.
-- The tests on fake Nova are gone. Their direct calls of the driver (aborts, a failing cell, dead guests) now
-  run only on the mock, and the pin is read from the processes' environments, not from the broker's traffic.
+- The tests on fake Nova are gone. `test_driver` repeats those of an abort, a refusal and a dead guest; a failing
+  cell and an operator's migration run only on the mock. The pin is read from the processes' environments, not from the broker's traffic.
 
 ## Failures
 
@@ -40,3 +40,19 @@ guests.
 | Peer's order 2 | 424 lost pings, 17 failed requests, 178 s |
 
 The static route did not remove the loss. [Its two causes](openstack-packet-loss.md) were found later.
+
+## Runs after those fixes
+A fifth compute made the stopped compute part of `test_upgrade`, which shares its cloud with `test_rollback`.
+`test_upgrade` now drains without a reboot; the benchmark's `--reboot` keeps the other path.
+
+| Run | Lost pings | Result |
+|---|---|---|
+| Benchmark with reboots and soaks of 15 s, on cores shared with another lab | 422 of 608,663 | Finalized in 1,301 s with no pause and no failed request; all soaks passed |
+| Peer's order 3, on shared cores | 452 of 219,409 | 24 failed requests, 573 s |
+| `test_driver`, three trials on Nova 33 in the benchmark's cloud | | Found [an abort that ends in ERROR](openstack-wrong-answers.md), and two mistakes of the test |
+| `make test-openstack` 1 | 0 of 427,863 | Passed in 24 min. The abort's fix arrived during it |
+| `make test-openstack` 2 | 0 of 434,352 | Passed |
+
+In the benchmark's run, the clients' own ovs-vswitchd stalled for 1.15 s, and all ten guests lost pings in those
+two seconds. The report lists only the first seconds with loss, so it does not exclude a later one. Inferred: the
+packet socket of the clients' veth overflowed. From pass 2 on, they have a tap with a queue of 10,000 instead.
