@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hitless.database.config import LockTimeoutError
+from hitless.database.config import DatabaseUnavailableError, LockTimeoutError
 from hitless.orchestrator.driver import Move
 from hitless.protocol.node_api import StaleEpochError
 from hitless_cloud.services.conductor import closing, reachability
@@ -220,3 +220,25 @@ async def test_reports_from_one_snapshot_merge_or_conflict(cloud, reports, expec
     assert tuple(row) == (expected or ("copying", False))
     spare_host = await cloud.database.fetch_value("SELECT spare_host FROM guests")
     assert spare_host == (None if row["finished"] else "destination")
+
+
+async def test_queued_requests_leave_connections_for_other_operations(cloud):
+    database, released, admitted = cloud.conductor.database, asyncio.Event(), []
+
+    async def hold_admission():
+        async with database.admit_request(60):
+            admitted.append(None)
+            await released.wait()
+
+    link = await cloud.add_node("host")
+    holders = asyncio.gather(*(hold_admission() for _ in range(10)))
+    await wait_until(lambda: len(admitted) == 2)  # Of a pool of 4.
+    watch = asyncio.create_task(get_guests(link))
+    with pytest.raises(DatabaseUnavailableError, match="overloaded"):
+        async with database.admit_request(0.1):
+            pass
+    assert await database.fetch_value("SELECT 1") == 1
+    assert (len(admitted), watch.done()) == (2, False)
+    released.set()
+    await holders
+    assert await watch == {}

@@ -37,6 +37,7 @@ _KEEPALIVE_INTERVAL_S = 0.5
 _SLOW_OPERATION_S = 0.25
 _WARM_CONNECTION_COUNT = 4
 _MAX_OWN_BARRIER_COUNT = 4
+_RESERVED_CONNECTION_COUNT = 3  # For the operations outside `admit_request`.
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
 # there would hold its locks indefinitely. Such a session has sent no COMMIT.
 _TERMINATE_STALLED_SQL = """
@@ -90,6 +91,26 @@ class Database:
         self._finder = PrimaryFinder(config, session_sql)
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
+        self._request_slots = asyncio.Semaphore(
+            max(config.pool_size - _RESERVED_CONNECTION_COUNT, (config.pool_size + 1) // 2)
+        )
+
+    @contextlib.asynccontextmanager
+    async def admit_request(self, timeout_s: float) -> AsyncIterator[None]:
+        """Queue a block of operations for up to `timeout_s`, where thousands can arrive at once.
+
+        In the pool's own queue they would exclude the process's other operations. Each would also
+        start just before its deadline, which terminates its connection (journal/scale.md).
+        """
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._request_slots.acquire()
+        except TimeoutError:
+            raise DatabaseUnavailableError(f"overloaded: queued for {timeout_s:g} s") from None
+        try:
+            yield
+        finally:
+            self._request_slots.release()
 
     @contextlib.asynccontextmanager
     async def transaction(

@@ -17,6 +17,8 @@ from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
 
 # Requests with this prefix change nothing, so an idle successor may send them unregistered.
 READ_ONLY_PREFIX = "Watch"
+# How long a request may wait for the database. Its member waits 2.5 s or 30 s for the reply.
+MEMBERSHIP_QUEUE_TIMEOUT_S, REQUEST_QUEUE_TIMEOUT_S = 1.5, 10.0
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
 
 
@@ -31,6 +33,7 @@ def _check_owner(node: str, incarnation: str) -> None:
 
 class MembershipGateway:
     def __init__(self, database: Database) -> None:
+        self._database = database
         self._registry = Registry(database)
         self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
         self._waiting_peers: set[Peer] = set()
@@ -74,10 +77,10 @@ class MembershipGateway:
             incarnation = self._incarnations.get(peer)
             if incarnation is None or self._registry.is_fenced(incarnation):
                 raise RemoteError("unregistered", f"member {incarnation} is unknown or fenced")
-            if not frame.method.startswith(READ_ONLY_PREFIX) and not (
-                await self._registry.is_registered(peer.identity.name, incarnation)
-            ):
-                raise RemoteError("unregistered", f"member {incarnation} is not registered")
+            if not frame.method.startswith(READ_ONLY_PREFIX):
+                async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                    if not await self._registry.is_registered(peer.identity.name, incarnation):
+                        raise RemoteError("unregistered", f"member {incarnation} is not registered")
             return await handler(peer, frame)
 
         return handle_frame
@@ -111,10 +114,12 @@ class MembershipGateway:
                         f"the certificate of {role} {node} cannot register"
                         f" {registration.node.role} {registration.node.name}",
                     )
-                return await self._registry.register(registration)
+                async with self._database.admit_request(MEMBERSHIP_QUEUE_TIMEOUT_S):
+                    return await self._registry.register(registration)
             case "retire":
                 incarnation = msgspec.msgpack.decode(frame.body, type=Retirement).incarnation
                 _check_owner(node, incarnation)
-                await self._registry.retire(Retirement(node, incarnation))
+                async with self._database.admit_request(MEMBERSHIP_QUEUE_TIMEOUT_S):
+                    await self._registry.retire(Retirement(node, incarnation))
                 return None
         raise RemoteError("refused", f"unknown membership method {frame.method!r}")

@@ -7,6 +7,7 @@ from hitless.rpc.batcher import Batcher
 from hitless.rpc.peer import Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.compat.dispatch import RequestHandlers
+from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
@@ -43,14 +44,16 @@ class AgentRequests:
     async def _watch_host(self, peer: Peer, request: messages.WatchHost) -> HostState:
         host = _authorize_node(peer, "host")
         if await self._wait_for_change(host, request.after_revision):
-            return await desired_state.load_host_state(self._database, host)
+            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                return await desired_state.load_host_state(self._database, host)
         return HostState(request.after_revision, ())
 
     async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
         host = _authorize_node(peer, "host")
         if await self._wait_for_change(host, request.after_revision):
             known_ports = self._sent_ports.get(peer, ())
-            state = await desired_state.load_port_state(self._database, host, known_ports)
+            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                state = await desired_state.load_port_state(self._database, host, known_ports)
             self._sent_ports[peer] = state.ports
             return state
         return PortState(request.after_revision, (), ())
@@ -70,8 +73,9 @@ class AgentRequests:
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
         node = _authorize_node(peer, role)
         try:
-            if await is_already_recorded(self._database, node, report):
-                return Acknowledgement()
+            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                if await is_already_recorded(self._database, node, report):
+                    return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
         return await self._reports.submit(None, (node, report))
