@@ -68,3 +68,6 @@ stops, up to 2 s for Patroni's own exit, and a second for the agent's imports, a
 
 A PostgreSQL without any supervisor must not outlast Patroni's lease, or another node could be promoted beside it. So the script
 stops it after 10 s if the agent has not.
+
+Left alone after a review: if a node dies between the two rendezvous, the other two wait under Patroni without their failure detector,
+and a Patroni that crashes then cannot restart. No commit is lost, and the first design had no database at all in that state.

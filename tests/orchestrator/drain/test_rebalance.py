@@ -6,6 +6,7 @@ import pytest
 from hitless.orchestrator import records
 from hitless.orchestrator.drain.fleet import Fleet
 from hitless.orchestrator.drain.rebalance import TOLERANCE_RATIO, plan_rebalance
+from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.manual import ManualOperations
 from hitless.placement.model import Guest, Host
@@ -95,6 +96,32 @@ async def test_is_refused_until_the_operation_has_ended():
         await cloud.wait_for_state("ready_to_finalize")
         with pytest.raises(RefusedError, match="finalize or roll back first"):
             await rebalance_hosts(cloud)
+
+
+@on_virtual_loop
+async def test_next_leader_releases_a_reservation_that_the_journal_lacks():
+    async with create_cloud() as cloud:
+        await drain_every_host(cloud)
+        command = asyncio.create_task(rebalance_hosts(cloud))
+        await cloud.wait_until(lambda: sum(list_claims_mib(cloud)) > 160 * 8, interval_s=0.0001)
+        assert cloud.orchestrator.state.migrations == {}
+        cloud.leaders.kill()
+        command.cancel()
+        await asyncio.sleep(30)
+        assert sum(list_claims_mib(cloud)) == 160 * 8
+
+
+@on_virtual_loop
+async def test_fails_if_a_migration_never_ends(monkeypatch):
+    async def ignore_call(*_):
+        pass
+
+    async with create_cloud() as cloud:
+        await drain_every_host(cloud)
+        for name in ("start_migration", "cancel_migration"):
+            monkeypatch.setattr(cloud.orchestrator.environment.driver, name, ignore_call)
+        with pytest.raises(BlockedError, match="does not end the migration"):
+            await asyncio.wait_for(rebalance_hosts(cloud), 120)
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])

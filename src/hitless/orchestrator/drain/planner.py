@@ -114,6 +114,25 @@ class Planner:
         await self._migrations.poll()  # Returns once the outcomes are in the journal.
 
     async def rebalance(self) -> None:
+        rounds = asyncio.create_task(self._run_rebalance_rounds())
+        try:
+            while not (await asyncio.wait([rounds], timeout=_POLL_INTERVAL_S))[0]:
+                self._check_cancellations()
+        finally:
+            rounds.cancel()
+            await asyncio.wait([rounds])
+        rounds.result()
+
+    def _check_cancellations(self) -> None:
+        """An abort needs both hosts, and no health check reports them outside an operation."""
+        now = asyncio.get_running_loop().time()
+        for transfer in self._migrations.transfers.values():
+            if now > transfer.deadline + QUIET_WAIT_S:
+                move = transfer.move
+                detail = f"or {move.destination} does not end the migration of {move.guest_id}"
+                raise BlockedError(Blocker("member_unreachable", move.source, detail))
+
+    async def _run_rebalance_rounds(self) -> None:
         for _ in range(_MAX_REBALANCE_ROUND_COUNT):
             await self._synchronize()
             # Those of a previous leader change the plan when they end.

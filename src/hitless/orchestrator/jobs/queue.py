@@ -36,6 +36,7 @@ class JobQueue:
         self._replies: dict[JobRequest, asyncio.Future[None]] = {}
         self._command_ids = itertools.count(1)
         self._is_closed = False
+        self._may_have_orphans = True  # A reservation is not journaled.
 
     async def run_request(
         self, kind: actions.RequestKind, node: str, release: str = "", *, actor: str
@@ -113,6 +114,7 @@ class JobQueue:
                 try:
                     await drain.rebalance_hosts(environment)
                 finally:
+                    self._may_have_orphans = True
                     self._invalidate_pass()
                 self._reply(request)
 
@@ -120,8 +122,9 @@ class JobQueue:
         observed, state = self._observed, self._state
         try:
             has_planner = state.get_unfinished_operation() or len(observed.running) > 1
-            if state.migrations and not has_planner:
+            if (state.migrations or self._may_have_orphans) and not has_planner:
                 await drain.clean_up_migrations(self._environment)
+                self._may_have_orphans = False
             removed_nodes = await self._environment.driver.list_removed_nodes()
             observed.removed_nodes = frozenset(node.name for node in removed_nodes)
             names = await effects.find_outdated_nodes(self._environment, observed.removed_nodes)
