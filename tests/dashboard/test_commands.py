@@ -1,10 +1,17 @@
 """Pause, resume and rollback from the page, and who may not use them."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from playwright.async_api import expect
 
+from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.policy import Policy
+from hitless.server.dashboard import commands
 from hitless.server.messages import PolicyChange
 from tests.dashboard.servers import TOKENS
+from tests.drivers.conftest import start_orchestrator  # noqa: F401
 from tests.support.browser import open_page, sign_in
 
 COMMANDS = ("pause", "resume", "rollback")
@@ -91,3 +98,22 @@ async def test_viewers_other_origins_and_outdated_confirmations_change_nothing(s
         )
         assert result == "blocked"
     assert (await servers.client.get_status()).state == "running"
+
+
+async def test_commands_that_wait_for_a_rollback_do_not_apply_to_it(
+    fleet,
+    start_orchestrator,  # noqa: F811
+):
+    orchestrator = await start_orchestrator(await fleet.create_driver(1))
+    await orchestrator.apply("2", Policy(), actor="first")
+    await orchestrator.pause(actor="first")
+    operation, term = orchestrator.state.operation, SimpleNamespace(orchestrator=orchestrator)
+    pause = commands.ConfirmedPause(operation.operation_id)
+    resume = commands.ConfirmedResume(pause.operation_id, commands.compute_pause_digest(operation))
+    results = await asyncio.gather(
+        orchestrator.roll_back(Policy(soak_s=0), actor="first"),
+        commands.pause_confirmed_operation(SimpleNamespace(term=term, actor="second", body=pause)),
+        commands.resume_confirmed_operation(SimpleNamespace(term=term, actor="third", body=resume)),
+        return_exceptions=True,
+    )
+    assert [type(result) for result in results] == [type(None), RefusedError, RefusedError]

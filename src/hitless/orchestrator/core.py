@@ -47,6 +47,8 @@ from hitless.protocol.node_api import NodeApi, StaleEpochError
 
 # The first status should show an unrecorded upgrade, but a slow cloud must not delay a takeover.
 _RECOVERY_WAIT_S = 1.0
+# Runs once no earlier command is in progress, and may raise RefusedError.
+Precondition = Callable[[], object] | None
 
 
 class _IrreversibleError(RefusedError):
@@ -200,8 +202,15 @@ class Orchestrator:
                 await self._bundles.save_transition(transition)
                 self._start_operation(plan, fingerprint, actor)
 
-    async def roll_back(self, policy: Policy, *, actor: str, fingerprint: str = "") -> None:
-        async with self._run_command():
+    async def roll_back(
+        self,
+        policy: Policy,
+        *,
+        actor: str,
+        fingerprint: str = "",
+        precondition: Precondition = None,
+    ) -> None:
+        async with self._run_command(precondition):
             if self.state.operation and self.state.operation.is_rollback:
                 return
             operation = self._get_operation("roll back")
@@ -218,15 +227,23 @@ class Orchestrator:
                     raise
                 self._start_operation(plan, fingerprint, actor)
 
-    async def pause(self, *, actor: str, comment: str = "") -> None:
-        async with self._run_command():
+    async def pause(
+        self, *, actor: str, comment: str = "", precondition: Precondition = None
+    ) -> None:
+        async with self._run_command(precondition):
             blocker = Blocker("operator_hold", actor, comment or "paused by the operator")
             if pause := merge_failures(self._get_operation("pause"), [Failure((blocker,))]):
                 self._recorder.submit(pause, actor)
 
-    async def resume(self, *, actor: str, changes: Mapping[str, object] | None = None) -> None:
+    async def resume(
+        self,
+        *,
+        actor: str,
+        changes: Mapping[str, object] | None = None,
+        precondition: Precondition = None,
+    ) -> None:
         """End the pause and open a new window. `changes` replaces fields of the policy."""
-        async with self._run_command():
+        async with self._run_command(precondition):
             operation = self._get_operation("resume")
             if changes:
                 self._submit_policy(operation, changes, actor)
@@ -251,9 +268,11 @@ class Orchestrator:
             self._recorder.submit(records.FinalizeRequested(self._get_default_window_end()), actor)
 
     @contextlib.asynccontextmanager
-    async def _run_command(self) -> AsyncIterator[None]:
+    async def _run_command(self, precondition: Precondition = None) -> AsyncIterator[None]:
         """Also a command that changes nothing waits until the state that it saw is durable."""
         async with self._command_lock:
+            if precondition:
+                precondition()
             yield
             await self._recorder.commit()
 

@@ -43,25 +43,35 @@ def get_confirmed_operation(call: Call) -> Operation:
 
 async def pause_confirmed_operation(call: Call) -> None:
     """Pause the operation `operation_id`."""
-    get_confirmed_operation(call)
-    await call.term.orchestrator.pause(actor=call.actor, comment=call.body.comment)
+    await call.term.orchestrator.pause(
+        actor=call.actor,
+        comment=call.body.comment,
+        precondition=lambda: get_confirmed_operation(call),
+    )
 
 
 async def resume_confirmed_operation(call: Call) -> None:
     """Resume the operation `operation_id`, if its pause still has `pause_digest`."""
     body: ConfirmedResume = call.body
-    operation = get_confirmed_operation(call)
-    # A resume accepts every blocker, so it must not cover one that the operator has not seen.
-    if compute_pause_digest(operation) != body.pause_digest:
-        raise RefusedError("the pause has ended or its blockers have changed; review them first")
-    window_s = operation.window_end - time.time() if body.window_s is None else body.window_s
+
+    def check_pause() -> None:
+        """A resume accepts every blocker, so it must not cover one that was not shown."""
+        if compute_pause_digest(get_confirmed_operation(call)) != body.pause_digest:
+            raise RefusedError("the pause has ended or its blockers have changed; review them")
+
+    remaining_s = get_confirmed_operation(call).window_end - time.time()
+    window_s = remaining_s if body.window_s is None else body.window_s
     if window_s <= 0:
         raise RefusedError("the window has ended; choose a new one")
-    await call.term.orchestrator.resume(actor=call.actor, changes={"window_s": window_s})
+    await call.term.orchestrator.resume(
+        actor=call.actor, changes={"window_s": window_s}, precondition=check_pause
+    )
 
 
 async def roll_back_confirmed_operation(call: Call) -> None:
     """Roll back the upgrade `operation_id`, with its limit for each rack."""
     rack_limit = get_confirmed_operation(call).policy.max_hosts_in_maintenance_per_rack
     policy = Policy(call.body.max_hosts_in_maintenance, rack_limit, soak_s=0)
-    await call.term.orchestrator.roll_back(policy, actor=call.actor)
+    await call.term.orchestrator.roll_back(
+        policy, actor=call.actor, precondition=lambda: get_confirmed_operation(call)
+    )
