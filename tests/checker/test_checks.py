@@ -473,3 +473,23 @@ def test_late_takeover_is_reported(delay_s, expected):
     history.leader_epochs = [(1, 0), (2, 20 + delay_s)]
 
     assert get_promises(history) == expected
+
+
+@pytest.mark.parametrize(
+    ("final_state", "needs_resume", "expected_count"),
+    [("paused", True, 0), ("paused", False, 2), ("finalized", True, 2)],
+)
+def test_probe_guest_may_remain_only_in_a_pause_that_needs_a_resume(
+    final_state, needs_resume, expected_count
+):
+    history = create_history()
+    history.run.final_state, history.probe_guest_ids = final_state, ["probe"]
+    history.processes.append(Process("host-0", "guest", 99, 15.0, guest_id="probe"))
+    history.placements.append(replace(history.placements[0], id="probe"))
+    add_records(
+        history, (18, records.Paused((Blocker("step_failed", "host-1", ""),), needs_resume))
+    )
+
+    violations = build_report(history).violations
+
+    assert sum(item.promise == "A2" for item in violations) == expected_count

@@ -208,7 +208,7 @@ def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Find
     deletes = {call.server_id: call for call in history.calls if call.kind == "delete"}
     placements = {item.id: item for item in history.placements}
     guest_ids = placements.keys() | timeline.guests.keys() | timeline.guest_processes.keys()
-    if timeline.run.final_state == "paused":  # Canaries stay observed in a pause.
+    if timeline.may_end_with_probes:
         guest_ids -= set(history.probe_guest_ids) - timeline.guests.keys()
     for guest_id in guest_ids:
         processes = timeline.guest_processes.get(guest_id, [])

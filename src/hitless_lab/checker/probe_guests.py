@@ -2,7 +2,7 @@
 
 A guest counts as one only if the database showed it in the probe tenant, which no client can create
 or use. One that is left at the end is an unknown guest to A2, and its rules are extra ones to G8,
-unless the run ends in a pause, in which canaries stay observed.
+unless the run ends in a pause that needs a resume, in which canaries stay observed.
 """
 
 from collections import Counter
@@ -21,7 +21,7 @@ def check_probe_guests(timeline: Timeline, faults: FaultModel) -> Iterator[Findi
         start, end = get_lifetime(process)
         if start < timeline.baseline_end:
             yield Finding("A2", start, f"probe guest {process.guest_id} ran before any operation")
-        if process.exited is None and timeline.run.final_state != "paused":
+        if process.exited is None and not timeline.may_end_with_probes:
             detail = f"probe guest {process.guest_id} still runs on {process.node}"
             yield Finding("A2", timeline.run.finished, detail)
         end = max(start, end - timeline.tolerance_s)

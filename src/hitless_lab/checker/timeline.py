@@ -152,6 +152,10 @@ class Timeline:
         self.host_processes: dict[str, list[Process]] = defaultdict(list)  # Of guests.
         services: dict[tuple[str, str], list[Process]] = defaultdict(list)
         self.probe_processes: list[Process] = []
+        # Canaries stay observed in a pause that needs a resume.
+        self.may_end_with_probes = run.final_state == "paused" and any(
+            pause.needs_resume for pause in self.pauses[-1:]
+        )
         probe_ids = set(history.probe_guest_ids) - self.guests.keys()
         for process in sorted(history.processes, key=lambda process: process.started):
             if process.guest_id in probe_ids:
