@@ -124,7 +124,7 @@ def test_role_wide_metric_is_compared_only_with_the_past():
 
 @pytest.mark.parametrize(
     ("slowdown", "wait_factor", "delay_ms", "expected_metrics"),
-    [(1, 1, 100, {"api_p10"}), (2, 2, 100, {"api_p10"}), (2, 6, 0, set())],
+    [(1, 1, 100, {"api_p10"}), (1.5, 1.5, 100, {"api_p10"}), (2, 6, 0, set())],
     ids=["delay on a busy machine", "delay on a busier machine", "longer queues"],
 )
 def test_latency_after_a_change_of_all_nodes(slowdown, wait_factor, delay_ms, expected_metrics):

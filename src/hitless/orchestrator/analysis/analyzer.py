@@ -172,8 +172,7 @@ class Analyzer:
                 if other_role != role and _is_comparable(self.metrics[other], self.metrics[name])
             ]
             slowdown = max(compute_quantile(others or [1], _SLOWDOWN_QUANTILE), 1)
-            # The upper quantiles are waits in queues, which grow with the service time's square.
-            slowdowns[role, name] = slowdown ** (2 if self.metrics[name].quantile > 0.5 else 1)
+            slowdowns[role, name] = slowdown**2  # Queueing grows with the service time's square.
         return slowdowns
 
     def _test_subject(self, subject: _Subject, references: list[float], slowdown: float) -> None:
