@@ -35,6 +35,18 @@ On 8 CPUs of a machine that other work kept at a load average of 60 to 90, so al
 An earlier series, which deleted each output before the next run, took 30, 31 and 49 s for the first run at 4,010 nodes. A
 profile put three quarters of the time in `open`, `mkdir` and `symlink` on ext4; on tmpfs it took 8.9 s.
 
+The role installed 8 empty nodes in 53 to 80 s, and ran over them unchanged in 6 s. For Morrow's size there is only a
+hollow figure: an unchanged run over 409 names, 403 of them aliases of two hosts, on the same CPUs as those hosts.
+
+| Role | Time | Names that finished |
+|---|---|---|
+| All tasks in one file: 12 skipped on each host | Stopped at 200 s | |
+| Seldom-run tasks in included files: 3 skipped | 143 s, 90 s | 347, 344 |
+
+The other names were "unreachable", which understates the time by up to a sixth. The cause is the aliasing, which puts 25 sessions at once on
+one connection to Dropbear: plain `ssh` then exits with 255 in 139 of 1,500 calls, and in none of 877 sequential ones. The role was not timed at
+4,000 hosts, where `--limit` is the way to add one.
+
 ## Tried once, outside the test suite
 
 - A running cloud from the previous guide, with a guest under pings, got an inventory. `--check` named the two settings that the
