@@ -24,6 +24,11 @@ All are without control groups, and on successive commits. No run was set aside.
 | `traffic` | 8 | 3 of 13: p99 8.7, 3.2, 6.9 ms | p99 of 11.6, 11.7, 12.4, 13.2, 13.3, 24.7, 55.7 and 76.3 ms; neighbours at 21 to 23 ms five times; one G4 violation of 309 ms. Two runs lost 1,182 and 4,779 datagrams, the first of them in the guest's full socket |
 | `dense` | 16 | 1 of 2: 50.8 ms, no loss | 124.6 ms, no loss, while the dense hosts were in three waves. The passing run had pings of 127 ms outside the handoffs |
 | `dense` | 8 | 0 of 9 | No idle CPU. Pauses of up to 2.3 s, lost pings, API timeouts and missed heartbeats |
+| `qemu` | 8, shared with another lab, at a load average of 100 to 200 | 0 of 1 | Pauses of up to 1.2 s, and 2 of 102,184 pings lost, both to one guest. Not diagnosed |
+
+`traffic` offers 20,000 small packets a second, far below 80% of a veth's rate, so only `benchmarks.packet_path` covers that target, without the
+overlay and the filter. `dense` cannot see a coarse guest's disk or clock, or a loss between its pings. Its 100 ms limit now applies to the
+round trip plus the gap before it; the runs above had the round trip alone, so **its one pass bounds the pause only to about 101 ms**.
 
 `traffic` uses 6.4 to 7.2 of 8 cores. It has about 56 handoff samples, so its p99 is its maximum.
 
@@ -48,3 +53,7 @@ All are without control groups, and on successive commits. No run was set aside.
 
 The last two suggest a hypothesis: the physical host blocks one CPU in a page fault, which is not counted as stolen time,
 and each CPU that then interrupts it or needs its lock spins. It needs stacks from a machine of 32 CPUs.
+
+On 32 CPUs the longest stalls, 1.6 to 2.6 s on one CPU at a time, were in `cleanup_net`, at a spin lock, with every timer sample present.
+An interrupted lab of 9,000 guests had probably left its namespaces to that kernel thread, which is not preempted. So a run must not
+begin before `net_namespace` in `/proc/slabinfo` has fallen again. Whether that caused the earlier stalls of many CPUs is not known.

@@ -43,8 +43,7 @@ The gate won, although the veth is up to 12% faster:
 - The first runs at 1 Gbit/s reordered 33,532, 30,145 and 29,739 of 1.4 million datagrams. The conductor started the guest
   before the first `Forward`, with its direct packets released. Holding them there too: 0, 0, 0.
 - Those runs lost 2,793, 0 and 0 datagrams in the guest's socket. The backlog now waits for room in it. The next runs
-  lost 0, 4,236 and 0 there, so that change has no measured gain, and the cause is open. Either the guest was not scheduled
-  for about 90 ms, or the last backlog overflowed it: that one is relayed unpaced once the source's stream ends.
+  lost 0, 4,236 and 0 there, so that change has no measured gain, and it was [replaced](#a-backlog-and-the-guests-sockets).
 - QEMU lost pings while the kernel forwarded frames that its log must count. They are relayed during a copy.
 - An io_uring descriptor cannot cross a Unix socket, so a second process holds the ring that keeps an accepted connection.
 
@@ -53,3 +52,40 @@ with one paced sender. The other two used two senders and reached 80%.
 
 The one run of `scenarios/qemu.toml` was `invalid`: 4 of 43 handoffs lacked fast pings. It lost none of 15,528 pings, and
 paused guests for at most 103 ms in a handoff and 269 ms in a migration.
+
+## A backlog and the guest's sockets
+
+Pacing by the sockets' free space had three holes. It covered only the merger, not the release at the end of the source's stream
+or after an abort. It gave up after 100 ms, since one unread socket would otherwise hold every packet of the guest. And it
+filled a buffer completely, just before the live traffic resumed. Which of them caused the measured losses was not determined.
+
+Now every delivery of over 32 queued packets first enlarges the guest's UDP buffers, so nothing waits and the guest's scheduling does not
+matter. A test stops the guest while 10,000 datagrams are forwarded to a buffer for about 3,600. The costs: the guest can
+read the larger size, and a switchover first waits up to 2 s for it to read an earlier backlog.
+
+The original sizes are only in the hypervisor's memory, so its crash within those seconds leaves the sockets enlarged. That is open.
+
+`benchmarks.migration_traffic` then ran only on an overloaded machine, where its sender reached 0.58 to 0.72 Gbit/s. Three runs, with 40 migrations,
+lost and reordered none of 3.2 million datagrams. Two more ended early: one switchover exceeded 0.35 s, and one had no outcome in 30 s. Both
+preceded the wait for an earlier backlog and the limit on a checkpoint's datagrams; their cause was not established. **No run at 1 Gbit/s has confirmed the fix.**
+
+## A counted packet overtaken
+
+`test_packets_stay_in_order_across_holds_under_load` once found two packets exchanged. The program counts a packet before the TUN queues it. The relay
+took any difference at an empty queue for a drop and aligned its count, so the gate could open ahead of that packet. A difference now counts
+as a drop only after an overflow, at the first use, or after 200 ms.
+
+## 9,000 guests in one kernel
+
+The first runs of `morrow.toml` on this path had not created their guests after 250 s, three times; `c6c4a59` needed 61 s.
+`perf` showed `flow_indr_dev_setup_offload`. The kernel keeps every filter block in one list for all namespaces, and scans it under
+the RTNL for each new one. A guest added eight. CPU time to connect one guest, in ms, on a busy machine:
+
+| Variant | Guests 1-400 | 401-800 | 801-1,200 | Expedited grace periods |
+|---|---|---|---|---|
+| Private blocks | 4.7 | 9.3 | 16.3 | |
+| Shared blocks, bound to a spare interface and unbound, which removes them from the list | 4.1 | 4.1 | 4.1 | 13 |
+| The same before the filters are attached, with the veth as one spare | 2.8 | 3.0 | | |
+
+Not built: tcx holds the RTNL for a full grace period for each attachment, and one block for several hooks only divides the cost.
+A real host has too few guests to notice any of this.

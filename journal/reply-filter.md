@@ -45,3 +45,9 @@ The agent creates it one audit delay after its start, so a node that has just bo
 | The agent of 0.1.0 could not start in a rollback: libnftables 1.0.6 truncates the JSON of an owned table | The guard is in the family `ip`, which that agent does not list. So it does not cover IPv6 to the node's own sockets |
 | In `drain.toml`, two UDP flows outlived their rules. A test reproduced that with a first datagram that the source forwards | The destination records the direction of forwarded datagrams |
 | A successor for 200 guests took 0.91 s of CPU time instead of 0.19, in transactions of 90 ms | Only guests that ever had a rule for an ephemeral port get the direction rules: 0.37 s. One run each |
+
+## The successor's start
+
+With 23 guests a successor spent about 190 ms of CPU time on imports, 32 ms preparing, 8 ms in the switch and 60 ms in its later audits.
+The switch no longer lists the table's chains and sets, the poll after a transaction lists no sets, and a host imports no gateway code.
+The hypervisor imported the whole filter for eight names, about 13 ms; they are now in `names.py`.
