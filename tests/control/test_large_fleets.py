@@ -125,37 +125,43 @@ async def test_concurrent_cordons_share_a_transaction(cloud, create_driver):
     assert len(await cloud.database.fetch(sql, names)) == 1
 
 
-async def test_handshake_queue_extends_only_reachable_hosts_for_a_bounded_time(monkeypatch, cloud):
-    await (await cloud.add_node("host")).close()
-    await (await cloud.add_node("network", "network")).close()
+@pytest.mark.parametrize(
+    ("period_age_s", "is_extended", "expected_age_s"),
+    [(None, True, 0), (4, True, 4), (14, True, 14), (16, False, 16), (21, True, 0), (-60, True, 0)],
+)
+async def test_extension_covers_reachable_hosts_for_15_s(
+    cloud, period_age_s, is_extended, expected_age_s
+):
+    await cloud.add_node("host")
+    await cloud.add_node("network", "network")
     ages_s = {"host:reconnecting": 3.5, "host:expired": 6, "network:reconnecting": 3.5}
-    extended_rows, check_count = [], 0
+    async with cloud.database.transaction(10) as connection:  # Its now() is constant.
+        await connection.executemany(
+            "INSERT INTO heartbeats VALUES ($1, now() - make_interval(secs => $2))",
+            (ages_s | ({"": period_age_s} if period_age_s else {})).items(),
+        )
+        await connection.execute(reachability.EXTEND_SQL)
+        sql = "SELECT incarnation, extract(epoch FROM now() - received_at) FROM heartbeats"
+        actual = dict(await connection.fetch(sql))
+    expected = ages_s | {"": expected_age_s, "host:reconnecting": 2 if is_extended else 3.5}
+    assert {key: actual[key] for key in expected} == expected
 
-    class AgedDatabase:
-        """Runs each extension in the transaction that sets the ages, so no time passes."""
 
-        async def execute(self, sql):
-            async with cloud.database.transaction() as connection:
-                await connection.execute("DELETE FROM heartbeats WHERE incarnation ~ ':(re|ex)'")
-                await connection.executemany(
-                    "INSERT INTO heartbeats VALUES ($1, now() - make_interval(secs => $2))",
-                    ages_s.items(),
-                )
-                rows = await connection.fetch(f"{sql} RETURNING incarnation")
-            extended_rows.append(ages_s.keys() & {row[0] for row in rows})
+async def test_conductor_extends_only_while_handshakes_are_queued(cloud, monkeypatch):
+    delays_s, sql = [], "SELECT FROM heartbeats WHERE incarnation = ''"
 
     def get_queue_delay_s():
-        nonlocal check_count
-        check_count += 1
-        assert check_count > 3 or not extended_rows
-        return 0 if check_count < 3 else 1
+        delays_s.append(delay_s)
+        return delay_s
 
+    delay_s = 0.1
     monkeypatch.setattr(reachability, "CHECK_INTERVAL_S", 0.01)
-    monkeypatch.setattr(reachability, "MAX_EXTENSION_COUNT", 2)
-    task = asyncio.create_task(reachability.extend_reachability(AgedDatabase(), get_queue_delay_s))
-    await wait_until(lambda: check_count > 10)
+    task = asyncio.create_task(reachability.extend_reachability(cloud.database, get_queue_delay_s))
+    await wait_until(lambda: len(delays_s) > 2)
+    assert not await cloud.database.fetch(sql)
+    delay_s = 1
+    await wait_until(lambda: cloud.database.fetch(sql))
     task.cancel()
-    assert extended_rows == [{"host:reconnecting"}] * 2
 
 
 @pytest.mark.parametrize("guest_count", [2, 3, 4, 5])

@@ -5,36 +5,34 @@ longer than the 5 s for which a heartbeat counts, so its absence says nothing ab
 """
 
 import asyncio
-import collections
 import contextlib
-import time
 from collections.abc import Callable
 
 from hitless.database.client import Database
 
 CHECK_INTERVAL_S = 0.25
 MIN_QUEUE_DELAY_S = 0.25
-# At most 15 s in any minute, so that a flood of connections cannot hide a host's failure.
-MAX_EXTENSION_COUNT, _WINDOW_S = 60, 60.0
 
+# The row with the empty incarnation has the start of the current period, for all conductors. Only
+# its first 15 s extend, so a flood of connections cannot hide a failure for longer.
 # An unreachable member stays so. SKIP LOCKED: a locked row is being refreshed.
-_EXTEND_SQL = """
+EXTEND_SQL = """
+WITH period AS (
+    INSERT INTO heartbeats AS h VALUES ('', now()) ON CONFLICT (incarnation) DO UPDATE
+    SET received_at = CASE WHEN abs(extract(epoch FROM now() - h.received_at)) < 20
+                           THEN h.received_at ELSE now() END
+    RETURNING received_at > now() - interval '15 seconds' AS is_open)
 UPDATE heartbeats SET received_at = now() - interval '2 seconds' WHERE incarnation IN (
-    SELECT incarnation FROM heartbeats
-    WHERE received_at > now() - interval '5 seconds' AND received_at < now() - interval '3 seconds'
+    SELECT incarnation FROM heartbeats WHERE (TABLE period) AND incarnation <> ''
+    AND received_at > now() - interval '5 seconds' AND received_at < now() - interval '3 seconds'
     AND split_part(incarnation, ':', 1) NOT IN (SELECT name FROM nodes WHERE role <> 'host')
     FOR UPDATE SKIP LOCKED)"""
 
 
 async def extend_reachability(database: Database, get_queue_delay_s: Callable[[], float]) -> None:
     """While handshakes are queued, keep the heartbeats of reachable hosts from expiring."""
-    extension_times: collections.deque[float] = collections.deque(maxlen=MAX_EXTENSION_COUNT)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
-        now = time.monotonic()
-        if get_queue_delay_s() >= MIN_QUEUE_DELAY_S and (
-            len(extension_times) < MAX_EXTENSION_COUNT or extension_times[0] < now - _WINDOW_S
-        ):
-            extension_times.append(now)
+        if get_queue_delay_s() >= MIN_QUEUE_DELAY_S:
             with contextlib.suppress(ConnectionError):
-                await database.execute(_EXTEND_SQL)
+                await database.execute(EXTEND_SQL)
