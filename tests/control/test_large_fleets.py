@@ -4,20 +4,18 @@ import asyncio
 
 import pytest
 
-from hitless.database.config import DatabaseUnavailableError, LockTimeoutError
+from hitless.database.config import DatabaseUnavailableError
 from hitless.orchestrator.driver import Move
 from hitless.protocol.node_api import StaleEpochError
 from hitless_cloud.services.conductor import closing, reachability
 from hitless_cloud.services.conductor.service import Conductor
-from hitless_cloud.services.messages import MigrationReport, WatchRoutes
+from hitless_cloud.services.messages import WatchRoutes
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.store import desired_state, ledger, migrations, operations, scheduling
-from hitless_cloud.services.store.script import LedgerScript
+from hitless_cloud.services.store import desired_state, ledger, operations, scheduling
 from tests.support.control_plane import (
     cordon_node,
     get_guests,
     import_release,
-    start_migration,
     uncordon_node,
 )
 from tests.support.waiting import wait_until
@@ -194,38 +192,6 @@ async def test_concurrent_requests_for_one_server_each_get_their_own_result(clou
     requests = [(client, path) for client in (cloud.client, other_client) for path in paths] * 4
     responses = await asyncio.gather(*(client.get(path) for client, path in requests))
     assert [response.json().get("revision") for response in responses] == [19, 1, None, None] * 4
-
-
-@pytest.mark.parametrize(
-    ("reports", "expected"),
-    [
-        ([("destination", "listening"), ("destination", "listening")], ("copying", False)),
-        ([("destination", "listening"), ("destination", "aborted")], None),
-        ([("source", "finished"), ("destination", "finished")], ("aborted", True)),
-    ],
-)
-async def test_reports_from_one_snapshot_merge_or_conflict(cloud, reports, expected):
-    source = await cloud.add_node("source")
-    await cloud.add_node("destination")
-    move = Move("move", await cloud.run_server(source), "source", "destination")
-    assert await cloud.run_operation(operations.reserve, [move], cordon=None, owner="upgrade")
-    await cloud.run_operation(start_migration, "move", 100, 0)
-    if reports[0][1] == "finished":
-        await cloud.run_operation(operations.cancel_migration, "move")
-    scripts = [LedgerScript(), LedgerScript()]
-    for script, (host, status) in zip(scripts, reports, strict=True):
-        report = MigrationReport("move", status, detail="' $$ $1::text \\")
-        await cloud.run_operation(migrations.apply_reports, script, [(host, report)])
-    await cloud.database.run_with_barrier(scripts[0].commit)
-    if expected is None:
-        with pytest.raises(LockTimeoutError, match="concurrent change"):
-            await cloud.database.run_with_barrier(scripts[1].commit)
-    else:
-        await cloud.database.run_with_barrier(scripts[1].commit)
-    [row] = await cloud.database.fetch("SELECT phase, finished FROM migrations")
-    assert tuple(row) == (expected or ("copying", False))
-    spare_host = await cloud.database.fetch_value("SELECT spare_host FROM guests")
-    assert spare_host == (None if row["finished"] else "destination")
 
 
 async def test_queued_requests_leave_connections_for_other_operations(cloud):

@@ -181,20 +181,14 @@ class Database:
 
     async def execute_with_barrier(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
         """Like `execute`, in one round trip: each row of `sql` must evaluate BARRIER_CALL."""
-        return await self.run_with_barrier(lambda connection: connection.fetch(sql, *arguments))
+        return await self._run_with_barrier(lambda connection: connection.fetch(sql, *arguments))
 
     async def execute_many_with_barrier(
         self, sql: str, argument_rows: Sequence[Sequence[object]]
     ) -> list[asyncpg.Record]:
         """Like `execute_with_barrier` for each of `argument_rows`, in one transaction."""
-        return await self.run_with_barrier(
+        return await self._run_with_barrier(
             lambda connection: connection.fetchmany(sql, argument_rows)
-        )
-
-    async def run_with_barrier(self, query: Query) -> list[asyncpg.Record]:
-        """Like `execute_with_barrier`, for the last statement of `query`. Others may only read."""
-        return await self._run(
-            query, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
         )
 
     async def warm_up(self, connection_count: int = _WARM_CONNECTION_COUNT) -> None:
@@ -238,6 +232,11 @@ class Database:
     async def close(self) -> None:
         await self._tasks.cancel()
         await self._finder.close()
+
+    async def _run_with_barrier(self, query: Query) -> list[asyncpg.Record]:
+        return await self._run(
+            query, OPERATION_TIMEOUT_S, OutcomeUnknownError, rows_are_confirmed=True
+        )
 
     async def _run(
         self,

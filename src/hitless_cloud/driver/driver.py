@@ -88,7 +88,6 @@ class BuiltinDriver:
             self._change, operations.MigrationLimits, operations.start_migrations
         )
         self._cordons = Batcher(self._change_cordons)
-        self._reservation_lock = asyncio.Lock()
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -221,8 +220,7 @@ class BuiltinDriver:
             return await operations.get_host(connection, name)
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
-        # One at a time: a queue for the ledger's lock would delay creates, and fill the pool.
-        async with self._reservation_lock, self._change() as connection:
+        async with self._change() as connection:
             return await operations.reserve(connection, moves, cordon=cordon, owner=owner)
 
     async def start_migration(

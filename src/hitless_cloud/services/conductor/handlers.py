@@ -3,7 +3,6 @@
 import weakref
 
 from hitless.database.client import Database
-from hitless.rpc.batcher import Batcher
 from hitless.rpc.peer import Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.compat.dispatch import RequestHandlers
@@ -12,8 +11,10 @@ from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
 from hitless_cloud.services.store import desired_state
+from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.reports import (
     Report,
+    ReportBatch,
     is_already_recorded,
     record_reports,
 )
@@ -29,7 +30,7 @@ class AgentRequests:
     def __init__(self, database: Database, tasks: TaskSet) -> None:
         self._database = database
         self._tracker = RevisionTracker(database)
-        self._reports = Batcher(self._record_reports)
+        self._reports = GroupCommitter(database.transaction, ReportBatch, record_reports)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
@@ -78,10 +79,5 @@ class AgentRequests:
                     return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
-        return await self._reports.submit(None, (node, report))
-
-    async def _record_reports(
-        self, _key: None, reports: list[tuple[str, Report]]
-    ) -> list[Acknowledgement]:
-        await record_reports(self._database, reports)
-        return [Acknowledgement()] * len(reports)
+        await self._reports.commit_change(lambda batch: batch.add_report(node, report))
+        return Acknowledgement()

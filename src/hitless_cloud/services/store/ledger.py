@@ -1,14 +1,13 @@
 """The capacity ledger: which guest claims memory on which host.
 
 A claim is a guest's row, so no counter can drift from it. Every transaction that changes a claim, a
-cordon, a route or a migration holds the ledger's lock: through `change_ledger`, a `LedgerScript`,
-or the SQL function `set_cordon`.
+cordon, a route or a migration holds the ledger's lock: through `change_ledger`, or the SQL function
+`set_cordon`.
 """
 
 import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Collection, Sequence
-from typing import Protocol
 
 import msgspec
 
@@ -67,34 +66,21 @@ ORDER BY name"""
 _GROUP_HOSTS_SQL = """
 SELECT ARRAY(SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($1))"""
 
-# Takes a query with these columns.
-UPSERT_ROUTES_SQL = """
-INSERT INTO routes (address, floating_address, host, revision) {}
-ON CONFLICT (address) DO UPDATE
-SET floating_address = excluded.floating_address, host = excluded.host,
-    revision = excluded.revision"""
-
-_WRITE_ROUTES_SQL = UPSERT_ROUTES_SQL.format("""
-    SELECT address, floating_address, CASE WHEN NOT $2 THEN host END, revision
-    FROM guests, clock WHERE id = ANY ($1)""")
-_UPDATE_ROUTES_SQL = f"""
+_UPDATE_ROUTES_SQL = """
 WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
-written AS ({_WRITE_ROUTES_SQL})
-SELECT pg_notify($3, '') FROM clock"""
-
-_WITHDRAW_ROUTES_SQL = UPSERT_ROUTES_SQL.format(
-    "SELECT address, floating_address, NULL, revision FROM removed, clock"
+written AS (
+    INSERT INTO routes (address, floating_address, host, revision)
+    SELECT address, floating_address, CASE WHEN NOT $2 THEN host END, revision
+    FROM guests, clock WHERE id = ANY ($1)
+    ON CONFLICT (address) DO UPDATE
+    SET floating_address = excluded.floating_address, host = excluded.host,
+        revision = excluded.revision
 )
-# Takes a condition on "guests g". Releases the claims, routes and volumes of those guests, which
-# must be known to run nowhere.
-DELETE_GUESTS_SQL = f"""
-WITH removed AS (
-    DELETE FROM guests g WHERE {{}}
-    RETURNING id, volume_id, host, spare_host, address, floating_address
-), clock AS (
-    UPDATE route_clock SET revision = revision + 1 WHERE EXISTS (TABLE removed) RETURNING revision
-), withdrawn AS ({_WITHDRAW_ROUTES_SQL}
-), detached AS (
+SELECT revision, pg_notify($3, '') FROM clock"""
+
+_DELETE_GUESTS_SQL = """
+WITH removed AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
+detached AS (
     UPDATE volumes SET server_id = NULL, deleted = delete_with_server
     FROM removed WHERE volumes.id = volume_id AND server_id = removed.id
 ), cancelled AS (
@@ -102,14 +88,9 @@ WITH removed AS (
                           source_finished = true, destination_finished = true, finished = true
     FROM removed WHERE guest_id = removed.id AND NOT finished
 )
-SELECT ARRAY[host], ARRAY[spare_host] FROM removed, pg_notify('{DESIRED_STATE_CHANNEL}', '')"""
+SELECT host, spare_host FROM removed"""
 
 _host_decoder = msgspec.json.Decoder(Host)
-
-
-class LedgerWriter(Protocol):
-    async def run_statement(self, sql: str, *arguments: object) -> None:
-        """Run `sql` under the lock. Its rows are two text[]: notified hosts and changed hosts."""
 
 
 @dataclasses.dataclass
@@ -119,11 +100,6 @@ class LedgerChange:
     connection: Connection
     notified_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Desired state.
     changed_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Only the ledger.
-
-    async def run_statement(self, sql: str, *arguments: object) -> None:
-        for notified_hosts, changed_hosts in await self.connection.fetch(sql, *arguments):
-            self.notified_hosts.update(notified_hosts or ())
-            self.changed_hosts.update(changed_hosts or ())
 
 
 @contextlib.asynccontextmanager
@@ -193,6 +169,18 @@ async def load_relevant_hosts(
 
 async def update_routes(
     change: LedgerChange, guest_ids: Sequence[object], *, withdraw: bool = False
-) -> None:
-    """Route each guest to its host, or nowhere with `withdraw`."""
-    await change.connection.execute(_UPDATE_ROUTES_SQL, guest_ids, withdraw, DESIRED_STATE_CHANNEL)
+) -> int:
+    """Route each guest to its host, or nowhere with `withdraw`, and return the route revision."""
+    revision: int = await change.connection.fetchval(
+        _UPDATE_ROUTES_SQL, guest_ids, withdraw, DESIRED_STATE_CHANNEL
+    )
+    return revision
+
+
+async def delete_guests(change: LedgerChange, guest_ids: Sequence[object]) -> None:
+    """Release the claims, routes and volumes of guests that are known to run nowhere."""
+    if guest_ids:
+        await update_routes(change, guest_ids, withdraw=True)
+        for row in await change.connection.fetch(_DELETE_GUESTS_SQL, guest_ids):
+            change.notified_hosts.add(row["host"])
+            change.changed_hosts.add(row["spare_host"])

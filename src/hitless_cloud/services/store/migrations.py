@@ -14,13 +14,9 @@ import dataclasses
 from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Literal
 
-import msgspec
-
-from hitless.database.client import Connection
 from hitless_cloud.services.messages import MigrationReport
-from hitless_cloud.services.store.ledger import UPSERT_ROUTES_SQL, LedgerChange, LedgerWriter
+from hitless_cloud.services.store.ledger import LedgerChange, update_routes
 from hitless_cloud.services.store.routes import build_confirmation_sql
-from hitless_cloud.services.store.script import LedgerScript
 
 Phase = Literal["reserved", "preparing", "copying", "switched", "completed", "aborting", "aborted"]
 AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
@@ -105,66 +101,24 @@ class MigrationRow:
 
 
 _FIELD_NAMES = [field.name for field in dataclasses.fields(MigrationRow)]
+_STATE_NAMES = _FIELD_NAMES[_FIELD_NAMES.index("phase") :]
 SELECT_MIGRATIONS_SQL = (
     f"SELECT {', '.join(_FIELD_NAMES).replace('guest_id', 'guest_id::text')} FROM migrations"
 )
-_UNFINISHED_SQL = f"{SELECT_MIGRATIONS_SQL} WHERE NOT finished AND id = ANY ($1)"
-_ROUTE_SWITCHED_SQL = UPSERT_ROUTES_SQL.format(
-    "SELECT address, floating_address, host, revision FROM swapped, clock"
-)
-# Takes a query for `edited`. Progress and the ends' flags only advance, so they merge with a
-# concurrent edit, and so does the same change of phase.
+_ASSIGNMENTS = ", ".join(f"{name} = ${index}" for index, name in enumerate(_STATE_NAMES, start=3))
 _SAVE_SQL = f"""
-WITH edited AS ({{}}), merged AS (
-    SELECT id, m.guest_id, e.phase, e.link_mib_per_s, e.max_throttle_ratio,
-           m.phase <> e.phase AS has_advanced,
-           m.phase <> e.phase AND e.phase = 'switched' AS has_switched,
-           greatest(m.copied_mib, e.copied_mib) AS copied_mib,
-           CASE WHEN m.phase = e.phase THEN m.reason ELSE e.reason END AS reason,
-           CASE WHEN m.phase = e.phase AND (e.detail = '' OR m.reason <> e.reason)
-                THEN m.detail ELSE e.detail END AS detail,
-           m.source_finished OR e.source_finished AS source_finished,
-           m.destination_finished OR e.destination_finished AS destination_finished
-    FROM edited e JOIN migrations m USING (id) WHERE NOT m.finished
-), clock AS (
-    UPDATE route_clock SET revision = revision + 1
-    WHERE EXISTS (SELECT FROM merged WHERE has_switched) RETURNING revision
-), saved AS (
-    UPDATE migrations m SET
-        phase = n.phase, link_mib_per_s = n.link_mib_per_s, copied_mib = n.copied_mib,
-        max_throttle_ratio = n.max_throttle_ratio, reason = n.reason, detail = n.detail,
-        route_revision = CASE WHEN has_switched THEN (TABLE clock) ELSE route_revision END,
-        source_finished = n.source_finished, destination_finished = n.destination_finished,
-        finished = n.phase IN {_FINAL_PHASES} AND n.source_finished AND n.destination_finished
-    FROM merged n WHERE m.id = n.id
-    RETURNING m.guest_id, source, destination, finished, has_advanced
-), swapped AS (
-    UPDATE guests SET host = spare_host, spare_host = host, state = 'running',
-        applied_rules_revision = spare_applied_rules_revision,
-        spare_applied_rules_revision = applied_rules_revision
-    WHERE id = ANY (ARRAY(SELECT guest_id FROM merged WHERE has_switched))
-    RETURNING address, floating_address, host
-), routed AS ({_ROUTE_SWITCHED_SQL}
-), released AS (
-    UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
-    WHERE id = ANY (ARRAY(SELECT guest_id FROM saved WHERE finished))
-)
-SELECT ARRAY[source, destination], NULL::text[] FROM saved WHERE has_advanced OR finished"""
+WITH saved AS (UPDATE migrations SET finished = $2, {_ASSIGNMENTS} WHERE id = $1 RETURNING guest_id)
+UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
+FROM saved WHERE $2 AND id = saved.guest_id"""
 
-# Through an array, whose length the planner can estimate.
-_SAVE_EDITS_SQL = _SAVE_SQL.format("""
-    SELECT e.* FROM unnest($1::text[]) content, json_to_record(content::json) e (
-        id text, phase text, link_mib_per_s float8, max_throttle_ratio float8, copied_mib float8,
-        reason text, detail text, source_finished boolean, destination_finished boolean)""")
-_COMPLETE_CONFIRMED_SQL = _SAVE_SQL.format(f"""
-    SELECT id, 'completed' AS phase, link_mib_per_s, max_throttle_ratio, copied_mib, reason, detail,
-           source_finished, destination_finished
-    FROM migrations
-    WHERE NOT finished AND phase = 'switched' AND {build_confirmation_sql("route_revision")}""")
-# A transition depends only on the phase, which never returns to an earlier value.
-_CONFLICTS_SQL = """
-SELECT FROM migrations JOIN unnest($1::text[], $2::text[], $3::text[]) e (id, old_phase, new_phase)
-USING (id) WHERE NOT finished AND phase NOT IN (old_phase, new_phase)"""
+_SWAP_HOSTS_SQL = """
+UPDATE guests SET host = spare_host, spare_host = host,
+    applied_rules_revision = spare_applied_rules_revision,
+    spare_applied_rules_revision = applied_rules_revision,
+    state = 'running'
+WHERE id = ANY ($1)"""
+
+_CONFIRMED_SQL = f"phase = 'switched' AND {build_confirmation_sql('route_revision')}"
 
 
 @contextlib.asynccontextmanager
@@ -172,53 +126,61 @@ async def edit_migration(
     change: LedgerChange, migration_id: str
 ) -> AsyncIterator[MigrationRow | None]:
     """Yield the unfinished migration `migration_id`, if any, and store what the block changed."""
-    async with edit_migrations(change, [migration_id]) as migrations:
+    async with _edit_migrations(change, "id = $1", migration_id) as migrations:
         yield migrations.get(migration_id)
 
 
-@contextlib.asynccontextmanager
-async def edit_migrations(
+def edit_migrations(
     change: LedgerChange, migration_ids: Iterable[str]
-) -> AsyncIterator[dict[str, MigrationRow]]:
+) -> contextlib.AbstractAsyncContextManager[dict[str, MigrationRow]]:
     """Like `edit_migration`, for the unfinished ones among `migration_ids`."""
-    previous, migrations = await _load_migrations(change.connection, migration_ids)
-    yield migrations
-    await _save_migrations(change, [row for row in migrations.values() if row != previous[row.id]])
+    return _edit_migrations(change, "id = ANY ($1)", list(migration_ids))
 
 
 async def apply_reports(
-    connection: Connection, script: LedgerScript, reports: Sequence[tuple[str, MigrationReport]]
-) -> bool:
-    """Add the effect of each host's report to `script`. Return whether a migration switches.
-
-    The rows are read without the ledger's lock, so the script verifies their phases.
-    """
+    change: LedgerChange, reports: Sequence[tuple[str, MigrationReport]]
+) -> None:
+    """Apply each host's report, in order."""
     migration_ids = [report.migration_id for _, report in reports]
-    previous, migrations = await _load_migrations(connection, migration_ids)
-    for host, report in reports:
-        if (migration := migrations.get(report.migration_id)) and not migration.finished:
-            migration.apply_report(host, report)
-    if changed := [row for row in migrations.values() if row != previous[row.id]]:
-        phases = [(row.id, previous[row.id].phase, row.phase) for row in changed]
-        script.abort_if_exists(_CONFLICTS_SQL, *zip(*phases, strict=True))
-        await _save_migrations(script, changed)
-    return any(row.phase == "switched" != previous[row.id].phase for row in changed)
+    async with edit_migrations(change, migration_ids) as migrations:
+        unswitched = [item for item in migrations.values() if item.phase != "switched"]
+        for host, report in reports:
+            if (migration := migrations.get(report.migration_id)) and not migration.finished:
+                migration.apply_report(host, report)
+    if any(migration.phase == "switched" for migration in unswitched):
+        await complete_confirmed_migrations(change)  # There may be no network node to wait for.
 
 
-async def complete_confirmed_migrations(writer: LedgerWriter) -> None:
-    await writer.run_statement(_COMPLETE_CONFIRMED_SQL)
+async def complete_confirmed_migrations(change: LedgerChange) -> None:
+    async with _edit_migrations(change, _CONFIRMED_SQL) as migrations:
+        for migration in migrations.values():
+            migration.phase = "completed"
 
 
-async def _load_migrations(
-    connection: Connection, migration_ids: Iterable[str]
-) -> tuple[dict[str, MigrationRow], dict[str, MigrationRow]]:
-    """Return two copies of the unfinished ones, by ID."""
-    rows = await connection.fetch(_UNFINISHED_SQL, list(migration_ids))
+@contextlib.asynccontextmanager
+async def _edit_migrations(
+    change: LedgerChange, condition_sql: str, *arguments: object
+) -> AsyncIterator[dict[str, MigrationRow]]:
+    """Every round trip holds the ledger's lock, so their number must not grow with the rows'."""
+    connection = change.connection
+    sql = f"{SELECT_MIGRATIONS_SQL} WHERE NOT finished AND {condition_sql}"
+    rows = await connection.fetch(sql, *arguments)
     migrations = {row["id"]: MigrationRow(*row) for row in rows}
-    return migrations, {row["id"]: MigrationRow(*row) for row in rows}
+    yield migrations
+    previous = {row["id"]: MigrationRow(*row) for row in rows}
+    changed = [item for item in migrations.values() if item != previous[item.id]]
+    advanced = [item for item in changed if item.phase != previous[item.id].phase or item.finished]
+    if switched := [item for item in advanced if item.phase == "switched"]:
+        guest_ids = [item.guest_id for item in switched]
+        await connection.execute(_SWAP_HOSTS_SQL, guest_ids)
+        route_revision = await update_routes(change, guest_ids)
+        for item in switched:
+            item.route_revision = route_revision
+    if changed:
+        await connection.executemany(_SAVE_SQL, map(_list_saved_values, changed))
+    for item in advanced:
+        change.notified_hosts |= {item.source, item.destination}
 
 
-async def _save_migrations(writer: LedgerWriter, migrations: Sequence[MigrationRow]) -> None:
-    if migrations:
-        contents = [msgspec.json.encode(migration).decode() for migration in migrations]
-        await writer.run_statement(_SAVE_EDITS_SQL, contents)
+def _list_saved_values(migration: MigrationRow) -> list[object]:
+    return [migration.id, migration.finished, *(getattr(migration, name) for name in _STATE_NAMES)]

@@ -2,11 +2,11 @@
 
 import dataclasses
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import asyncpg
 
-from hitless.database.client import Connection, Database
+from hitless.database.client import Database
 from hitless_cloud.services.messages import (
     GuestReport,
     MigrationReport,
@@ -15,29 +15,29 @@ from hitless_cloud.services.messages import (
     ReportRoutes,
 )
 from hitless_cloud.services.store import ledger, migrations, routes
-from hitless_cloud.services.store.ledger import LedgerWriter
-from hitless_cloud.services.store.script import LedgerScript
+from hitless_cloud.services.store.ledger import LedgerChange
 
 _GUEST_STATES_SQL = """
 UPDATE guests g SET state = r.state
 FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
 WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state
-RETURNING ARRAY[g.host], ARRAY[g.spare_host]"""
+RETURNING g.host, g.spare_host"""
 
 _DIRTY_RATES_SQL = """
 UPDATE guests g SET dirty_mib_per_s = r.rate, working_set_mib = r.size
 FROM unnest($1::text[], $2::uuid[], $3::float8[], $4::float8[]) r (host, id, rate, size)
 WHERE g.id = r.id AND g.host = r.host
   AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size)
-RETURNING NULL::text[], ARRAY[g.host, g.spare_host]"""
+RETURNING g.host, g.spare_host"""
 
-_DELETED_GUESTS_SQL = ledger.DELETE_GUESTS_SQL.format("""
-(g.host, g.id) IN (SELECT * FROM unnest($1::text[], $2::uuid[])) AND deleted AND NOT EXISTS (
-    SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved')""")
+_DELETED_GUESTS_SQL = """
+SELECT id FROM guests g JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
+WHERE deleted AND NOT EXISTS (
+    SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved')"""
 
 _ERASED_VOLUMES_SQL = """
 DELETE FROM volumes v USING unnest($1::text[], $2::uuid[]) r (host, id)
-WHERE v.id = r.id AND erasing_host = r.host RETURNING ARRAY[r.host], NULL::text[]"""
+WHERE v.id = r.id AND erasing_host = r.host RETURNING r.host"""
 
 _APPLIED_RULES_SQL = """
 UPDATE guests g SET
@@ -50,17 +50,15 @@ FROM (
     WHERE revision <= rules_revision GROUP BY id
 ) r (id, on_host, on_spare_host)
 WHERE g.id = r.id
-  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)
-RETURNING NULL::text[], NULL::text[]"""
+  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)"""
 
-# The driver waits for the ledger revision of a node that is draining.
 _APPLIED_ROUTES_SQL = """
 UPDATE node_state SET applied_route_revision = r.revision FROM (
     SELECT node, max(revision) FROM unnest($1::text[], $2::bigint[]) r (node, revision)
     WHERE revision <= (SELECT revision FROM route_clock) GROUP BY node
 ) r (node, revision)
 WHERE name = r.node AND applied_route_revision < r.revision
-RETURNING NULL::text[], CASE WHEN drain_route_revision IS NOT NULL THEN ARRAY[name] END"""
+RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
 
 _CHANGES_GUESTS_SQL = """
 SELECT FROM guests g
@@ -147,49 +145,44 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
     return not await database.fetch(sql, node, *map(list, zip(*rows, strict=True)))
 
 
-async def record_reports(database: Database, reports: Iterable[tuple[str, Report]]) -> None:
-    """Commit the valid `reports`, each with its node. After a ConnectionError, repeat them."""
-    batch = ReportBatch()
-    for node, report in reports:
-        batch.add_report(node, report)
-    await database.run_with_barrier(lambda connection: _commit_batch(connection, batch))
-
-
-async def _commit_batch(connection: Connection, batch: ReportBatch) -> list[asyncpg.Record]:
-    script = LedgerScript()
-    await _run_for_rows(script, _APPLIED_RULES_SQL, batch.applied_rules)
-    await _record_guests(script, batch.guests)
-    has_switched = bool(batch.migrations) and await migrations.apply_reports(
-        connection, script, batch.migrations
-    )
-    await _run_for_rows(script, _ERASED_VOLUMES_SQL, batch.erased_volumes)
+async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
+    await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
+    await _record_guests(change, batch.guests)
+    if batch.migrations:
+        await migrations.apply_reports(change, batch.migrations)
+    for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
+        change.notified_hosts.update(row_hosts)
     # The API never locks a network node's row, so this may precede the updates of guests below.
-    await _run_for_rows(script, _APPLIED_ROUTES_SQL, batch.applied_routes)
+    for row_nodes in await _run_for_rows(change, _APPLIED_ROUTES_SQL, batch.applied_routes):
+        change.changed_hosts.update(filter(None, row_nodes))  # The driver waits for a drain.
     if batch.applied_routes:
-        await routes.mark_routed_guests(script)
-    if batch.applied_routes or has_switched:  # A switch may have no network node to wait for.
-        await migrations.complete_confirmed_migrations(script)
-    return await script.commit(connection)
+        await routes.mark_routed_guests(change)
+        await migrations.complete_confirmed_migrations(change)
 
 
 async def _record_guests(
-    writer: LedgerWriter, guests: dict[tuple[str, uuid.UUID], GuestReport]
+    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
     states = [
         (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
     ]
-    await _run_for_rows(writer, _GUEST_STATES_SQL, states)
+    for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
+        change.notified_hosts.add(host)
+        change.changed_hosts.add(spare_host)
     rates = [
         (*key, guest.dirty_mib_per_s, guest.working_set_mib)
         for key, guest in guests.items()
         if guest.dirty_mib_per_s is not None and guest.state != "departed"
     ]
-    await _run_for_rows(writer, _DIRTY_RATES_SQL, rates)
+    for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
+        change.changed_hosts.update(row_hosts)
     deleted = [key for key, guest in guests.items() if guest.state == "deleted"]
-    await _run_for_rows(writer, _DELETED_GUESTS_SQL, deleted)
+    rows = await _run_for_rows(change, _DELETED_GUESTS_SQL, deleted)
+    await ledger.delete_guests(change, [row[0] for row in rows])
 
 
-async def _run_for_rows(writer: LedgerWriter, sql: str, rows: Sequence[tuple[object, ...]]) -> None:
+async def _run_for_rows(
+    change: LedgerChange, sql: str, rows: Sequence[tuple[object, ...]]
+) -> list[asyncpg.Record]:
     """Run `sql` with one array parameter for each column of `rows`, unless there are none."""
-    if rows:
-        await writer.run_statement(sql, *zip(*rows, strict=True))
+    return await change.connection.fetch(sql, *map(list, zip(*rows, strict=True))) if rows else []

@@ -1,6 +1,6 @@
 """Which routes the network nodes have confirmed."""
 
-from hitless_cloud.services.store.ledger import LedgerWriter
+from hitless_cloud.services.store.ledger import LedgerChange
 
 # By then a network node that learns no routes has lost its health addresses, and its traffic.
 FIRST_ROUTE_TIMEOUT_S = 8
@@ -43,8 +43,8 @@ NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
         AND ({build_confirmation_sql("routes.revision")} OR {_IS_ROUTED_SQL})))"""
 
 
-async def mark_routed_guests(writer: LedgerWriter) -> None:
-    await writer.run_statement(
-        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL}"
-        " RETURNING ARRAY[host], NULL::text[]"
+async def mark_routed_guests(change: LedgerChange) -> None:
+    rows = await change.connection.fetch(
+        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL} RETURNING host"
     )
+    change.notified_hosts.update(row["host"] for row in rows)

@@ -141,7 +141,8 @@ async def place_guests(change: LedgerChange, proposals: Mapping[Guest, str]) -> 
 
 async def release_deleted_resources(change: LedgerChange, responsive_hosts: list[str]) -> None:
     """Forget deleted guests that have no host, and have a host erase each deleted volume."""
-    await change.run_statement(ledger.DELETE_GUESTS_SQL.format("host IS NULL AND deleted"))
+    rows = await change.connection.fetch("SELECT id FROM guests WHERE host IS NULL AND deleted")
+    await ledger.delete_guests(change, [row["id"] for row in rows])
     if responsive_hosts:
         rows = await change.connection.fetch(_ASSIGN_VOLUMES_SQL, responsive_hosts)
         change.notified_hosts.update(row["erasing_host"] for row in rows)
