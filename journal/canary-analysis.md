@@ -33,3 +33,55 @@ and in none of the 13 with 62 ms or more.
   level was 0. The catalogue of defects found it.
 - Requiring samples from every observed node paused the tutorial, whose cordoned host takes no probe guest.
 - A database outage was reported as missing evidence.
+
+## Restoring every canary
+
+Each canary was restored on its own evidence, collected for 60 s after the harm. A second class's canary could thus keep an unproven
+release through a pause of hours, unobserved. Now harm restores all canaries, also one whose maintenance is still running, and
+other pauses keep the probes running. The price is that an innocent canary that was rebooted is drained twice.
+A failed gate at a wave's end restored nothing; it is now harm too.
+
+## A delay on a saturated machine
+
+Twice a 90th percentile of 60 ms or more hides 100 ms. Eleven recordings with all deciles, each replayed with 80 ms added to writes from
+the expansion on and with 100 ms added to all requests from the activation on:
+
+| Tested | Found, of 22 |
+|---|---|
+| 90th percentile, factor 2 | 5 |
+| 10th percentile, factor 2 | 20 |
+| 10th percentile, factor 1.5 (chosen) | 22 |
+
+The guess that the 10th percentile is free of queueing was wrong: it rose twentyfold under busy loops. On the 30 recordings below:
+
+| The 10th percentile's past | Other roles' slowdown | Expansion, activation found | False alarms in 1,000 |
+|---|---|---|---|
+| Not tested | | 11, 4 (of 28) | |
+| Lower quartile | Linear | 30, 30 | 27 |
+| Median | Linear | 30, 29 | 14 |
+| Upper quartile | Linear | 28, 25 (of 28) | 11 |
+| Upper quartile (chosen) | Squared | 30, 27 | 1, with new seeds |
+
+## Thirty good upgrades
+
+Seeds 8001 to 8032 without 8007 and 8027, which were cancelled at their start to save machine time. Each had a 4-core VM.
+Eight had busy loops, five a flood, three stopped guests, four default-deny rules, and ten several of these.
+
+- 8028, one of three with soaks of 300 s, **paused** after the activation, on `volume.latency`. The host's past predated its change, and the
+  control nodes' was the last two minutes, so their slowdown explained too little. All latencies now take their past from the same period.
+- Only 8031 and 8032 ran with that fix. They and 8022 to 8026 had the first of the two changes to the CPU metric, and only they the second, the pagination probe and
+  the flows from new guests. None ran with the squared 10th percentile or the longer soak for rare failures. All 30 recordings were replayed through the final analysis without an alarm.
+- Of 16 shorter runs for tuning, 14 passed. Two of the six that were confined to three CPUs did not finish in time; the one that was examined had lost its database and its leader.
+
+## Morrow with default settings
+
+| Run | Machines | Outcome |
+|---|---|---|
+| 1 | 16, 74 cores | **False pause** 4 minutes in, on `conductor.latency`: 349 ms against 64 ms, while the other roles slowed twofold and CPU time was stolen. Every fifth probe waited for the ledger's lock. Those no longer count, and the slowdown is squared; the square alone clears that recording |
+| 2 | 15, 62 cores | Finalized after 2,574 s, of which 859 s were paused and 1,469 s soaks |
+
+Run 2 predates the probes of volume sizes, rule ranges, anti-affinity, fragments and lost guests, and the later changes above. Both of its pauses came from one machine with 100 hosts and much stolen CPU time, whose
+guests really lost packets: 55,742 pings of the lab at the first, and about 1,200 at the second. The first failed the canary's gate, and ended `lab run`. The load was restarted without the
+checker, so the rest of the run has no verdict; none of its 726,544 requests was refused. After the second pause the soaks were set to 60 s, for lack of machine time.
+
+Left open: in the second pause the analysis named two network nodes, not the 23 silent members' machine, so the pause needed a `resume`.

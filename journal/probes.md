@@ -23,3 +23,27 @@ The first full run had two labs on each 8-core machine, which saturated them.
 - A trigger that adds 80 ms to each update was missed, and one run paused in the expansion's soak, before its defect ran: read latency rose from 29 to 134 ms.
 - With two hardware classes, each canary is restored on its own evidence. In two runs the second still ran the release 12 s after the pause.
 - The checker passed a run whose defect never ran, and took a canary's restoration for maintenance during a pause. Both are fixed.
+
+## What independent defects found
+
+Eight of the first eleven passed their canaries, and a ninth in the next round. Nearly all had one cause: each probe used one default value of a feature.
+
+| Defect | Now probed |
+|---|---|
+| A constraint rejects long labels | Empty, longest and non-ASCII values |
+| Volumes over 2 GiB do not attach | Volumes of 5 GB, and offsets beyond 32 bits |
+| A conductor truncates port ranges | Ranges and source networks; the driver compares the conductor's reply |
+| The scheduler ignores groups | A placement that must be refused |
+| Lists omit their next page | Two pages; also volumes, groups, idempotency keys and an invalid token |
+| Fragments, or packets between guests, are dropped | Both. No capture shows their network node, so the role's past is the only comparison |
+| Guests freeze for 400 ms every 5 s | Stalls, in blocks of 10 s: under a fifth of the 1 s blocks were worse |
+| Old guests are deleted | Guests that the hypervisor no longer knows |
+
+The catalogue then ran on saturated 4-core machines, and missed three:
+
+- Dropped packets between guests reached all network nodes. Probably the residents' few flows were hashed past the canary; this was not verified. Each short-lived guest now adds a flow,
+  and two further runs stopped the defect.
+- A busy loop got less CPU time than the allowance for its node's packets. Counting an always runnable service as a whole core found it only after its soak.
+  Capping the allowance at ten times the service's kernel time found it in 23 s. A lower minimum effect was rejected: a good API rose by 0.14 cores in a run at Morrow's size.
+- A trigger that fails 1% of updates passed the expansion's soak, and was found after 341 s. A soak now lasts while a required ratio's last two blocks are worse.
+  Simulated with five writes a second, that finds 97% instead of 39%. The defect was not run again.
