@@ -203,14 +203,14 @@ async def test_queued_requests_leave_connections_for_other_operations(cloud):
             await released.wait()
 
     link = await cloud.add_node("host")
-    holders = asyncio.gather(*(hold_admission() for _ in range(10)))
-    await wait_until(lambda: len(admitted) == 2)  # Of a pool of 4.
+    holders = asyncio.gather(*(hold_admission() for _ in range(20)))
+    await wait_until(lambda: len(admitted) == 16)  # Of a pool of 4.
     watch = asyncio.create_task(get_guests(link))
     with pytest.raises(DatabaseUnavailableError, match="overloaded"):
         async with database.admit_request(0.1):
             pass
     assert await database.fetch_value("SELECT 1") == 1
-    assert (len(admitted), watch.done()) == (2, False)
+    assert (len(admitted), watch.done()) == (16, False)
     released.set()
     await holders
     assert await watch == {}

@@ -37,7 +37,8 @@ _KEEPALIVE_INTERVAL_S = 0.5
 _SLOW_OPERATION_S = 0.25
 _WARM_CONNECTION_COUNT = 4
 _MAX_OWN_BARRIER_COUNT = 4
-_RESERVED_CONNECTION_COUNT = 3  # For the operations outside `admit_request`.
+# An admitted request mostly waits for a shared barrier, without a connection.
+_ADMITTED_REQUESTS_PER_CONNECTION = 4
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
 # there would hold its locks indefinitely. Such a session has sent no COMMIT.
 _TERMINATE_STALLED_SQL = """
@@ -92,14 +93,14 @@ class Database:
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
         self._request_slots = asyncio.Semaphore(
-            max(config.pool_size - _RESERVED_CONNECTION_COUNT, (config.pool_size + 1) // 2)
+            config.pool_size * _ADMITTED_REQUESTS_PER_CONNECTION
         )
 
     @contextlib.asynccontextmanager
     async def admit_request(self, timeout_s: float) -> AsyncIterator[None]:
         """Queue a block of operations for up to `timeout_s`, where thousands can arrive at once.
 
-        In the pool's own queue they would exclude the process's other operations. Each would also
+        In the pool's own queue they would time out the process's other operations. Each would also
         start just before its deadline, which terminates its connection (journal/scale.md).
         """
         try:
