@@ -74,9 +74,50 @@ whole pool; concurrent updates of one server now share a transaction. Batches of
 One run on shared CPUs failed 27,969 operations, nearly all after `NotConnectedError` in the load generator, with the APIs at 0.2 cores.
 So the generator was starved, as it may have been in the first round. It now has priority over the hollow hosts.
 
-**The ledger.** A batch of reports is one `DO` block, with the state machine still in Python: it reads without the lock, and the block
-verifies each phase. Rejected: functions in release 4, which would leave releases 1 to 3 slow and repeat the state machine;
-and `pg_temp` functions, whose removal at a session's exit is a commit that could wait for a lost standby.
-Schedulers take turns on a lock of their own, and the driver sends one reservation at a time.
+**The ledger.** The second design, `beb6bd9`, made a batch of reports one `DO` block, with the state machine still in Python: it read
+without the lock, and the block verified each phase. It gained nothing clear and was removed. Likely causes, not isolated: the block is
+planned under the lock, and its batch closes before the wait for the lock. Not built: functions in release 4, which would cache their plans but
+leave releases 1 to 3 slow and repeat the state machine. Kept, and not timed apart: schedulers take turns on a lock of their own, and hosts' cordons share transactions.
+
+**A start of 8,000 members** showed only with real hosts. Their requests filled the conductor's pool queue, and each began just before its
+deadline, which terminated its connection. The heartbeat flush timed out, the conductors answered `isolated`, and the members' moves kept
+them at 100% for the 100 s until the run was stopped. With a queue outside the pool, both later starts took 45 s and the one whose logs were read had no `isolated`.
+**Wrong guess:** admitting fewer requests than the pool has connections. It cut migrations to 40 a second, which was first blamed on the block.
+
+**The extension's first bound** counted extensions instead of time, so a sporadic queue could hide a dead host without end. A review found it.
 
 **Routes** stay in one frame, since a released agent takes any reply as complete. The limit that mattered was the statement's timeout.
+
+## Second round: runs
+
+"Before" is `15f96db`. VMs were 3 ms apart, and a hollow lab had four of 8 vCPUs. These are all runs except small ones on overloaded CPUs.
+
+| Run | Before | After |
+|---|---|---|
+| 4,000 hosts at 5,000 requests/s on one 32-core machine, upgrade | Stopped at 3,000 hosts after 139 s | Three runs reached the 250 s limit, which included 85 s or more of setup, and **their output was lost** |
+| The same on VMs | | Stopped: the first machine's tunnel and load were saturated, and staging took 92 s |
+| Upgrade of 4,000 on VMs | | One setup collapsed, before the request queue. Then: paused at 151 s with 668 hosts done, none unreachable |
+| Unreachable after a loss, 4,000 | 2,658 and 2,490, on 32 cores | 572 on VMs, with both survivors at 0.9 to 1.0 cores for 30 s |
+| The same at 2,000 | 882, on one VM | 0, on VMs |
+| The same at 1,000, on 8 shared CPUs | 367, at 2,000 requests/s | 0, at 1,000 |
+| Upgrade of 400 at 2,000 requests/s, alternated | 17.9, 18.1, 16.8 s | 12.9, **26.9**, 16.2 s |
+| Its read p99 | 135, 112, 79 ms | 59, **136**, **129** ms |
+| The same at 500 requests/s | 15.7 s, 53 ms | 15.0 s, 58 ms; 15.7 s, 50 ms |
+| Migrations a second, 1,000 hosts, 80 in flight | 54.6, 59.5 | With the block: 37.7, 38.3, and 59.9 with the larger queue. Without: 39.6, and 54.6 with it |
+| The same with 320 in flight | 103.7, 99.6 | With the block and the smaller queue: 62.5, 59.7. At 4,000 hosts and 80 in flight: 13.9 |
+| 2,000 real hosts, with the block and the smaller queue | | No start; 147.5 s, with the power loss too late and three G4 findings; 207.1 s, with 19 |
+
+In the last real run the first eight G4 findings were within 1.1 s on four machines, and the three network nodes' machines of 2 vCPUs were
+saturated. That suggests the path and does not prove it. No other promise failed. The API's batches show no gain in these figures; they
+were not measured at 5,000 requests/s, where the API was the limit.
+
+## What limits now
+
+1. **A conductor is one process.** On VMs 5,333 members' heartbeats take 0.5 to 0.7 cores, so after a loss little is left for handshakes.
+   Next: one connection for each host, or several processes.
+2. **A network node at 90,000 guests.** Its agent blocks for seconds in netlink while it installs routes, probably since the kernel compares each with the
+   next hops of all 4,000 hosts. It then withdraws as superseded, and creates take 1.5 to 5 s. Next: next-hop objects.
+3. **Staging** sends 3.7 GB from one process, before anything else starts.
+4. **The ledger.** A migration takes five turns of a lock that is always held, and about 50 reads. A commit on these VMs is 7 to 10 ms by estimate.
+
+Not measured: 10,000 hosts, CPU for each host with no load, `morrow.toml` against the release, and the checker on hollow runs.
