@@ -75,7 +75,7 @@ One run on shared CPUs failed 27,969 operations, nearly all after `NotConnectedE
 So the generator was starved, as it may have been in the first round. It now has priority over the hollow hosts.
 
 **The ledger.** The second design, `beb6bd9`, made a batch of reports one `DO` block, with the state machine still in Python: it read
-without the lock, and the block verified each phase. It gained nothing clear and was removed. Likely causes, not isolated: the block is
+without the lock, and the block verified each phase. It gained under 10%, and was removed. Likely causes, not isolated: the block is
 planned under the lock, and its batch closes before the wait for the lock. Not built: functions in release 4, which would cache their plans but
 leave releases 1 to 3 slow and repeat the state machine. Kept, and not timed apart: schedulers take turns on a lock of their own, and hosts' cordons share transactions.
 
@@ -97,19 +97,21 @@ them at 100% for the 100 s until the run was stopped. With a queue outside the p
 | 4,000 hosts at 5,000 requests/s on one 32-core machine, upgrade | Stopped at 3,000 hosts after 139 s | Three runs reached the 250 s limit, which included 85 s or more of setup, and **their output was lost** |
 | The same on VMs | | Stopped: the first machine's tunnel and load were saturated, and staging took 92 s |
 | Upgrade of 4,000 on VMs | | One setup collapsed, before the request queue. Then: paused at 151 s with 668 hosts done, none unreachable |
-| Unreachable after a loss, 4,000 | 2,658 and 2,490, on 32 cores | 572 on VMs, with both survivors at 0.9 to 1.0 cores for 30 s |
+| Unreachable after a loss, 4,000 | 2,658 and 2,490, on 32 cores | 572 and 403 on VMs, with both survivors at 0.9 to 1.0 cores for 20 to 30 s |
 | The same at 2,000 | 882, on one VM | 0, on VMs |
 | The same at 1,000, on 8 shared CPUs | 367, at 2,000 requests/s | 0, at 1,000 |
 | Upgrade of 400 at 2,000 requests/s, alternated | 17.9, 18.1, 16.8 s | 12.9, **26.9**, 16.2 s |
 | Its read p99 | 135, 112, 79 ms | 59, **136**, **129** ms |
-| The same at 500 requests/s | 15.7 s, 53 ms | 15.0 s, 58 ms; 15.7 s, 50 ms |
-| Migrations a second, 1,000 hosts, 80 in flight | 54.6, 59.5 | With the block: 37.7, 38.3, and 59.9 with the larger queue. Without: 39.6, and 54.6 with it |
+| Upgrade of 400 at 5,000 requests/s, alternated on two labs: read p99 | 30 s with 2,356 failures; 21 s; one run unfinished at its 84 s limit | 1.1, 0.4, 1.0 s; no failure |
+| Its read p50 before the upgrade | 935, 2,098 ms | 79, 62, 78 ms |
+| Upgrade of 400 at 500 requests/s | 15.7 s, 53 ms | 15.0 s, 58 ms; 15.7 s, 50 ms |
+| Migrations a second, 1,000 hosts, 80 in flight | 54.6, 59.5 | With the block: 37.7, 38.3, and with the larger queue 59.9, 63.7. Without the block: 39.6, and with the larger queue 54.6, 59.8 |
 | The same with 320 in flight | 103.7, 99.6 | With the block and the smaller queue: 62.5, 59.7. At 4,000 hosts and 80 in flight: 13.9 |
 | 2,000 real hosts, with the block and the smaller queue | | No start; 147.5 s, with the power loss too late and three G4 findings; 207.1 s, with 19 |
 
 In the last real run the first eight G4 findings were within 1.1 s on four machines, and the three network nodes' machines of 2 vCPUs were
-saturated. That suggests the path and does not prove it. No other promise failed. The API's batches show no gain in these figures; they
-were not measured at 5,000 requests/s, where the API was the limit.
+saturated. That suggests the path and does not prove it. No other promise failed. The API's batches gain at 5,000 requests/s, and nothing clear at 2,000 or less.
+Each API process then still uses up to 0.9 cores.
 
 ## What limits now
 
