@@ -85,3 +85,9 @@ guests really lost packets: 55,742 pings of the lab at the first, and about 1,20
 checker, so the rest of the run has no verdict; none of its 726,544 requests was refused. After the second pause the soaks were set to 60 s, for lack of machine time.
 
 Left open: in the second pause the analysis named two network nodes, not the 23 silent members' machine, so the pause needed a `resume`.
+
+## A false alarm from the pagination probe
+
+`old-standby-and-lost-primary.toml` paused a good release with `api.resource_errors` at 50%, from one moment on. The driver deleted
+unused probe guests and left their servers live. A list limits the servers before it joins the guests, so once such a server had one of the two
+smallest IDs, the first page had no `next`. The driver now deletes both rows. No good-release run had included that probe.

@@ -37,6 +37,18 @@ async def test_probe_guest_is_refused_the_host_of_its_group(cloud):
     assert [row[0] for row in rows] == ["host-0", None]
 
 
+async def test_deleted_probe_guests_do_not_shorten_a_page(cloud, monkeypatch):
+    ids = sorted([(await cloud.create_server(memory_mib=1, pool="none"))["id"] for _ in range(4)])
+    tenant = await cloud.database.fetch_value("SELECT tenant FROM guests LIMIT 1")
+    monkeypatch.setattr(probes, "PROBE_TENANT", tenant)
+
+    await cloud.run_operation(probes.delete_guests, ids[:2])
+    await schedule_guests(cloud.database, "control-0")
+
+    page = (await cloud.client.get("/v1/servers?limit=1")).json()
+    assert ([item["id"] for item in page["items"]], page["next"]) == ([ids[2]], ids[2])
+
+
 def create_probe(gateway, host, failure):
     probe = Probe(host, "100.64.0.2", "connection", 0, 0, None if failure else 0.001)
     probe.hops[gateway, False] = Hop(0, None if failure == "request" else 1000)

@@ -25,7 +25,7 @@ READ_COLUMNS = {
     " working_set_mib float8",
     "groups": "id uuid, scope text, tenant text",
     "volumes": "id uuid, tenant text",
-    "servers": "tenant text",  # It deletes the rows of its own probe tenant, here and below.
+    "servers": "id uuid, tenant text",  # It deletes its probe tenant's rows, here and below.
     "idempotency_keys": "tenant text",
     "node_state": "name text, cordons text[], ledger_revision bigint,"
     " applied_route_revision bigint, drain_route_revision bigint",
@@ -36,6 +36,7 @@ WRITTEN_COLUMNS = {
     "guests": "state text, host text, spare_host text, requested_host text, migration_id text,"
     " applied_rules_revision bigint, spare_applied_rules_revision bigint, pool text,"
     " deleted boolean",
+    "servers": "deleted_at timestamptz",
     "tenants": "name text, token_hash bytea",
     "volumes": "server_id uuid, delete_with_server boolean, deleted boolean",
     "node_state": "preferred boolean",

@@ -20,9 +20,12 @@ WHERE id = $1 AND state = 'pending' AND NOT deleted AND EXISTS (
     WHERE name = $2 AND cordons = '{}' AND NOT removed)
 RETURNING id"""
 
+# As the API does it: a live server without a guest would shorten a page of the list.
 _DELETE_SQL = """
-UPDATE guests SET deleted = true
-WHERE tenant = $1 AND NOT deleted AND ($2::uuid[] IS NULL OR id = ANY ($2)) RETURNING host"""
+WITH s AS (
+    UPDATE servers SET deleted_at = now()
+    WHERE tenant = $1 AND deleted_at IS NULL AND ($2::uuid[] IS NULL OR id = ANY ($2)) RETURNING id)
+UPDATE guests SET deleted = true FROM s WHERE guests.id = s.id RETURNING host"""
 
 _DELETE_VOLUMES_SQL = """
 UPDATE volumes SET deleted = true WHERE tenant = $1 AND NOT deleted AND server_id IS NULL"""
