@@ -106,3 +106,10 @@ These failures are time limits that were exceeded with far less CPU than `make t
   node's own restore.
 - `test_control_reboots.py` assumed that the rebooted node is a standby afterwards. When it leads, the pause names its HAProxy's
   address in another sentence, which is as right. The test now accepts both.
+
+## A closed connection that sent nothing
+
+`test_closed_connection_survives_a_crash_while_it_is_rebuilt` failed once in a whole suite with "sent 0 of 395830 bytes", and in none of 144
+repetitions. By reading, the hypervisor can take the guest's window probe for the reply to its own probe. That sequence number is one too low,
+so the guest ignores every ACK that follows. The test migrates 200 ms after the window closes, which is the first probe's delay. Two replies
+must now agree. The cause was not confirmed by a reproduction.

@@ -170,9 +170,12 @@ class Orphans:
         with self._interceptor.isolate(entry.local, entry.peer) as isolated:
             if (earlier_queue := self._get_queue(entry)) is None:
                 return True
-            reply, queue = isolated.probe(), self._get_queue(entry)
+            earlier_reply, reply, queue = isolated.probe(), isolated.probe(), self._get_queue(entry)
             if reply is None or queue is None or queue.unsent_size != earlier_queue.unsent_size:
                 return queue is None
+            # The guest's own window probe looks like a reply, with a sequence number one too low.
+            if earlier_reply is None or earlier_reply.sequence != reply.sequence:
+                return False
             backlog = _Backlog(queue, reply)
             isolated.segments += self._interceptor.list_sent_segments(entry.local, entry.peer)
             backlog.add_segments(isolated.segments)
