@@ -52,7 +52,13 @@ A fifth compute made the stopped compute part of `test_upgrade`, which shares it
 | `test_driver`, three trials on Nova 33 in the benchmark's cloud | | Found [an abort that ends in ERROR](openstack-wrong-answers.md), and two mistakes of the test |
 | `make test-openstack` 1 | 0 of 427,863 | Passed in 24 min. The abort's fix arrived during it |
 | `make test-openstack` 2 | 0 of 434,352 | Passed |
+| `make test-openstack` 3, on a later main | 515 of 420,543 | **Failed** in `test_rollback`. `test_upgrade` passed with none lost; the second cloud did not run |
 
 In the benchmark's run, the clients' own ovs-vswitchd stalled for 1.15 s, and all ten guests lost pings in those
 two seconds. The report lists only the first seconds with loss, so it does not exclude a later one. Inferred: the
 packet socket of the clients' veth overflowed. From pass 2 on, they have a tap with a queue of 10,000 instead.
+
+In run 3, three of five computes' ovs-vswitchd slept for the same 2.95 s, with no involuntary context switch, while
+other labs raised the machine's load average to about 200. Only their six guests lost pings, and only then. Inferred:
+their 5 s poll of port statistics waited for the RTNL lock, which all network namespaces share. The lab now turns
+that poll off. A link change still takes the lock, and three consecutive passes remain to be shown.
