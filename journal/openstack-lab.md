@@ -53,6 +53,7 @@ A fifth compute made the stopped compute part of `test_upgrade`, which shares it
 | `make test-openstack` 1 | 0 of 427,863 | Passed in 24 min. The abort's fix arrived during it |
 | `make test-openstack` 2 | 0 of 434,352 | Passed |
 | `make test-openstack` 3, on a later main | 515 of 420,543 | **Failed** in `test_rollback`. `test_upgrade` passed with none lost; the second cloud did not run |
+| `test_rollback`, `test_driver` and `test_canary`, after the change below | 0 of 87,734 | Passed |
 
 In the benchmark's run, the clients' own ovs-vswitchd stalled for 1.15 s, and all ten guests lost pings in those
 two seconds. The report lists only the first seconds with loss, so it does not exclude a later one. Inferred: the
