@@ -55,5 +55,26 @@ The last two suggest a hypothesis: the physical host blocks one CPU in a page fa
 and each CPU that then interrupts it or needs its lock spins. It needs stacks from a machine of 32 CPUs.
 
 On 32 CPUs the longest stalls, 1.6 to 2.6 s on one CPU at a time, were in `cleanup_net`, at a spin lock, with every timer sample present.
-An interrupted lab of 9,000 guests had probably left its namespaces to that kernel thread, which is not preempted. So a run must not
-begin before `net_namespace` in `/proc/slabinfo` has fallen again. Whether that caused the earlier stalls of many CPUs is not known.
+An interrupted lab of 9,000 guests had probably left its namespaces to that kernel thread, which is not preempted.
+
+**Many CPUs at once:** in one run of `morrow.toml` the longest of 70 stalls took 186 ms. One CPU was in `kcompactd`, walking the mappings of a file's
+page to migrate it, while the two CPUs with the next longest stalls, begun at the same instant, were idle. So their threads were blocked, not starved. The likely cause is that a page
+of Python or libc is mapped by thousands of the lab's processes, and each one that touches it waits for the whole walk. A handoff aborted about 4 s
+later. `vm.compaction_proactiveness=0` is the next experiment; it was not run. In another run, three CPUs waited up to 174 ms for one interrupt.
+
+## `morrow.toml` on the kernel's packet path
+
+**No run has passed.** On 32 cores, alternated. The new source also had control groups and copy processes, which this scenario does not use,
+and ran under `perf`. Each run began about a minute after the last, perhaps before its namespaces were freed. A limit of 470 s ended the new source's runs before their reports.
+
+| Source | Wait for physical CPUs, s | Creating the guests, s | Outcome |
+|---|---|---|---|
+| `c6c4a59` | 13 | 54 | Makespan 37.4 s; **fail**, G4 |
+| New | 65 | 135 | Paused after 38 s by an aborted handoff |
+| `c6c4a59` | 266 | 39 | 60.2 s; **fail**, G4 |
+| New | 929 | 178 | Finalized in 81 s; not a pass |
+| `c6c4a59` | 336 | 47 | 94.7 s; **fail**, with unreachable members |
+| New | 2,390 | 280 | Paused by unreachable members |
+
+Creation is still at least 2.5 times slower. The suspect is the expedited grace periods that each guest's qdiscs take under the RTNL: each waits for every busy CPU.
+An earlier series was cut at 290 s, before the fix of [the offload list](kernel-packet-path.md#9000-guests-in-one-kernel), and gave no report.
