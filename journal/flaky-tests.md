@@ -113,3 +113,10 @@ These failures are time limits that were exceeded with far less CPU than `make t
 repetitions. By reading, the hypervisor can take the guest's window probe for the reply to its own probe. That sequence number is one too low,
 so the guest ignores every ACK that follows. The test migrates 200 ms after the window closes, which is the first probe's delay. Two replies
 must now agree. The cause was not confirmed by a reproduction.
+
+## Baselines taken too early
+
+- `test_idle_successor_with_other_settings_changes_nothing` compared all routes, and the kernel adds one for each link-local IPv6
+  address a second or two after its link comes up. Reproduced without any agent. The test now waits for that.
+- `test_guide` listed a host's processes right after `finalize`, and one of them was gone later. By its PID it was a probe guest,
+  which is deleted in the background. The test now requires their deletion first.

@@ -149,6 +149,8 @@ def test_idle_successor_with_other_settings_changes_nothing(overlay, role, monke
     path = node.files.directory / "cloud.toml"
     path.write_text(path.read_text().replace('"192.0.2.1"', '"192.0.2.99"'))
     monkeypatch.setattr(host_agent.HostNetworkAgent, "peer_mac", bytes.fromhex("020000000009"))
+    # The kernel adds a route when it has confirmed a link-local IPv6 address.
+    block_until(lambda: not node.execute("ip", "-6", "address", "list", "tentative"))
     expected = read_live_state(node)
 
     conductor = Conductor()

@@ -129,6 +129,12 @@ def add_host(machines):
     wait_for_members(operator)
 
 
+def wait_for_probe_deletion(machines, tenant_guest_counts):
+    """An upgrade deletes its probe guests in the background."""
+    for name, count in tenant_guest_counts.items():
+        machines[name].wait_until_succeeds(f"[ $(pgrep -cx hitless-guest) = {count} ]")
+
+
 def change_inventory(machines):
     """New certificates, a user, a database setting and the release, all at once."""
     operator, control = machines["operator"], machines["control-0"]
@@ -312,6 +318,7 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines, tm
     add_host(machines)
     disturb_daemons(machines)
     operator.run_script(upgrade_block)
+    wait_for_probe_deletion(machines, {"host-0": 1, "host-1": 1, "host-2": 0})
     change_inventory(machines)
     refuse_another_cloud(machines)
 
