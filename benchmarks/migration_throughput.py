@@ -115,6 +115,27 @@ async def measure_pauses(guest_path, migration_count):
             print(f"{name} count={len(values)} p50_ms={median:.1f} max_ms={max(values):.1f}")
 
 
+async def measure_neighbour_reads(guest_path, memory_mib, migration_count):
+    """Print another guest's longest disk read while a large, busy guest leaves or arrives."""
+    async with run_cluster(guest_path, 0) as cluster:
+        spec = await cluster.start_guest(memory_mib, Workload(0, 200, 0.2))
+        await connect(spec.address)
+        neighbour, maxima_ms = await connect((await cluster.start_guest()).address), []
+        await neighbour.call(Operation.READ_BLOCK, 0)
+        for _ in range(migration_count):
+            migration = await cluster.start_migration(spec)
+            outcome, longest_s = asyncio.create_task(migration.wait_for_outcome()), 0.0
+            while not outcome.done():
+                start_time = time.monotonic()
+                await neighbour.call(Operation.READ_BLOCK, 0)
+                longest_s = max(longest_s, time.monotonic() - start_time)
+                await asyncio.sleep(0.001)
+            if (await migration.finish()).status != "switched":
+                raise SystemExit(f"the migration failed: {outcome.result()}")
+            maxima_ms.append(round(longest_s * 1000, 1))
+        print(f"neighbour_disk_read max_ms={maxima_ms}")
+
+
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--memory-mib", type=int, default=1024)
@@ -126,6 +147,7 @@ async def main():
         await compare_throughput(guest_path, 0, arguments.memory_mib, arguments.repeat_count)
         await compare_throughput(guest_path, 100, 256, arguments.repeat_count)
         await measure_pauses(guest_path, arguments.pause_count)
+        await measure_neighbour_reads(guest_path, arguments.memory_mib, 2 * arguments.repeat_count)
 
 
 if __name__ == "__main__":

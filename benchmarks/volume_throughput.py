@@ -21,10 +21,12 @@ from tests.hypervisor.host import NBD_PORT, build_spec, run_host
 
 SEQUENTIAL_OPTIONS = ("--bs=1M", "--size=512M")
 PARALLEL_OPTIONS = ("--bs=4k", "--size=32M", "--offset_increment=32M", "--numjobs=16")
+DSYNC_OPTION = "--sync=dsync"  # fio's NBD engine ignores it, and needs a flush instead.
 WORKLOADS = {
     "synced_write": ("--rw=write", "--fsync=1", *SEQUENTIAL_OPTIONS),
     "read": ("--rw=read", *SEQUENTIAL_OPTIONS),
-    "16_synced_writers": ("--rw=randwrite", "--fsync=1", *PARALLEL_OPTIONS),
+    "16_dsync_writers": ("--rw=randwrite", DSYNC_OPTION, *PARALLEL_OPTIONS),
+    "16_fsync_writers": ("--rw=randwrite", "--fsync=1", *PARALLEL_OPTIONS),
     "unsynced_write": ("--rw=write", "--end_fsync=1", *SEQUENTIAL_OPTIONS),
 }
 COMMON_OPTIONS = (
@@ -62,13 +64,14 @@ async def measure(arguments):
             identity = {"user": user_id, "group": user_id, "preexec_fn": apply_guest_filter}
             return await run_fio(options, pass_fds=[root], cwd="/", **identity)
 
-        for name in ("synced_write", "16_synced_writers"):  # fio fails if a block reads back wrong.
+        for name in ("synced_write", "16_dsync_writers"):  # fio fails if a block reads back wrong.
             await run_on_volume([*WORKLOADS[name], "--verify=crc32c", "--number_ios=512"])
         for name, workload in WORKLOADS.items():
             options = [*workload, "--time_based", f"--runtime={arguments.duration_s}"]
+            flushed_options = ["--fsync=1" if item == DSYNC_OPTION else item for item in options]
             direct_rates, volume_rates = [], []
             for _ in range(arguments.runs):
-                direct_rates.append(await run_fio([*options, *direct_options]))
+                direct_rates.append(await run_fio([*flushed_options, *direct_options]))
                 volume_rates.append(await run_on_volume(options))
             ratio = round(statistics.median(volume_rates) / statistics.median(direct_rates), 2)
             rates = {"volume_mb_per_s": volume_rates, "direct_mb_per_s": direct_rates}

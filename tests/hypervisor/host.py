@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux import libc
+from hitless.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
 from hitless.rpc.peer import connect_unix, serve
 from hitless.rpc.tls import create_context
@@ -222,8 +223,18 @@ def remove_nulls(table):
     return {key: value for key, value in table.items() if value is not None}
 
 
+async def remove_group(group):
+    def is_removed():
+        group.remove_tree()
+        return not os.path.exists(group.path)
+
+    await wait_until(is_removed)
+
+
 @contextlib.asynccontextmanager
-async def run_host(hypervisor_config=PROCESS_GUESTS, release=1, contracted=None):
+async def run_host(
+    hypervisor_config=PROCESS_GUESTS, release=1, contracted=None, has_control_group=False
+):
     async with contextlib.AsyncExitStack() as stack:
         original = stack.enter_context(open("/proc/thread-self/ns/net"))  # noqa: SIM115
         libc.unshare(libc.CLONE_NEWNET)
@@ -232,6 +243,10 @@ async def run_host(hypervisor_config=PROCESS_GUESTS, release=1, contracted=None)
         run_ip(f"address add {HOST_ADDRESS}/32 dev lo")
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="hitless-host-")))
         host = Host(directory, hypervisor_config)
+        if has_control_group and (parent := find_own_group()) is not None:
+            weight = DEFAULT_WEIGHT * len(os.sched_getaffinity(0))
+            host.control_group = parent.create_child(directory.name, weight)
+            stack.push_async_callback(remove_group, host.control_group)
         context = create_context(host.issue_certificate("control", "control"), server_side=True)
         listener = stack.enter_context(socket.create_server(("127.0.0.1", CONDUCTOR_PORT)))
         handler = functools.partial(answer_membership, version=contracted or release)
@@ -247,6 +262,6 @@ async def run_host(hypervisor_config=PROCESS_GUESTS, release=1, contracted=None)
             host.client.close()
             host.power_off()
             host.kill_storage()
-            for pid in host.find_guest_pids().values():
+            for pid in host.list_guest_processes():
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)

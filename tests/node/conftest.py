@@ -38,6 +38,7 @@ class NodeHarness:
         self.authority = authority or certificates.create_authority()
         self.process = None
         self.clients = []
+        self.control_group = None
         (directory / "release.pub").write_bytes(self.keys.public)
         (directory / "boot_id").write_text("boot-1\n")
         self.config = NodeConfig(
@@ -100,6 +101,8 @@ class NodeHarness:
             Path(self.config.initial_bundle).write_bytes(initial_bundle.content)
         command = [sys.executable, "-c", AGENT_PROGRAM, self.directory / "node.toml"]
         self.process = subprocess.Popen(command)
+        if self.control_group is not None:
+            self.control_group.add_process(self.process.pid)
         return await self.wait_until_settled()
 
     async def wait_until_settled(self):

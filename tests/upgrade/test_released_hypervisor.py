@@ -8,7 +8,9 @@ import pytest
 
 from hitless.linux.tcp_repair import TcpState
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle
+from hitless_cloud.services.hypervisor.migration.process import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest import image
+from hitless_lab.guest.protocol import Workload
 from hitless_lab.launcher.released import build_released_bundles
 from tests.hypervisor.load import is_forwarded_by_kernel
 from tests.hypervisor.test_qemu import is_listening, qemu_config, wait_until_replaced  # noqa: F401
@@ -95,3 +97,10 @@ async def test_offline_clients_in_each_state(mixed_cluster, clients):  # noqa: F
     for connection in (finished, closing, await opening):
         await check_stream(connection, size)
     assert "reset" not in clients.anomalies
+
+
+async def test_large_guest_migrates_to_the_released_hypervisor_and_back(mixed_cluster):
+    spec = await mixed_cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB, Workload(7, 8, 0.1))
+    async with Load(spec.address, 7, bulk=False):
+        for _ in range(2):
+            assert (await mixed_cluster.migrate(spec)).status == "switched"

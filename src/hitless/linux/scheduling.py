@@ -36,13 +36,15 @@ def start_normal_process(command: Sequence[str], **options: Any) -> subprocess.P
     It must lower that by itself: on the same CPU, the caller could not preempt it.
     """
     policy, parameter = os.sched_getscheduler(0), os.sched_getparam(0)
+    nice = os.getpriority(os.PRIO_PROCESS, 0)
     # The child inherits this value, which has no effect on a real-time caller.
-    os.setpriority(os.PRIO_PROCESS, 0, max(0, os.getpriority(os.PRIO_PROCESS, 0)))
+    os.setpriority(os.PRIO_PROCESS, 0, max(0, nice))
     os.sched_setscheduler(0, policy & ~os.SCHED_RESET_ON_FORK, parameter)
     try:
         return subprocess.Popen(["chrt", "--other", "0", *command], **options)
     finally:
         os.sched_setscheduler(0, policy, parameter)
+        os.setpriority(os.PRIO_PROCESS, 0, nice)
 
 
 def can_boost() -> bool:

@@ -2,8 +2,10 @@
 
 import array
 import fcntl
+import itertools
 import os
 import struct
+from collections.abc import Iterable, Iterator
 
 from hitless.linux.scheduling import iterate_throttled_chunks
 
@@ -23,6 +25,23 @@ _SCAN_ARGUMENT = struct.Struct("=12Q")
 _SLICE_BYTES = 64 << 20
 
 
+class PackedRanges:
+    """Offsets and sizes in one array: pickling or freeing a million tuples would hold the GIL."""
+
+    def __init__(self, ranges: Iterable[tuple[int, int]] = ()) -> None:
+        self.total_size = 0
+        self._values = array.array("Q")
+        self.extend(ranges)
+
+    def __iter__(self) -> Iterator[tuple[int, int]]:
+        return zip(self._values[0::2], self._values[1::2], strict=True)
+
+    def extend(self, ranges: Iterable[tuple[int, int]]) -> None:
+        values = array.array("Q", itertools.chain.from_iterable(ranges))
+        self._values += values
+        self.total_size += sum(values[1::2])
+
+
 def enable_write_tracking(userfault_descriptor: int, address: int, size: int) -> None:
     """Register a range of the process that opened the descriptor. Every page starts as written."""
     fcntl.ioctl(userfault_descriptor, _UFFDIO_API, struct.pack("=3Q", _UFFD_API, _FEATURES, 0))
@@ -30,7 +49,7 @@ def enable_write_tracking(userfault_descriptor: int, address: int, size: int) ->
     fcntl.ioctl(userfault_descriptor, _UFFDIO_REGISTER, request)
 
 
-def scan_written_pages(pid: int, address: int, size: int, *, reset: bool) -> list[tuple[int, int]]:
+def scan_written_pages(pid: int, address: int, size: int, *, reset: bool) -> PackedRanges:
     """Return the ranges written since the last `reset`, as offsets from `address` and sizes.
 
     Raises PermissionError if write tracking is not enabled.
@@ -40,7 +59,7 @@ def scan_written_pages(pid: int, address: int, size: int, *, reset: bool) -> lis
     # walk_end can precede the last range that it reported and reset.
     capacity = min(size, _SLICE_BYTES) // PAGE_SIZE // 2 + 1
     regions = array.array("Q", bytes(24 * capacity))  # page_region: start, end, categories.
-    ranges: list[tuple[int, int]] = []
+    ranges = PackedRanges()
     pagemap = os.open(f"/proc/{pid}/pagemap", os.O_RDONLY)
     try:
         for start, end in iterate_throttled_chunks(address, address + size, _SLICE_BYTES):

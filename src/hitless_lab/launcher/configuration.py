@@ -148,7 +148,7 @@ def configure_node(
     host_count = len(description.get_local_nodes("host"))
     boot = BootFile(
         node.name,
-        compute_serving_nice(host_count),
+        0 if description.scenario.fleet.control_groups else compute_serving_nice(host_count),
         node.role == "control",
         select_cpus(node.role, host_count),
         environment,

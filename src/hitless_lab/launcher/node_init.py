@@ -15,8 +15,10 @@ import time
 from typing import Any
 
 from hitless.linux import libc
+from hitless.linux.cgroups import ControlGroup
 from hitless_lab.time_slice import shorten_time_slice
 
+_CGROUP_MOUNT = "/sys/fs/cgroup"
 NODE_MOUNT = "/run/node"  # The node's directory, for programs that cannot traverse its parents.
 VENV_MOUNT = "/run/venv"  # sys.prefix, likewise.
 PYTHON_MOUNT = "/run/python"  # sys.base_prefix, likewise.
@@ -206,8 +208,13 @@ def _stop_processes(units: list[_Unit]) -> None:
 def main() -> None:
     if os.getpid() != 1:
         sys.exit("error: a node's init must be PID 1 of its own PID namespace")
-    directory, lab_directory, boot_id = sys.argv[1:]
+    directory, lab_directory, boot_id, encoded_group = sys.argv[1:]
+    if group_fields := json.loads(encoded_group):
+        ControlGroup(*group_fields).add_calling_thread()
     _mount_filesystems(directory, lab_directory)
+    if not group_fields and os.path.isdir(_CGROUP_MOUNT):
+        # The hosts would share the caller's group, in which their guests' PIDs are not unique.
+        libc.mount("tmpfs", _CGROUP_MOUNT, "tmpfs", libc.MS_RDONLY)
     with open(f"{directory}/{BOOT_FILE}") as file:
         boot = json.load(file)
     _boot_node(boot, boot_id)

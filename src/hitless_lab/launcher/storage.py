@@ -17,7 +17,7 @@ def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Un
     server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
     # A real SAN does not wait for the hosts' real-time threads.
     host_count = len(description.get_local_nodes("host"))
-    if is_partitioned(host_count):
+    if is_partitioned(host_count) and not description.scenario.fleet.control_groups:
         server = ["chrt", "--rr", str(WORKER_PRIORITY), *server]
     plugin = (
         *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),

@@ -26,6 +26,7 @@ from hitless_lab.description import LabError, LabNode, load_description
 from hitless_lab.launcher import clock, disks, node_init
 from hitless_lab.launcher.commands import create_namespaces, open_descriptor
 from hitless_lab.launcher.control import ControlRequest
+from hitless_lab.launcher.cpu_shares import NodeGroups
 from hitless_lab.launcher.network import Fabric, delete_interfaces
 
 # Ending thousands of guests at once stalls network configuration on the whole machine.
@@ -45,6 +46,7 @@ class Supervisor:
         self._description = load_description(directory)
         self._proc_directory = Path("/proc", outer_pid, "root/proc")  # As seen from outside.
         self._fabric = Fabric(self._description)
+        self._groups = NodeGroups(is_enabled=self._description.scenario.fleet.control_groups)
         self._boots: dict[str, _Boot] = {}
         self._restarts: dict[str, asyncio.Task[None]] = {}
         self._disk_fillers: dict[str, asyncio.Task[None]] = {}
@@ -70,6 +72,7 @@ class Supervisor:
                 await boot.watcher
 
         await _run_on_nodes(kill_node, reversed(self._description.get_local_nodes()))
+        self._groups.close()
 
     async def serve_request(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -130,7 +133,8 @@ class Supervisor:
         if self._description.scenario.uses_action("fill_disk"):
             await disks.mount_limited_disk(node)
         boot_id = str(uuid.uuid4())
-        arguments = (node.directory, self._description.directory, boot_id)
+        group = json.dumps(self._groups.create_group(node))
+        arguments = (node.directory, self._description.directory, boot_id, group)
         with open(node.log_directory / "init.log", "ab") as log, create_namespaces():
             process = subprocess.Popen(
                 [sys.executable, "-P", "-m", node_init.__name__, *arguments],
@@ -165,6 +169,7 @@ class Supervisor:
             await wait_for_exit(process.pid)
             node.init_directory.unlink()
             exit_code = process.wait()
+            self._groups.remove_group(node)
             if not self.stop_requested.is_set():
                 with contextlib.suppress(LabError):  # The boot may have ended before any link.
                     await self._fabric.disconnect_node(node)

@@ -26,9 +26,10 @@ from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
+from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.guest import DESCRIPTOR_COUNT, Guest
 from hitless_cloud.services.hypervisor.kernel_path import KernelPath
-from hitless_cloud.services.hypervisor.launcher import Sandbox
+from hitless_cloud.services.hypervisor.launcher import NICE_BY_RUNTIME, Sandbox
 from hitless_cloud.services.hypervisor.launching import LauncherClient, execute_command
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.hypervisor.packet_memory import PACKET_MEMORY_KEY, PacketMemory
@@ -100,6 +101,7 @@ class GuestTable:
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
         self._executor = start_real_time_executor()
+        self._parent_group = cpu_shares.find_parent_group()
 
     def adopt_packet_memory(self, descriptor: int) -> None:
         """Call once, before the first `add`."""
@@ -151,6 +153,13 @@ class GuestTable:
         command = [*self._command, guest.spec.user_data]
         await self._execute(guest, self._unlaunched.pop(guest), command, environment or {}, {})
 
+    async def reconcile_groups(self) -> None:
+        """Call after adopting the guests of another process."""
+        if (parent := self._parent_group) is not None:
+            pids = [guest.pid for guest in self.guests.values() if not guest.exited.is_set()]
+            nice = NICE_BY_RUNTIME[self.runtime_name]
+            await self._run_blocking(lambda: cpu_shares.reconcile_groups(parent, pids, nice))
+
     def save(self, guest: Guest) -> None:
         self.store(guest)
         self.context.report_change()
@@ -172,6 +181,9 @@ class GuestTable:
             guest.volume.abort()
             await guest.exited.wait()
             await self._run_blocking(_free_memory, memory)
+            if self._parent_group is not None:
+                group = cpu_shares.get_guest_group(self._parent_group, guest.pid)
+                await self._run_blocking(group.remove_tree)
         finally:
             os.close(memory)
         await guest.volume.disconnect()

@@ -24,14 +24,17 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from hitless.linux import fuse, libc, seccomp, tun
+from hitless.linux.cgroups import ControlGroup
 from hitless.linux.scheduling import set_session_nice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
+from hitless_cloud.services.hypervisor.cpu_shares import create_guest_group, find_parent_group
 
 READY = b"ready"
 GUEST_INTERFACE = "eth0"
 VOLUME_PATH = "/volume"
 MAX_REQUEST_BYTES = 128 << 10
 QEMU_NICE = -10  # A virtual CPU must not queue behind the host's other work, such as an upgrade.
+NICE_BY_RUNTIME = {"process": 0, "qemu": QEMU_NICE}
 _MAX_GUEST_TASKS = 256
 _DESCRIPTOR_LIMIT = 16  # A program receives its descriptors under lower numbers.
 _SIOCGSKNS = 0x894C
@@ -64,6 +67,9 @@ def main(runtime: str, paths: Sequence[str]) -> None:
     device_directory = os.open("/dev", os.O_PATH)
     own_pidfd = os.pidfd_open(os.getpid())
     is_qemu = runtime == "qemu"
+    proc_directory = os.open("/proc", os.O_PATH)
+    parent_group = find_parent_group()
+    parent_group = parent_group and parent_group.open_directory()
     _enter_minimal_root(paths, _DEVICES | {"kvm": _KVM_DEVICE} if is_qemu else _DEVICES)
     if not is_qemu:
         # A write to the volume is durable when it returns. FUSE would still lock the file for each
@@ -75,8 +81,18 @@ def main(runtime: str, paths: Sequence[str]) -> None:
             # As init of its own PID namespace, a guest takes its descendants along when it dies.
             libc.unshare(libc.CLONE_NEWPID)
             if os.fork() == 0:
+                if parent_group is not None:
+                    _enter_own_group(parent_group, proc_directory, NICE_BY_RUNTIME[runtime])
                 _run_child(channel, device_directory, is_qemu=is_qemu)
             libc.setns(own_pidfd, libc.CLONE_NEWPID)
+
+
+def _enter_own_group(parent: ControlGroup, proc_directory: int, nice: int) -> None:
+    try:
+        pid = int(os.readlink("self", dir_fd=proc_directory))  # As the hypervisor sees it.
+        create_guest_group(parent, pid, nice).add_calling_thread()
+    except OSError as error:
+        print(f"a guest starts without a control group: {error}", file=sys.stderr, flush=True)
 
 
 def _enter_minimal_root(paths: Sequence[str], devices: dict[str, tuple[int, int]]) -> None:

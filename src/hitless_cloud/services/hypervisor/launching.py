@@ -4,13 +4,13 @@ import asyncio
 import marshal
 import os
 import socket
-import subprocess
 import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import hitless
-from hitless.linux.scheduling import set_cpus, start_normal_process
+from hitless.linux.children import start_background_process
+from hitless.linux.scheduling import set_cpus
 from hitless.rpc.peer import RemoteError
 from hitless_cloud.services.hypervisor import launcher, transfer
 
@@ -64,12 +64,11 @@ class LauncherClient:
         if self._requests is None:
             requests, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with launcher_end:
-                process = start_normal_process(
+                process = start_background_process(
                     [sys.executable, "-P", "-S", "-m", launcher.__name__, *self._arguments],
                     stdin=launcher_end.fileno(),
                     env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
                 )
-            _reap_on_exit(process)
             try:
                 if self._cpus:  # Before the first request, so every guest inherits them.
                     set_cpus(process.pid, self._cpus)
@@ -93,14 +92,3 @@ async def execute_command(
     await transfer.send_message(channel, request, list(descriptors.values()))
     if reply := (await transfer.receive_message(channel))[0]:
         raise _build_launch_error(reply)
-
-
-def _reap_on_exit(process: subprocess.Popen[bytes]) -> None:
-    loop, pidfd = asyncio.get_running_loop(), os.pidfd_open(process.pid)
-
-    def reap() -> None:
-        loop.remove_reader(pidfd)
-        os.close(pidfd)
-        process.wait()
-
-    loop.add_reader(pidfd, reap)

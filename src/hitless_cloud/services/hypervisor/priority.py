@@ -4,6 +4,7 @@ That is every thread but those of a migration, since one that is preempted with 
 the others until it runs again (journal/cpu-scheduling.md).
 """
 
+import functools
 import logging
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,8 @@ from hitless.linux.scheduling import set_real_time_priority
 
 WORKER_PRIORITY = 2
 EVENT_LOOP_PRIORITY = 3  # A busy worker on the same core must not delay a handoff.
+# Where real-time threads are refused, as in a control group under CONFIG_RT_GROUP_SCHED.
+FALLBACK_NICE = -10
 _log = logging.getLogger(__name__)
 
 
@@ -23,7 +26,12 @@ def raise_priority(thread_id: int, priority: int) -> None:
     try:
         set_real_time_priority(thread_id, priority)
     except PermissionError:
-        _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
+        _warn_once()
+
+
+@functools.cache
+def _warn_once() -> None:
+    _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
 def start_real_time_executor() -> ThreadPoolExecutor:

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 
 import msgspec
 
-from hitless.linux.scheduling import set_cpus
+from hitless.linux.scheduling import set_cpus, set_session_nice
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Listener, Peer, serve
@@ -31,7 +31,11 @@ from hitless_cloud.services.hypervisor.messages import (
     StartGuest,
     WatchGuests,
 )
-from hitless_cloud.services.hypervisor.priority import EVENT_LOOP_PRIORITY, raise_priority
+from hitless_cloud.services.hypervisor.priority import (
+    EVENT_LOOP_PRIORITY,
+    FALLBACK_NICE,
+    raise_priority,
+)
 from hitless_cloud.services.hypervisor.runtime import Feature, GuestRuntime, RuntimeContext
 from hitless_cloud.services.messages import WATCH_TIMEOUT_S, Acknowledgement
 from hitless_cloud.services.service import LISTENER_KEY, AgentBase, adopt_listener
@@ -79,6 +83,13 @@ class HypervisorService(AgentBase):
                 detail = f"hypervisor.cpus={list(cpus)}: {error.strerror}"
                 raise ConfigurationError(f"{self.context.config_path}: {detail}") from None
         raise_priority(0, EVENT_LOOP_PRIORITY)
+
+    async def register(self, *, sole: bool) -> None:
+        # Not in `prepare`, after which the node agent resets the nice value.
+        if not os.sched_getparam(0).sched_priority:
+            with contextlib.suppress(PermissionError):
+                set_session_nice(os.getpid(), FALLBACK_NICE)
+        await super().register(sole=sole)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         path = os.path.join(self.context.runtime_directory, SOCKET_NAME)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 import socket
 import ssl
 import weakref
@@ -12,9 +13,11 @@ from hitless.rpc.peer import split_address
 from hitless.rpc.tls import Identity, create_context
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess, PageEndpoint
 from hitless_cloud.services.hypervisor.migration.forwarding import BATCH_LENGTH
 from hitless_cloud.services.hypervisor.migration.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.messages import (
+    PAGES_PROTOCOL,
     UDP_FLOWS_PROTOCOL,
     Forward,
     Hello,
@@ -30,7 +33,6 @@ from hitless_cloud.services.network import udp_flows
 
 FLUSH_TIMEOUT_S = 1.0  # For a source's last packets.
 MAX_HANDSHAKE_COUNT = 32
-_MAX_HELLO_BYTES = 1024
 _STAGES_BY_PURPOSE = {
     "copy": ["listening"],
     "pages": ["receiving"],
@@ -73,6 +75,7 @@ class Receiver:
         self._mergers = weakref.WeakValueDictionary[str, PacketMerger]()
         self._listeners: dict[str, socket.socket] = {}
         self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
+        self._copy_processes: dict[CopyProcess, Guest] = {}  # Those that can write to a RAM.
         self._tls_context: ssl.SSLContext | None = None
 
     def listen(self, addresses: set[str]) -> None:
@@ -131,20 +134,24 @@ class Receiver:
         task.add_done_callback(lambda _: stream.close())
 
     async def _serve(self, stream: Stream) -> None:
+        process = None
         try:
-            identity, hello = await stream.run(functools.partial(self._receive_hello, stream))
+            if await self._needs_copy_process(stream):
+                process = CopyProcess(stream, self._table.context.message_codec)
+            identity, hello = await stream.run(lambda: self._receive_hello(stream, process))
             guest = self._authorize(identity, hello)
             if hello.purpose != "pages":
                 await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
                 guest = self._authorize(identity, hello)
             self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
-            stream.disable_timeout()
             if hello.purpose == "pages":
-                request = await stream.run(functools.partial(receive_rounds, stream, guest))
+                request = await self._receive_pages(stream, process, guest)
                 raise ValueError(f"expected Pages, received {type(request).__name__}")
+            stream.disable_timeout()
             if hello.purpose == "copy":
                 save_stage(self._table, guest, "receiving")
                 await self._method.receive_guest(stream, guest)
+                self._kill_copy_processes(guest)
                 save_stage(self._table, guest, "ready")
             await self._deliver_packets(stream, guest)
         except ConnectionError as error:
@@ -153,7 +160,38 @@ class Receiver:
             detail = f"{type(error).__name__}: {error}"
             _log.warning("refusing a migration stream: %s", detail)
             with contextlib.suppress(OSError, ValueError):
-                await stream.run(functools.partial(stream.send, Refused(detail)))
+                if process is None:
+                    await stream.run(functools.partial(stream.send, Refused(detail)))
+                else:
+                    await stream.run(lambda: process.call(PageEndpoint.refuse, detail))
+
+    async def _needs_copy_process(self, stream: Stream) -> bool:
+        records = filter(None, map(get_record, self._table.guests.values()))
+        is_expected = any(record.stage == "receiving" for record in records)
+        return is_expected and await stream.run(lambda: stream.is_protocol_offered(PAGES_PROTOCOL))
+
+    async def _receive_pages(
+        self, stream: Stream, process: CopyProcess | None, guest: Guest
+    ) -> object:
+        if process is None:
+            stream.disable_timeout()
+            return await stream.run(
+                lambda: receive_rounds(stream, guest.memory, lambda: guest.state)
+            )
+        process.timeout_s = None
+        memory = os.dup(guest.memory)  # Its number must stay valid until the process has a copy.
+        self._copy_processes[process] = guest
+        try:
+            return await stream.run(lambda: process.call(PageEndpoint.receive_rounds, memory))
+        finally:
+            del self._copy_processes[process]
+            os.close(memory)
+
+    def _kill_copy_processes(self, guest: Guest) -> None:
+        """A copy process does not know the guest's state, so none may outlast "incoming"."""
+        for process, served_guest in self._copy_processes.items():
+            if served_guest is guest:
+                process.kill()
 
     async def _deliver_packets(self, stream: Stream, guest: Guest) -> None:
         merger, receive = self.get_merger(guest), functools.partial(_receive_packets, stream, guest)
@@ -165,16 +203,18 @@ class Receiver:
         finally:
             merger.release()
 
-    def _receive_hello(self, stream: Stream) -> tuple[Identity, Hello]:
+    def _receive_hello(self, stream: Stream, process: CopyProcess | None) -> tuple[Identity, Hello]:
+        if process is not None:
+            identity, hello = process.call(PageEndpoint.accept, self._table.context.config.tls)
+            if hello.purpose != "pages":
+                raise ValueError(f"a {hello.purpose} stream offered the protocol {PAGES_PROTOCOL}")
+            return identity, hello
         if self._tls_context is None:
             context = create_context(self._table.context.config.tls, server_side=True)
             context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
             self._tls_context = context
         identity = stream.accept(self._tls_context)
-        hello = stream.receive(_MAX_HELLO_BYTES)
-        if not isinstance(hello, Hello):
-            raise ValueError(f"expected Hello, received {type(hello).__name__}")
-        return identity, hello
+        return identity, stream.receive_hello()
 
     def _authorize(self, identity: Identity, hello: Hello) -> Guest:
         guest = self._table.guests.get(hello.guest_id)

@@ -15,7 +15,6 @@ from hitless.linux import libc, userfaultfd
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.pages import Range
 from hitless_cloud.services.hypervisor.priority import start_real_time_executor
 
 MIB = 1 << 20
@@ -60,7 +59,7 @@ class WriteTracker:
         self._address: int | None = None
         self._lock = threading.RLock()
 
-    def scan(self, *, reset: bool) -> list[Range]:
+    def scan(self, *, reset: bool) -> userfaultfd.PackedRanges:
         """Return the ranges written since the last reset. Raises OSError if that is unknown."""
         with self._lock:
             address = self._address = self._address or self._find_mapping()
@@ -74,14 +73,14 @@ class WriteTracker:
             return ranges
 
     def get_written_size(self) -> int:
-        return sum(size for _, size in self.scan(reset=False))
+        return self.scan(reset=False).total_size
 
     def sample(self, *, reset: bool) -> tuple[float, float] | None:
         """Return the seconds and MiB since the last reset, or None if they are unavailable."""
         with self._lock, contextlib.suppress(OSError):
             if not self.reserved:
                 start_time = self.reset_time
-                written_mib = sum(size for _, size in self.scan(reset=reset)) / MIB
+                written_mib = self.scan(reset=reset).total_size / MIB
                 if start_time is not None:
                     return time.monotonic() - start_time, written_mib
         return None

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import ssl
-import threading
+import weakref
 from collections.abc import Iterator
 
 from hitless.rpc.tls import create_context
+from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess, PageEndpoint
 from hitless_cloud.services.hypervisor.migration.messages import UDP_FLOWS_PROTOCOL, Hello
 from hitless_cloud.services.hypervisor.migration.record import Record
 from hitless_cloud.services.hypervisor.migration.stream import Stream
@@ -18,8 +20,9 @@ class Link:
     def __init__(self, context: RuntimeContext) -> None:
         self.switchover_lock = asyncio.Lock()
         self._context = context
-        self._available = threading.Event()
-        self._available.set()
+        # Readable, also by a copy process, unless a migration has reserved the link.
+        self.available_event = os.eventfd(1, os.EFD_CLOEXEC)
+        weakref.finalize(self, os.close, self.available_event)
         self._tls_context: ssl.SSLContext | None = None
 
     async def open_stream(self, record: Record, hello: Hello) -> Stream:
@@ -42,15 +45,22 @@ class Link:
             raise
         return stream
 
+    async def start_copy_process(
+        self, stream: Stream, record: Record, hello: Hello, memory: int
+    ) -> CopyProcess:
+        """Connect the new `stream` in a process that inherits the descriptor `memory`."""
+        context = self._context
+        process = CopyProcess(stream, context.message_codec, (memory, self.available_event))
+        tls, version = context.config.tls, context.membership.state.cap
+        arguments = (tls, record.destination_address, record.peer, version, hello)
+        await stream.run(lambda: process.call(PageEndpoint.connect, *arguments))
+        return process
+
     @contextlib.contextmanager
     def reserve_bandwidth(self) -> Iterator[None]:
         """Give the whole link to a paused guest. The caller holds `switchover_lock`."""
-        self._available.clear()
+        os.eventfd_read(self.available_event)
         try:
             yield
         finally:
-            self._available.set()
-
-    def wait_until_available(self) -> None:
-        """Block a stream's thread while another migration has reserved the link."""
-        self._available.wait()
+            os.eventfd_write(self.available_event, 1)

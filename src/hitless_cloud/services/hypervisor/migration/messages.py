@@ -14,8 +14,9 @@
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
-On a fast link, a second stream begins with `Hello(pages)` and carries half of each round but the
-last. A round ends once both streams have had their `EndRound` accepted.
+The pages of a large guest take one or two other streams, which begin with `Hello(pages)`. A round
+ends once each has had its `EndRound` accepted. Their TLS handshake offers PAGES_PROTOCOL, by which
+the destination passes them to a copy process; one that ignores it receives them in a thread.
 
 The source sends `UdpFlows`, and `datagrams` in a TCP socket's state, only if the TLS handshake has
 selected the protocol UDP_FLOWS_PROTOCOL. That does not depend on the cap, and a build that does not
@@ -32,6 +33,7 @@ from hitless.linux.tcp_repair import Connection
 from hitless.protocol.configuration import Strict
 
 UDP_FLOWS_PROTOCOL = "hitless-migration-udp-flows/1"
+PAGES_PROTOCOL = "hitless-migration-pages/1"
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
 

@@ -2,18 +2,19 @@
 
 import asyncio
 import functools
-import math
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Mapping
 
+from hitless.linux.userfaultfd import PackedRanges
 from hitless.placement.convergence import MAX_FINAL_COPY_S, MAX_ROUND_COUNT, TARGET_FINAL_COPY_S
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration import pages
+from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess, PageEndpoint
 from hitless_cloud.services.hypervisor.migration.dirty import MIB, WriteTracker
 from hitless_cloud.services.hypervisor.migration.link import Link
-from hitless_cloud.services.hypervisor.migration.messages import EndRound, MigrationError
+from hitless_cloud.services.hypervisor.migration.messages import MigrationError
 from hitless_cloud.services.hypervisor.migration.parking import Throttle
-from hitless_cloud.services.hypervisor.migration.stream import Stream, finish_despite_cancellation
+from hitless_cloud.services.hypervisor.migration.stream import Stream, gather_or_cancel
 
 _SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size made no progress.
 _MAX_STALLED_ROUNDS = 3
@@ -29,21 +30,26 @@ class Precopy:
         self,
         guest: Guest,
         tracker: WriteTracker,
-        streams: Sequence[Stream],
+        stream: Stream,
+        processes: Mapping[Stream, CopyProcess],
         link: Link,
         link_mib_per_s: float,
         report_progress: Callable[[float], None],
     ) -> None:
+        """Without `processes`, the pages go through the copy stream `stream`."""
         self.bytes_per_s = 0.0  # What the first stream alone is expected to carry.
         self.throttle = Throttle(guest)
         self._guest = guest
         self._tracker = tracker
-        self._stream = streams[0]
+        self._stream = stream
+        self._processes = processes
+        self._page_streams = list(processes) or [stream]
+        # The last round waits for a process in the thread of `stream`.
+        stream.on_end += [process.kill for process in processes.values()]
         self._link = link
         self._admitted_bytes_per_s = link_mib_per_s * MIB  # 0 for no limit.
         self._report_progress = report_progress
-        self._buffers = {stream: pages.create_buffer() for stream in streams}
-        self._sent_sizes = dict.fromkeys(streams, 0)  # Each thread updates its own.
+        self._sent_sizes = dict.fromkeys(self._page_streams, 0)  # Each thread updates its own.
 
     @property
     def copied_size(self) -> int:
@@ -72,33 +78,33 @@ class Precopy:
                 f"a pause of {remaining_s * 1000:.0f} ms at {self.bytes_per_s / MIB:.0f} MiB/s",
             )
 
-    def send_last_round(self, ranges: list[pages.Range]) -> None:
-        """Runs in the first stream's thread."""
-        batches = pages.split_into_batches(ranges, _LAST_ROUND_BATCH_BYTES)
-        self._send_batches(self._stream, batches, wait_for_link=lambda: None)
+    def send_last_round(self, ranges: PackedRanges) -> None:
+        """Runs in the copy stream's thread. The checkpoint must not overtake another stream."""
+        share = pages.Share(
+            self._guest.memory, ranges, _LAST_ROUND_BATCH_BYTES, 0, 1, None, bool(self._processes)
+        )
+        self._send_share(share)
 
     async def _copy_round(self) -> int:
-        batches = await self._stream.run(self._collect_batches)
+        # The reset precedes the copy, so a page that changes while it is read is sent again.
+        ranges = await self._stream.run(lambda: self._tracker.scan(reset=True))
+        if not self.copied_size:
+            ranges = PackedRanges([(0, self._guest.spec.memory_mib * MIB)])
         start_time, start_size = time.monotonic(), self.copied_size
-        share_length = math.ceil(len(batches) / len(self._buffers))
-
-        def send_share(index: int, stream: Stream) -> None:
-            # Contiguous, because the destination allocates the RAM ahead of each stream.
-            share = batches[index * share_length : (index + 1) * share_length]
-            self._send_batches(stream, share, self._link.wait_until_available)
-            stream.call(EndRound())
-
+        batch_size, stream_count = self._choose_batch_size(), len(self._page_streams)
+        memory, link_event = self._guest.memory, self._link.available_event
         shares = [
-            asyncio.create_task(stream.run(functools.partial(send_share, index, stream)))
-            for index, stream in enumerate(self._buffers)
+            pages.Share(memory, ranges, batch_size, index, stream_count, link_event)
+            for index in range(stream_count)
         ]
         reporter = asyncio.create_task(self._repeat_progress_reports())
         try:
-            await asyncio.gather(*shares)
+            await gather_or_cancel(
+                stream.run(functools.partial(self._send_share, share))
+                for stream, share in zip(self._page_streams, shares, strict=True)
+            )
         finally:
-            for task in (reporter, *shares):
-                task.cancel()
-            await finish_despite_cancellation(asyncio.gather(*shares, return_exceptions=True))
+            reporter.cancel()
         round_size = self.copied_size - start_size
         if round_size >= _MIN_TIMED_ROUND_BYTES or not self.bytes_per_s:
             self.bytes_per_s = round_size / (time.monotonic() - start_time) / len(shares)
@@ -109,24 +115,20 @@ class Precopy:
             await asyncio.sleep(_PROGRESS_INTERVAL_S)
             self._report_progress(self.copied_size / MIB)
 
-    def _collect_batches(self) -> list[list[pages.Range]]:
-        # The reset precedes the copy, so a page that changes while it is read is sent again.
-        ranges = self._tracker.scan(reset=True)
-        if not self.copied_size:
-            ranges = [(0, self._guest.spec.memory_mib * MIB)]
+    def _choose_batch_size(self) -> int:
         bytes_per_s = self.bytes_per_s or self._admitted_bytes_per_s
         batch_size = int(bytes_per_s * _BATCH_DURATION_S) or pages.MAX_BATCH_BYTES
         batch_size = min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES)
-        return list(pages.split_into_batches(ranges, batch_size & -_MIN_BATCH_BYTES))
+        return batch_size & -_MIN_BATCH_BYTES
 
-    def _send_batches(
-        self,
-        stream: Stream,
-        batches: Iterable[list[pages.Range]],
-        wait_for_link: Callable[[], None],
-    ) -> None:
-        with stream.coalesce_writes():
-            for batch in batches:
-                wait_for_link()
-                pages.send_pages(stream, self._guest.memory, batch, self._buffers[stream])
-                self._sent_sizes[stream] += sum(size for _, size in batch)
+    def _send_share(self, share: pages.Share) -> None:
+        stream = self._page_streams[share.stream_index]
+
+        def add_sent_size(size: int) -> None:
+            self._sent_sizes[stream] += size
+
+        if (process := self._processes.get(stream)) is None:
+            pages.send_share(stream, share, add_sent_size)
+        else:
+            process.report_progress = add_sent_size
+            process.call(PageEndpoint.send_share, share)

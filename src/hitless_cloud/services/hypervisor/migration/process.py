@@ -27,6 +27,7 @@ from hitless_cloud.services.messages import GuestSpec, MigrationSpec
 from hitless_cloud.services.retry import repeat_forever
 
 TRANSFERABLE_TIMEOUT_S = 15.0
+COPY_PROCESS_MIN_MEMORY_MIB = 64  # Copying less takes less CPU time than starting a process.
 _ATTEMPT_INTERVAL_S = 0.1
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
@@ -54,12 +55,19 @@ class ProcessMethod:
         tracker = self._monitor.get_tracker(guest)
         tracker.reserved = True
         try:
-            stream_count = _choose_stream_count(guest.spec.memory_mib, spec.link_mib_per_s)
-            streams = [await source.connect(stream_count) for _ in range(stream_count)]
-            stream = streams[0]
+            stream = await source.connect()
             await stream.run(functools.partial(_check_tracking, tracker))
+            processes = await source.start_copy_processes(
+                _choose_process_count(guest.spec.memory_mib, spec.link_mib_per_s)
+            )
             precopy = Precopy(
-                guest, tracker, streams, source.link, spec.link_mib_per_s, source.report_progress
+                guest,
+                tracker,
+                stream,
+                processes,
+                source.link,
+                spec.link_mib_per_s,
+                source.report_progress,
             )
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
@@ -148,8 +156,10 @@ class ProcessMethod:
         return None
 
 
-def _choose_stream_count(memory_mib: int, link_mib_per_s: float) -> int:
+def _choose_process_count(memory_mib: int, link_mib_per_s: float) -> int:
     """A `link_mib_per_s` of 0 means no limit."""
+    if memory_mib < COPY_PROCESS_MIN_MEMORY_MIB:
+        return 0
     is_slow_link = 0 < link_mib_per_s < _SECOND_STREAM_MIN_MIB_PER_S
     return 1 if is_slow_link or memory_mib < _SECOND_STREAM_MIN_MEMORY_MIB else 2
 
@@ -162,7 +172,7 @@ def _check_tracking(tracker: WriteTracker) -> None:
 
 
 def _receive_state(stream: Stream, guest: Guest) -> None:
-    request = receive_rounds(stream, guest)
+    request = receive_rounds(stream, guest.memory, lambda: guest.state)
     if not isinstance(request, Checkpoint):
         raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
     sockets.install_sockets(guest, request.sockets)

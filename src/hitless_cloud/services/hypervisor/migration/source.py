@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import socket
 import time
 from collections.abc import Awaitable
 
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.forwarding import MigrationRelay
 from hitless_cloud.services.hypervisor.migration.link import Link
 from hitless_cloud.services.hypervisor.migration.messages import (
@@ -19,7 +21,7 @@ from hitless_cloud.services.hypervisor.migration.messages import (
 from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.migration.record import Decision, Record, save_stage
-from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.migration.stream import Stream, gather_or_cancel
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH
 from hitless_cloud.services.messages import MigrationReport, MigrationSpec
@@ -90,13 +92,9 @@ class Source:
             return None
         return self._method.recover_source(self)
 
-    async def connect(self, stream_count: int = 1) -> Stream:
-        """Return the next of `stream_count` streams; all but the first carry only pages.
-
-        `migrate` closes them.
-        """
-        guest_id, migration_id = self.guest.spec.guest_id, self._record.migration_id
-        hello = Hello(guest_id, migration_id, "pages" if self._streams else "copy")
+    async def connect(self) -> Stream:
+        """Return the copy stream. `migrate` closes it."""
+        hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "copy")
         deadline = time.monotonic() + CONNECT_TIMEOUT_S
         while True:
             try:
@@ -107,13 +105,28 @@ class Source:
                     raise
                 await asyncio.sleep(_CONNECT_INTERVAL_S)
         self._streams.append(stream)
-        if hello.purpose == "copy":
-            await stream.run(self.decision.create)
-            await stream.run(self.spool.open)
-            await stream.run(self.rebuild_log.create)
+        await stream.run(self.decision.create)
+        await stream.run(self.spool.open)
+        await stream.run(self.rebuild_log.create)
+        self._limit_rate(stream, 1)
+        return stream
+
+    async def start_copy_processes(self, count: int) -> dict[Stream, CopyProcess]:
+        """Return `count` streams for pages, with their processes. `migrate` ends them."""
+        hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "pages")
+        streams = [Stream(socket.socket(), self._table.context.message_codec) for _ in range(count)]
+        self._streams += streams
+        processes = await gather_or_cancel(
+            self.link.start_copy_process(stream, self._record, hello, self.guest.memory)
+            for stream in streams
+        )
+        for stream in streams:
+            self._limit_rate(stream, count)
+        return dict(zip(streams, processes, strict=True))
+
+    def _limit_rate(self, stream: Stream, stream_count: int) -> None:
         host_mib_per_s = self._table.context.config.node.migration_mib_per_s
         stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
-        return stream
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""

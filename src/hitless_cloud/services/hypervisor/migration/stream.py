@@ -9,7 +9,7 @@ import contextlib
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -20,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.messages import (
     MESSAGE_KINDS,
     UDP_FLOWS_PROTOCOL,
     Accepted,
+    Hello,
     Refused,
 )
 
@@ -29,6 +30,8 @@ MAX_MESSAGE_BYTES = 256 << 20
 STALL_TIMEOUT_S = 10.0
 CONGESTION_CONTROL = b"cubic"
 _HEADER = struct.Struct("!BHI")  # Kind, format version, size.
+_MAX_HELLO_BYTES = 1024
+_MAX_CLIENT_HELLO_BYTES = 4096
 _SO_SNDBUFFORCE = 32
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")
@@ -52,9 +55,21 @@ async def finish_despite_cancellation(
         raise
 
 
+async def gather_or_cancel(work: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `asyncio.gather`, but after a failure cancel the rest, and wait until it has ended."""
+    tasks = list(map(asyncio.ensure_future, work))
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await finish_despite_cancellation(asyncio.gather(*tasks, return_exceptions=True))
+
+
 class Stream:
     def __init__(self, connection: socket.socket, codec: Codec) -> None:
         self.version = 0  # Of the messages to send. `receive` sets it to that of the request.
+        self.on_end: list[Callable[[], None]] = []  # Called by a cancellation and by `close`.
         self._codec = codec
         self._socket = connection
         self._socket.settimeout(HANDSHAKE_TIMEOUT_S)
@@ -70,10 +85,18 @@ class Stream:
 
     def close(self) -> None:
         """Call when no `run` is in progress."""
+        self._notify_end()
         self._executor.shutdown(wait=False)
         self._socket.close()
         if self._tls is not None:
             self._tls.close()
+
+    def get_descriptor(self) -> int:
+        return self._socket.fileno()
+
+    def is_protocol_offered(self, protocol: str) -> bool:
+        """Search the unread and unauthenticated ClientHello for the ALPN name `protocol`."""
+        return protocol.encode() in self._socket.recv(_MAX_CLIENT_HELLO_BYTES, socket.MSG_PEEK)
 
     def connect(self, address: str, node: str, context: ssl.SSLContext) -> None:
         # Whatever the host's default: BBR's pacing halved the throughput of a fast link.
@@ -133,6 +156,12 @@ class Stream:
         self.version = version
         return message
 
+    def receive_hello(self) -> Hello:
+        hello = self.receive(_MAX_HELLO_BYTES)
+        if not isinstance(hello, Hello):
+            raise ValueError(f"expected Hello, received {type(hello).__name__}")
+        return hello
+
     def receive_into(self, buffer: memoryview) -> None:
         read = self._get_tls().read
         while buffer:
@@ -153,7 +182,12 @@ class Stream:
         self.send(Accepted())
         return self.receive()
 
+    def _notify_end(self) -> None:
+        while self.on_end:
+            self.on_end.pop()()
+
     def _break_connection(self) -> None:
+        self._notify_end()
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 

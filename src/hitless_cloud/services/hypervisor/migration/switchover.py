@@ -203,7 +203,7 @@ class Switchover:
     def _send_checkpoint(self, deadline: float) -> None:
         # No reset: if this attempt is cancelled, the next round still sees these pages.
         ranges = self._tracker.scan(reset=False)
-        self._check_size(sum(size for _, size in ranges))
+        self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
         states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline)
         self._stream.call(Checkpoint(states + self._states_without_descriptor))

@@ -6,14 +6,18 @@ A real-time priority would stop the guests that are queued on its CPU for up to 
 
 import asyncio
 import contextlib
+import functools
 import os
 import signal
 
+from hitless.linux.cgroups import compute_weight
 from hitless.linux.scheduling import set_session_nice
+from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.launcher import QEMU_NICE
 
 BOOST_DURATION_S = 0.25
 BOOST_NICE = -15  # Three times the weight of another QEMU process.
+_find_parent_group = functools.cache(cpu_shares.find_parent_group)
 
 
 def boost_process(pid: int, pidfd: int) -> None:
@@ -36,3 +40,5 @@ def _set_nice(pid: int, pidfd: int, nice: int) -> None:
     with contextlib.suppress(OSError):
         signal.pidfd_send_signal(pidfd, 0)  # Otherwise `pid` may belong to another process.
         set_session_nice(pid, nice)
+        if (parent := _find_parent_group()) is not None:
+            cpu_shares.get_guest_group(parent, pid).set_weight(compute_weight(nice))

@@ -1,0 +1,67 @@
+"""The processes that copy a large guest's RAM."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from hitless_cloud.services.hypervisor.migration.process import COPY_PROCESS_MIN_MEMORY_MIB
+from hitless_lab.guest.protocol import Workload
+from tests.migration.clients import Load, connect
+from tests.migration.cluster import run_cluster
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def cluster(guest_path):
+    """A copy takes 16 s on this link, so its processes run until the test ends them."""
+    async with run_cluster(guest_path, link_mib_per_s=4) as running_cluster:
+        yield running_cluster
+
+
+def is_copy_process(pid):
+    with contextlib.suppress(OSError):
+        return b"copy_process" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    return False
+
+
+async def list_copy_processes(host):
+    pid = await host.get_hypervisor_pid()
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return list(filter(is_copy_process, map(int, children)))
+
+
+async def find_copy_process(host):
+    (pid,) = await wait_until(lambda: list_copy_processes(host))
+    return pid
+
+
+@pytest.mark.parametrize("host_index", [0, 1])
+async def test_killed_copy_process_aborts_only_that_migration(cluster, host_index):
+    spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB, Workload(7, 1, 0.1))
+    async with Load(spec.address, 7, bulk=False):
+        migration = await cluster.start_migration(spec)
+        pids = [await find_copy_process(host) for host in cluster.hosts]
+        os.kill(pids[host_index], signal.SIGKILL)
+        assert (await migration.finish()).status == "aborted"
+        for host in cluster.hosts:
+            host.run("tc qdisc delete dev migration root")
+        assert (await cluster.migrate(spec, link_mib_per_s=100)).status == "switched"
+
+    async def has_no_copy_process():
+        return not any([await list_copy_processes(host) for host in cluster.hosts])
+
+    await wait_until(has_no_copy_process)
+
+
+async def test_stopped_copy_process_ends_with_its_hypervisor(cluster):
+    spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB)
+    await connect(spec.address)
+    migration = await cluster.start_migration(spec)
+    pids = [await find_copy_process(host) for host in (migration.source, migration.destination)]
+    os.kill(pids[0], signal.SIGSTOP)
+    await migration.source.kill_hypervisor()
+    assert (await migration.finish()).status == "aborted"
+    await wait_until(lambda: not any(map(is_copy_process, pids)))
