@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -9,6 +11,7 @@ import msgspec
 import pytest
 
 from hitless.linux.cgroups import find_own_group
+from hitless.rpc.peer import RemoteError
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
 from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.support.waiting import wait_until
@@ -24,6 +27,14 @@ for _ in range(int(sys.argv[-1]) - 1):
         break
 deadline = time.monotonic() + 60
 while time.monotonic() < deadline: pass
+"""
+UNWRITABLE_PROGRAM = """
+import os
+from hitless.linux import cgroups, libc
+path = cgroups.find_own_group().path
+libc.mount(path, path, flags=libc.MS_BIND)
+{statement}
+assert cgroups.find_own_group() is None
 """
 
 
@@ -62,7 +73,7 @@ async def test_successor_creates_missing_groups_and_removes_stale_ones(host, spe
     await host.call_hypervisor(DeleteGuest("guest-0"))
     del pids["guest-0"]
     expected_names = {f"guest-{pid}" for pid in pids.values()}
-    assert set(parent.list_children()) == expected_names
+    await wait_until(lambda: set(parent.list_children()) == expected_names)
 
     pid = pids["guest-1"]
     await asyncio.to_thread(parent.add_process, pid)
@@ -71,3 +82,24 @@ async def test_successor_creates_missing_groups_and_removes_stale_ones(host, spe
     assert (await host.switch_release(2)).state == "succeeded"
     await wait_until(lambda: f"/guest-{pid}\n" in Path(f"/proc/{pid}/cgroup").read_text())
     assert set(parent.list_children()) == expected_names
+
+
+async def test_failed_launch_leaves_no_group(host, specs):
+    duplicate = msgspec.structs.replace(build_spec(len(specs)), address=specs[0].address)
+    with pytest.raises(RemoteError):  # Its interface exists, so it never enters the guest table.
+        await host.call_hypervisor(StartGuest(duplicate))
+    await wait_until(lambda: len(host.control_group.list_children()) == len(specs))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.setresuid(65534, 65534, 65534)",
+        "libc.mount('', path, flags=libc.MS_REMOUNT | libc.MS_BIND | libc.MS_RDONLY)",
+        "libc.mount('tmpfs', '/sys/fs/cgroup', 'tmpfs', libc.MS_RDONLY)",
+    ],
+    ids=["unprivileged", "read-only", "hidden"],
+)
+def test_unwritable_hierarchy_is_not_used(statement):
+    program = UNWRITABLE_PROGRAM.format(statement=statement)
+    subprocess.run(["unshare", "--mount", sys.executable, "-c", program], check=True)

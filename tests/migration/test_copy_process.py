@@ -1,17 +1,24 @@
 """The processes that copy a large guest's RAM."""
 
+import asyncio
 import contextlib
 import os
 import signal
+import socket
 from pathlib import Path
 
 import pytest
 
+from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.services.hypervisor.migration.destination import MAX_COPY_PROCESS_COUNT
+from hitless_cloud.services.hypervisor.migration.messages import PAGES_PROTOCOL
 from hitless_cloud.services.hypervisor.migration.process import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest.protocol import Workload
 from tests.migration.clients import Load, connect
-from tests.migration.cluster import run_cluster
+from tests.migration.cluster import MIGRATION_PORT, run_cluster
 from tests.support.waiting import wait_until
+
+INCOMPLETE_TLS_RECORD = bytes.fromhex("1603010200") + PAGES_PROTOCOL.encode()
 
 
 @pytest.fixture
@@ -65,3 +72,17 @@ async def test_stopped_copy_process_ends_with_its_hypervisor(cluster):
     await migration.source.kill_hypervisor()
     assert (await migration.finish()).status == "aborted"
     await wait_until(lambda: not any(map(is_copy_process, pids)))
+
+
+async def test_unauthenticated_clients_start_a_bounded_number_of_processes(cluster):
+    spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB)
+    await connect(spec.address)
+    destination = (await cluster.start_migration(spec)).destination
+    await find_copy_process(destination)
+    with contextlib.ExitStack() as stack:
+        for _ in range(10):
+            with enter_network_namespace(destination.namespace):
+                client = socket.create_connection((destination.migration_host, MIGRATION_PORT))
+            stack.enter_context(client).send(INCOMPLETE_TLS_RECORD)
+        await asyncio.sleep(0.5)
+        assert len(await list_copy_processes(destination)) <= MAX_COPY_PROCESS_COUNT

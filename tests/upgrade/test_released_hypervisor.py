@@ -6,12 +6,15 @@ import tomllib
 import msgspec
 import pytest
 
+from hitless.linux.cgroups import find_own_group
 from hitless.linux.tcp_repair import TcpState
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle
+from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
 from hitless_cloud.services.hypervisor.migration.process import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest import image
 from hitless_lab.guest.protocol import Workload
 from hitless_lab.launcher.released import build_released_bundles
+from tests.hypervisor.host import build_spec, run_host
 from tests.hypervisor.load import is_forwarded_by_kernel
 from tests.hypervisor.test_qemu import is_listening, qemu_config, wait_until_replaced  # noqa: F401
 from tests.migration.clients import Load
@@ -104,3 +107,18 @@ async def test_large_guest_migrates_to_the_released_hypervisor_and_back(mixed_cl
     async with Load(spec.address, 7, bulk=False):
         for _ in range(2):
             assert (await mixed_cluster.migrate(spec)).status == "switched"
+
+
+@pytest.mark.skipif(find_own_group() is None, reason="needs the CPU controller")
+async def test_control_groups_follow_the_guests_of_a_rollback():
+    async with run_host(has_control_group=True) as host:
+        use_released_bundle(host)
+        for index in range(2):
+            await host.call_hypervisor(StartGuest(build_spec(index)))
+        assert (await host.switch_release(2)).state == "succeeded"
+        await host.call_hypervisor(DeleteGuest("guest-0"))
+        await host.call_hypervisor(StartGuest(build_spec(2)))
+        assert (await host.switch_release(1)).state == "succeeded"
+        pids = host.find_guest_pids()
+        expected_names = {f"guest-{pids[guest_id]}" for guest_id in ("guest-1", "guest-2")}
+        await wait_until(lambda: set(host.control_group.list_children()) == expected_names)

@@ -26,21 +26,21 @@ def get_guest_group(parent: ControlGroup, pid: int) -> ControlGroup:
     return parent.get_child(f"{_NAME_PREFIX}{pid}")
 
 
-def reconcile_groups(parent: ControlGroup, pids: list[int], nice: int) -> None:
-    """Remove the groups of exited guests, and give one to each of `pids` that has none. Blocks.
-
-    A hypervisor of version 0.1.0 neither creates nor removes groups.
-    """
+def remove_stale_groups(parent: ControlGroup) -> None:
+    """Remove the groups of exited guests, replaced QEMU processes and failed launches. Blocks."""
     names = {name for name in parent.list_children() if name.startswith(_NAME_PREFIX)}
     for name in names:
         if not os.path.exists(f"/proc/{name.removeprefix(_NAME_PREFIX)}"):
             parent.get_child(name).remove_tree()
-    for pid in pids:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
-            with open(f"/proc/{pid}/cgroup") as file:
-                is_grouped = f"/{_NAME_PREFIX}{pid}\n" in file.read()
-            if not is_grouped:
-                _add_process_tree(create_guest_group(parent, pid, nice), pid)
+
+
+def ensure_guest_group(parent: ControlGroup, pid: int, nice: int) -> None:
+    """Give a group to a guest that started without one, as under hitless 0.1.0. Blocks."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+        with open(f"/proc/{pid}/cgroup") as file:
+            is_grouped = f"/{_NAME_PREFIX}{pid}\n" in file.read()
+        if not is_grouped:
+            _add_process_tree(create_guest_group(parent, pid, nice), pid)
 
 
 def _add_process_tree(group: ControlGroup, pid: int) -> None:

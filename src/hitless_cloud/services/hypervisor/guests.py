@@ -7,6 +7,7 @@ stored as running. So a recovery can destroy a guest that is still "starting": n
 import asyncio
 import contextlib
 import fcntl
+import functools
 import io
 import itertools
 import logging
@@ -43,6 +44,7 @@ from hitless_cloud.services.messages import GuestSpec
 GUEST_KEY_PREFIX = "guest/"
 _MEMORY_SEALS = fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
 _RELEASE_CHUNK_BYTES = 8 << 20
+_GROUP_CLEANUP_INTERVAL_S = 5.0
 _log = logging.getLogger(__name__)
 
 
@@ -153,12 +155,21 @@ class GuestTable:
         command = [*self._command, guest.spec.user_data]
         await self._execute(guest, self._unlaunched.pop(guest), command, environment or {}, {})
 
-    async def reconcile_groups(self) -> None:
-        """Call after adopting the guests of another process."""
-        if (parent := self._parent_group) is not None:
-            pids = [guest.pid for guest in self.guests.values() if not guest.exited.is_set()]
-            nice = NICE_BY_RUNTIME[self.runtime_name]
-            await self._run_blocking(lambda: cpu_shares.reconcile_groups(parent, pids, nice))
+    async def maintain_groups(self) -> None:
+        """Give each adopted guest a control group, and then remove stale ones until cancelled."""
+        if (parent := self._parent_group) is None:
+            return
+        nice = NICE_BY_RUNTIME[self.runtime_name]
+        for guest in list(self.guests.values()):
+            ensure_group = functools.partial(cpu_shares.ensure_guest_group, parent, guest.pid, nice)
+            try:
+                if not guest.exited.is_set():  # Otherwise another process may have its PID.
+                    await self._run_blocking(ensure_group)
+            except OSError as error:
+                _log.warning("guest %s has no control group: %s", guest.spec.guest_id, error)
+        while True:
+            await self._run_blocking(lambda: cpu_shares.remove_stale_groups(parent))
+            await asyncio.sleep(_GROUP_CLEANUP_INTERVAL_S)
 
     def save(self, guest: Guest) -> None:
         self.store(guest)
@@ -181,9 +192,6 @@ class GuestTable:
             guest.volume.abort()
             await guest.exited.wait()
             await self._run_blocking(_free_memory, memory)
-            if self._parent_group is not None:
-                group = cpu_shares.get_guest_group(self._parent_group, guest.pid)
-                await self._run_blocking(group.remove_tree)
         finally:
             os.close(memory)
         await guest.volume.disconnect()

@@ -194,7 +194,7 @@ class LocalRuntime:
             self._table.store(guest)
             guest.volume.client.store_connection()
             await asyncio.sleep(0)
-        await self._table.reconcile_groups()
+        await self._table.maintain_groups()
 
 
 def create_process_runtime(context: RuntimeContext, command: Sequence[str]) -> LocalRuntime:

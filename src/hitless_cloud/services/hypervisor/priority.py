@@ -31,7 +31,10 @@ def raise_priority(thread_id: int, priority: int) -> None:
 
 @functools.cache
 def _warn_once() -> None:
-    _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
+    _log.warning(
+        "real-time scheduling is not permitted; busy cores will delay the guests. On a kernel with "
+        "CONFIG_RT_GROUP_SCHED, set Delegate=no in a drop-in of hitless-node.service"
+    )
 
 
 def start_real_time_executor() -> ThreadPoolExecutor:

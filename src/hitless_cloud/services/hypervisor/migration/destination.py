@@ -33,6 +33,7 @@ from hitless_cloud.services.network import udp_flows
 
 FLUSH_TIMEOUT_S = 1.0  # For a source's last packets.
 MAX_HANDSHAKE_COUNT = 32
+MAX_COPY_PROCESS_COUNT = 2  # For each migration. A further stream gets a thread.
 _STAGES_BY_PURPOSE = {
     "copy": ["listening"],
     "pages": ["receiving"],
@@ -76,6 +77,7 @@ class Receiver:
         self._listeners: dict[str, socket.socket] = {}
         self._guest_ids: dict[asyncio.Task[None], str | None] = {}  # None before the Hello.
         self._copy_processes: dict[CopyProcess, Guest] = {}  # Those that can write to a RAM.
+        self._copy_process_quota = 0
         self._tls_context: ssl.SSLContext | None = None
 
     def listen(self, addresses: set[str]) -> None:
@@ -136,7 +138,7 @@ class Receiver:
     async def _serve(self, stream: Stream) -> None:
         process = None
         try:
-            if await self._needs_copy_process(stream):
+            if await self._admit_copy_process(stream):
                 process = CopyProcess(stream, self._table.context.message_codec)
             identity, hello = await stream.run(lambda: self._receive_hello(stream, process))
             guest = self._authorize(identity, hello)
@@ -150,6 +152,10 @@ class Receiver:
             stream.disable_timeout()
             if hello.purpose == "copy":
                 save_stage(self._table, guest, "receiving")
+                self._copy_process_quota = min(
+                    self._copy_process_quota + MAX_COPY_PROCESS_COUNT,
+                    self._count_receiving_guests() * MAX_COPY_PROCESS_COUNT,
+                )
                 await self._method.receive_guest(stream, guest)
                 self._kill_copy_processes(guest)
                 save_stage(self._table, guest, "ready")
@@ -165,10 +171,18 @@ class Receiver:
                 else:
                     await stream.run(lambda: process.call(PageEndpoint.refuse, detail))
 
-    async def _needs_copy_process(self, stream: Stream) -> bool:
+    def _count_receiving_guests(self) -> int:
         records = filter(None, map(get_record, self._table.guests.values()))
-        is_expected = any(record.stage == "receiving" for record in records)
-        return is_expected and await stream.run(lambda: stream.is_protocol_offered(PAGES_PROTOCOL))
+        return sum(record.stage == "receiving" for record in records)
+
+    async def _admit_copy_process(self, stream: Stream) -> bool:
+        """The peer is not authenticated yet, so only an authorized migration adds to the quota."""
+        if not self._copy_process_quota:
+            return False
+        is_offered = await stream.run(lambda: stream.is_protocol_offered(PAGES_PROTOCOL))
+        is_admitted = is_offered and self._copy_process_quota > 0
+        self._copy_process_quota -= is_admitted
+        return is_admitted
 
     async def _receive_pages(
         self, stream: Stream, process: CopyProcess | None, guest: Guest
