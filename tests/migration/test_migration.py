@@ -65,7 +65,8 @@ def read_flow_buffer_size(pid):
     raise LookupError(f"PID {pid} has no UDP socket on port {protocol.BULK_PORT}")
 
 
-async def test_backlog_larger_than_the_receive_buffer_reaches_a_stopped_guest(cluster):
+async def check_backlog_delivery(cluster, replacement):
+    """`replacement` is that of the destination's hypervisor, while the buffer is enlarged."""
     datagram_count, bodies = 10_000, protocol.compute_datagram_bodies(0, 1400, is_echoed=False)
     spec = await cluster.start_guest(8, Workload(bulk_flow_count=1))
     connection = await connect(spec.address)
@@ -85,6 +86,10 @@ async def test_backlog_larger_than_the_receive_buffer_reaches_a_stopped_guest(cl
     os.kill(source_pid, signal.SIGCONT)
     # The guest's kernel accepts this connection, whose SYN is behind the backlog.
     (await asyncio.open_connection(spec.address, protocol.SERVICE_PORT))[1].close()
+    if replacement == "crash":
+        await migration.destination.kill_hypervisor()
+    elif replacement == "handoff":
+        assert (await migration.destination.switch_release(2)).state == "succeeded"
     os.kill(guest_pid, signal.SIGCONT)
     await migration.finish()
 
@@ -95,6 +100,12 @@ async def test_backlog_larger_than_the_receive_buffer_reaches_a_stopped_guest(cl
 
     await wait_until(has_received_all)
     await wait_until(lambda: read_flow_buffer_size(guest_pid) == buffer_size)
+    await wait_until(lambda: not any(migration.destination.directory.rglob("receive-buffers-*")))
+
+
+@pytest.mark.parametrize("replacement", ["none", "crash", "handoff"])
+async def test_backlog_larger_than_the_receive_buffer_reaches_a_stopped_guest(cluster, replacement):
+    await check_backlog_delivery(cluster, replacement)
 
 
 async def test_concurrent_migrations_with_many_connections(cluster):

@@ -29,6 +29,7 @@ from tests.migration.test_connections import (
     start_guest,
     wait_for_state,
 )
+from tests.migration.test_migration import check_backlog_delivery
 from tests.support.waiting import wait_until
 from tests.upgrade.released_lab import COMMIT
 
@@ -122,3 +123,8 @@ async def test_control_groups_follow_the_guests_of_a_rollback():
         pids = host.find_guest_pids()
         expected_names = {f"guest-{pids[guest_id]}" for guest_id in ("guest-1", "guest-2")}
         await wait_until(lambda: set(host.control_group.list_children()) == expected_names)
+
+
+async def test_rollback_restores_enlarged_receive_buffers(cluster):  # noqa: F811
+    use_released_bundle(cluster.hosts[1])
+    await check_backlog_delivery(cluster, "handoff")

@@ -38,6 +38,7 @@ class Guest:
         store: DescriptorStore,
         packet_memory: PacketMemory,
         kernel_path: KernelPath,
+        runtime_directory: str,
     ) -> None:
         self.spec = record.spec
         self.state = record.state
@@ -54,7 +55,7 @@ class Guest:
         self.control = socket.socket(fileno=control)
         self.control.setblocking(False)
         self.volume = Volume(record.spec, self._fuse, poller, store)
-        self.receive_buffers = ReceiveBuffers(self.pid, self.pidfd)
+        self.receive_buffers = ReceiveBuffers(self.pid, self.pidfd, runtime_directory, poller)
         self.exited = asyncio.Event()
         self._poller = poller
         self._slots = packet_memory.get_slots(record.slot_index)
@@ -152,7 +153,7 @@ class Guest:
 
     def close(self) -> None:
         """Close this process's descriptors. The guest does not notice while others hold copies."""
-        self.receive_buffers.restore()
+        self.receive_buffers.detach()
         self.volume.client.close()
         descriptors = self.get_descriptors()
         for descriptor in descriptors:

@@ -125,6 +125,7 @@ class GuestTable:
             self._store,
             self.get_packet_memory(),
             self.kernel_path,
+            self.context.service.runtime_directory,
         )
         self.guests[record.spec.guest_id] = guest
         self.watch_exit(guest)
@@ -265,6 +266,7 @@ class GuestTable:
             await self._delete_interfaces(guest)
             while not self.removal_allowed.is_set():
                 await self.removal_allowed.wait()
+            guest.receive_buffers.restore()  # Deletes their file.
             del self.guests[guest.spec.guest_id]
             self._store.drop(GUEST_KEY_PREFIX + guest.spec.guest_id)
             # The last close of a TUN waits for the kernel's RTNL, which any process can hold.

@@ -27,6 +27,10 @@ from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.process import ProcessMethod
 from hitless_cloud.services.hypervisor.nbd import CONNECTION_KEY_PREFIX
 from hitless_cloud.services.hypervisor.packet_memory import PACKET_MEMORY_KEY, create_packet_memory
+from hitless_cloud.services.hypervisor.receive_buffers import (
+    RECEIVE_BUFFERS_FEATURE,
+    adopt_enlarged_buffers,
+)
 from hitless_cloud.services.hypervisor.runtime import RuntimeContext
 from hitless_cloud.services.hypervisor.state import (
     ConnectionPhase,
@@ -129,6 +133,9 @@ class LocalRuntime:
         kernel_path = self._table.kernel_path
         kernel_path.stop(keep_forwarding=kernel_path.feature in features.split())
         self._table.poller.stop()
+        if RECEIVE_BUFFERS_FEATURE not in features.split():
+            for guest in guests:
+                guest.receive_buffers.restore()
         limit_snapshot_size(guest.volume for guest in guests)
         clients = [guest.volume.client for guest in guests]
         snapshot = VolumeSnapshot(tuple(client.export_state() for client in clients))
@@ -143,7 +150,8 @@ class LocalRuntime:
             for record in self._codec.decode(payload, GuestInventory, version).guests:
                 self._table.add(record, descriptors[: record.descriptor_count])
                 del descriptors[: record.descriptor_count]
-            await transfer.send_record(channel, self._table.kernel_path.feature)
+            features = self._table.kernel_path.feature, RECEIVE_BUFFERS_FEATURE
+            await transfer.send_record(channel, b" ".join(features))
             payload, descriptors = await transfer.receive_record(channel)
             for state in self._codec.decode(payload, VolumeSnapshot, version).volumes:
                 client = self._table.guests[state.guest_id].volume.client
@@ -156,8 +164,11 @@ class LocalRuntime:
     def resume(self) -> None:
         table = self._table
         adopted, self._adopted = self._adopted, False
-        for guest in table.guests.values() if adopted else ():
-            guest.close_stale_gates()
+        if adopted:
+            for guest in table.guests.values():
+                guest.close_stale_gates()
+            buffers_by_pid = {guest.pid: guest.receive_buffers for guest in table.guests.values()}
+            adopt_enlarged_buffers(table.context.service.runtime_directory, buffers_by_pid)
         table.kernel_path.start()
         table.poller.start()
         table.removal_allowed.set()

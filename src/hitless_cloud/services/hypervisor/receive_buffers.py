@@ -2,23 +2,34 @@
 
 The packets of a pause arrive at once, and UDP has no flow control. Waiting for the guest instead
 would delay all of its other packets behind one slow socket (journal/kernel-packet-path.md).
+
+The original sizes are in a file of the runtime directory, so that a successor can restore them.
 """
 
 import asyncio
 import contextlib
+import logging
 import os
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import NamedTuple
 
-from hitless.linux import libc
+import msgspec
 
+from hitless.linux import libc
+from hitless.linux.files import write_file
+from hitless_cloud.services.hypervisor.poller import Poller
+
+RECEIVE_BUFFERS_FEATURE = b"receive-buffers/1"  # Of a successor that adopts the files.
 ENLARGED_BYTES = 96 << 20  # What the kernel charges for MIGRATION_QUEUE_LENGTH full packets.
 RESTORE_TIMEOUT_S = 2.0  # Then the guest reads too slowly, with or without a backlog.
 _POLL_INTERVAL_S = 0.1
 _MAX_SOCKET_COUNT = 256
 _SO_RCVBUFFORCE, _SO_MEMINFO = 33, 55
+_FILE_PREFIX = "receive-buffers-1-"  # With the version of the format. The guest's PID follows.
+_log = logging.getLogger(__name__)
 
 
 class _Original(NamedTuple):
@@ -38,9 +49,12 @@ def _set_size(connection: socket.socket, size: int) -> None:
 class ReceiveBuffers:
     """The guest is running, so it may close or resize a socket, or exit, at any time."""
 
-    def __init__(self, pid: int, pidfd: int) -> None:
+    def __init__(self, pid: int, pidfd: int, runtime_directory: str, poller: Poller) -> None:
         self._pid = pid
         self._pidfd = pidfd
+        self._path = f"{runtime_directory}/{_FILE_PREFIX}{pid}"
+        self._poller = poller
+        self._has_scanned = False  # For sockets to enlarge, since the last `restore`.
         self._originals: dict[int, _Original] = {}  # By the guest's descriptor.
         self._last_backlog_time = 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -48,18 +62,32 @@ class ReceiveBuffers:
     def enlarge(self) -> None:
         """Call before each part of a backlog. The sizes return once the guest has read it."""
         self._last_backlog_time = time.monotonic()
-        if self._timer is not None:
+        if self._has_scanned:
             return
+        self._has_scanned = True
         self._schedule_poll()
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            connections = []
             for descriptor in map(int, os.listdir(f"/proc/{self._pid}/fd")):
                 if len(self._originals) == _MAX_SOCKET_COUNT:
                     break
-                with contextlib.suppress(OSError), self._open_udp_socket(descriptor) as connection:
+                with contextlib.suppress(OSError):
+                    connection = stack.enter_context(self._open_udp_socket(descriptor))
                     if (size := _read_buffer(connection)[1]) < ENLARGED_BYTES:
-                        _set_size(connection, ENLARGED_BYTES)
                         inode = os.fstat(connection.fileno()).st_ino
                         self._originals[descriptor] = _Original(inode, size)
+                        connections.append(connection)
+            if connections:
+                self._save_originals()
+            for connection in connections:
+                _set_size(connection, ENLARGED_BYTES)
+
+    def adopt(self) -> None:
+        """Take over the buffers that a predecessor has enlarged."""
+        content = Path(self._path).read_bytes()
+        self._originals = msgspec.msgpack.decode(content, type=dict[int, _Original])
+        self._last_backlog_time = time.monotonic()
+        self._schedule_poll()
 
     async def wait_until_read(self) -> None:
         """Return once no socket holds a backlog, or after RESTORE_TIMEOUT_S."""
@@ -69,19 +97,37 @@ class ReceiveBuffers:
 
     def restore(self) -> None:
         """Restore the sizes now. The queued datagrams stay."""
-        if self._timer is not None:
-            self._timer.cancel()
-            self._timer = None
         for connection, size in self._iterate_enlarged():
             _set_size(connection, size)
+        if self._originals:
+            Path(self._path).unlink(missing_ok=True)
+        self.detach()
+
+    def detach(self) -> None:
+        """Leave the sizes and their file to a successor."""
+        if self._timer is not None:
+            self._timer.cancel()
+        self._has_scanned = False
         self._originals.clear()
 
+    def _save_originals(self) -> None:
+        try:
+            write_file(Path(self._path), msgspec.msgpack.encode(self._originals), sync=False)
+        except OSError as error:  # Losing the backlog would be worse.
+            _log.warning("a crash would leave the buffers of PID %d enlarged: %s", self._pid, error)
+
     def _schedule_poll(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(_POLL_INTERVAL_S, self._poll)
 
     def _poll(self) -> None:
         elapsed_s = time.monotonic() - self._last_backlog_time
-        if elapsed_s < _POLL_INTERVAL_S or (elapsed_s < RESTORE_TIMEOUT_S and self._has_backlog()):
+        if (
+            not self._poller.running  # A successor may have adopted the buffers.
+            or elapsed_s < _POLL_INTERVAL_S
+            or (elapsed_s < RESTORE_TIMEOUT_S and self._has_backlog())
+        ):
             self._schedule_poll()
         else:
             self.restore()
@@ -105,3 +151,16 @@ class ReceiveBuffers:
         ):
             raise OSError(f"descriptor {descriptor} of PID {self._pid} is not a UDP socket")
         return socket.socket(fileno=libc.pidfd_getfd(self._pidfd, descriptor))
+
+
+def adopt_enlarged_buffers(runtime_directory: str, by_pid: Mapping[int, ReceiveBuffers]) -> None:
+    """Also delete the files of guests that a hypervisor of hitless 0.1.0 has removed."""
+    for name in os.listdir(runtime_directory):
+        if name.startswith(_FILE_PREFIX):
+            try:
+                if buffers := by_pid.get(int(name.removeprefix(_FILE_PREFIX))):
+                    buffers.adopt()
+                else:
+                    os.unlink(f"{runtime_directory}/{name}")
+            except (OSError, ValueError, msgspec.DecodeError) as error:
+                _log.warning("cannot adopt the receive buffers in %s: %s", name, error)
