@@ -35,3 +35,11 @@ A process for each host's volumes would need its own handoff and recovery. One f
 | The same with two busy loops for each core, 256 MiB; one run, as two of three of each did not converge | 18-39 | 11-19 |
 
 The gain shows only on busy CPUs. The loss is about 0.2 s for each migration, presumably the two starts, so guests below 64 MiB keep the threads.
+
+## What a review found
+
+- Only a deletion removed a group. Each failed launch and each replaced QEMU process left one until the next handoff. The hypervisor
+  now removes the groups of all ended processes every 5 s, which also keeps the kernel's global cgroup lock out of a deletion.
+- One guest that could not be moved into a group left all later ones without theirs.
+- The destination chooses a copy process from the unauthenticated ClientHello, so any client on the migration network could start
+  interpreters without limit. Each authorized migration now allows two starts, and further streams get threads.

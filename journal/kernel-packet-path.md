@@ -63,7 +63,10 @@ Now every delivery of over 32 queued packets first enlarges the guest's UDP buff
 matter. A test stops the guest while 10,000 datagrams are forwarded to a buffer for about 3,600. The costs: the guest can
 read the larger size, and a switchover first waits up to 2 s for it to read an earlier backlog.
 
-The original sizes are only in the hypervisor's memory, so its crash within those seconds leaves the sockets enlarged. That is open.
+The original sizes were only in the hypervisor's memory, so its crash within those seconds left the sockets enlarged. The guess that a handoff was safe
+was wrong: the node agent kills the predecessor before it has closed its guests. The sizes now go into a file of the runtime directory first, and the successor
+adopts it. Encoding them in the enlarged size needs no file, but every successor would scan every guest's sockets. Before a handoff to 0.1.0 the predecessor
+restores them. If 0.1.0 recovers from a crash instead, they stay enlarged until the next upgrade.
 
 `benchmarks.migration_traffic` then ran only on an overloaded machine, where its sender reached 0.58 to 0.72 Gbit/s. Three runs, with 40 migrations,
 lost and reordered none of 3.2 million datagrams. Two more ended early: one switchover exceeded 0.35 s, and one had no outcome in 30 s. Both
