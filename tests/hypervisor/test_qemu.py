@@ -227,3 +227,40 @@ async def test_replacement_is_repeated_when_the_new_process_hangs(qemu_config):
         host.replace_program(2, STOP_FIRST_SPARE)
         assert (await host.switch_release(2)).state == "succeeded"
         await wait_until_replaced(host)
+
+
+CANCEL_FIRST_ATTEMPTS = """
+import asyncio, itertools, runpy, time
+from hitless_cloud.services.hypervisor.qemu import monitor, runtime
+runtime._MAX_ATTEMPT_COUNT, runtime._RETRY_INTERVAL_S = 23, 0.1
+Sender, Monitor, attempts, paths = runtime.Sender, monitor.Monitor, itertools.count(), []
+start, collect, execute = Sender._start_logging, Sender.collect_unreceived_packets, Monitor.execute
+def record_path(sender):
+    paths.append(sender._machine.inbound)
+    return start(sender)
+async def deliver_backlog_during_stop(self, command, *arguments):
+    if command == "migrate":
+        paths[-1].hold()
+        await asyncio.sleep(0.1)
+        paths[-1].divert(lambda packet: (paths[-1].inject(packet), time.sleep(30e-6)))
+    return await execute(self, command, *arguments)
+async def fail_after_stop(sender):
+    packets = await collect(sender)
+    if next(attempts) < 20:
+        raise OSError("injected failure")
+    return packets
+Sender._start_logging, Sender.collect_unreceived_packets = record_path, fail_after_stop
+Monitor.execute = deliver_backlog_during_stop
+runpy.run_module("hitless_cloud.releases.v2.hypervisor", run_name="__main__")
+"""
+
+
+async def test_machine_that_continues_in_its_old_process_loses_no_packet(cluster, spec):
+    """Each attempt has a small chance that QEMU reads a frame while it stops the virtual CPU."""
+    host = cluster.hosts[0]
+    host.replace_program(2, CANCEL_FIRST_ATTEMPTS)
+    (previous_pid,) = host.list_guest_processes()
+    async with Load(spec.address, SEED, bulk=False):
+        assert (await host.switch_release(2)).state == "succeeded"
+        await wait_until(lambda: not Path(f"/proc/{previous_pid}/exe").exists(), timeout_s=90)
+        await wait_until_replaced(host)

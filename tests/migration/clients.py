@@ -82,7 +82,8 @@ class Load:
             assert block == protocol.compute_block(self.seed, index, sequence)
         assert self.nonces == {check.nonce}
         if self.lossless:
-            assert self.ping_times.keys() - self.round_trips_s.keys() == set()
+            lost = self.ping_times.keys() - self.round_trips_s.keys()
+            assert not lost, f"{len(lost)} of {len(self.ping_times)} pings lost: {sorted(lost)}"
 
     async def _count(self, interval_s):
         deadline = time.monotonic() + MAX_DURATION_S

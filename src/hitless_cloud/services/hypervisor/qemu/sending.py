@@ -1,8 +1,12 @@
 """Drives QEMU's own migration, for a local or a remote destination, without losing a packet.
 
-QEMU stops the guest at a moment of its own choice, and then still reads a frame that the guest
+QEMU stops the guest at a moment of its own choice, and then still reads frames that the guest
 never receives. So the inbound frames are logged, and the index of the guest's receive queue tells
 how many of them it got. The rest are delivered again at the destination.
+
+If the guest continues at the source, the rest must still be there, but QEMU purges its network
+queues at the stop. So the frames pass a `filter-buffer`, which is not purged and whose timer runs
+only while the guest does.
 """
 
 import asyncio
@@ -16,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.messages import MigrationError
 from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME
 from hitless_cloud.services.hypervisor.qemu.machines import (
     ENDED_STATUSES,
+    FRAME_BUFFER_ID,
     NETWORK_DEVICE_PATH,
     MachineTable,
     VirtualMachine,
@@ -32,6 +37,13 @@ _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
 _MAX_PASS_COUNT = 30
+_FRAME_BUFFER = {
+    "qom-type": "filter-buffer",
+    "id": FRAME_BUFFER_ID,
+    "netdev": "link",
+    "queue": "tx",  # Towards the guest.
+    "interval": 500,  # In microseconds.
+}
 
 
 class Outcome:
@@ -102,6 +114,7 @@ class Sender:
         }
         await monitor.execute("migrate-set-parameters", limits)
         await self._start_logging()
+        await monitor.execute("object-add", _FRAME_BUFFER)
         if local:
             # QEMU stops the guest within milliseconds, and then waits for its disk requests.
             with contextlib.suppress(TimeoutError):
