@@ -48,3 +48,14 @@ required outside faults. Neither counts requests without a quorum, so `majority-
 Migration streams are sampled, since a whole capture would copy every guest. Handoff state is not decoded: a Unix socket has no
 passive capture, tracing would lengthen the pause that is being measured, and unreadable state aborts the handoff and pauses the run. Above 32 hosts, messages are still sampled. Whether
 Morrow's size reaches the capture's limit was not measured.
+
+## Evidence of the database's state
+
+The checker polls each PostgreSQL server every 100 ms.
+
+| State | Evidence |
+|---|---|
+| Primary | `pg_is_in_recovery()` is false |
+| Caught up | While every node is up, it is the primary for 1 s, or streams for 1 s with a lag below 0.5 s. At the latest, when all have been connected for as long as writes may take to resume. A deposed primary must catch up too |
+| WAL replay | The server refuses connections with SQLSTATE 57P03 |
+| Clone | `pg_basebackup` or `pg_rewind` runs on the node. Not observed on other machines |

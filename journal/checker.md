@@ -118,3 +118,73 @@ guest that wakes every millisecond, stopped once in each 50 ms for 1.5 s, one ru
 
 `test_mostly_stopped_guest_counts_under_half_of_its_work` has the rows of 44% and 36%. An idle guest can
 still be credited up to one interval for each stall, since it would have slept through that time anyway.
+
+## The rates of the load and the probes
+
+| Source | Rate |
+|---|---|
+| API reads, lists and updates | Poisson arrivals at `api.requests_per_s`, Zipf keys; a fifth go to the key written last. Latency counts from the scheduled time. A retry waits for `Retry-After` and up to 2 s more, keeps its idempotency key and is recorded |
+| Creates and deletes | `[churn]`. A guest's memory and disk are verified before its delete |
+| Rule changes | 2 a second, half of them on hosts in or next to enter maintenance |
+| Gated features | 10 probes a second |
+| UDP pings | Each guest, every `probes.ping_interval_s`; every tenth is followed by one to a denied port |
+| TCP | At least two connections a guest, each with an echo every `probes.echo_interval_s`; a page read or write as often; a new connection and a denied one every five intervals |
+| Disk | `disk_writes_per_s` synced writes to 8 blocks, each read back before it is overwritten |
+| Bulk load | A named guest's `traffic`. Without a fault, under 90% of a rate makes the run invalid |
+| Fast probes | Pings every `probes.fast_interval_ms`, pings from another guest and clock samples every 10 ms, and a disk read every 50 ms, for the guests below |
+
+| Guests | Fast probes |
+|---|---|
+| Those that migrate, those of hosts in or next to enter maintenance, and those of a host from `restart_with_release` until its next maintenance completes | All |
+| Those of a draining host | At 10 ms, without disk reads |
+| Those of the four hosts after the next | A ping every 50 ms; all during a fault of a control node |
+| A sample of 115, during the network nodes' upgrade, and from a network node's `restart_with_release`, or power loss with an old or empty disk, until its next maintenance completes | At 10 ms, without disk reads |
+| That sample, during a fault of a control node | Pings and clock samples at 10 ms |
+
+The periodic probes of up to 32 guests of one host share a random phase, so that its hypervisor wakes
+less often. Outside maintenance, a host's outage of less than `ping_interval_s` can therefore go unseen.
+The sample consists of whole hosts, whose guests ping each other through the network nodes. A
+fault that affects only other hosts is then seen at the periodic rate.
+
+Round trips end at the kernel's receive timestamp, so a slow observer adds nothing to them. A pause
+can be up to one probe interval longer than the round trip that shows it.
+
+A `fast_interval_ms` below 10 applies to migrating guests and to 4 guests of each host; the others
+stay at 10 ms. At 5 or less, `handoff_pause_ms` covers only those 4. The limit is checked on all.
+
+## What counts as a violation
+
+| Promise | Violated by |
+|---|---|
+| G1 no restart | A second startup nonce; a request counter that is not above one seen earlier; a guest process that exits, or changes PID without a migration |
+| G2 memory | A page that differs from the one computed from the seed and the acknowledged writes; a failed check of all pages, after each migration and at the end; under 90% of the RAM's memfd allocated |
+| G3 disk | An I/O error; a block that is not the last one acknowledged, read through the guest or from the volume's file on the storage node; a request stalled for 5 s |
+| G4 handoff pause | A ping, disk read or clock gap above 200 ms while the host is in maintenance; round trips above 20 ms in one handoff that cover over 200 ms together. Aborted handoffs and rollbacks count |
+| G5 pings | No reply within 1 s, from outside or from another guest; a lost, reordered, duplicated or corrupt bulk datagram |
+| G6 connections | A reset, EOF, or a wrong, missing or repeated reply; a wrong or missing byte of a bulk stream; a failed new connection; a stall of 5 s |
+| G7 migration | The probes of G4 above 500 ms while two processes exist for the guest; running in under half of the 10 ms intervals of any 5 s |
+| G8 rules | A denied probe that arrives; a change not applied in 5 s, or shown as applied without effect; a TCP or UDP flow to port 40000 that outlives its rule; a deleted guest that answers; any difference between the acknowledged rules and `nft list ruleset` on each host and network node at the end, but for guests deleted within 5 s of that listing |
+| A1 requests | Any outcome but success or a documented retryable error; a first-attempt ratio below the scenario's, or outside faults below 99%, for reads, writes or creates; a write outage over 5 s; a request unfinished after 30 s; a refused write that is visible; a repeated key with a second effect |
+| A2 accepted work | A create without a ping reply in 60 s; a record that vanishes or that nobody created; records, processes and reservations that disagree at the end; a slow or unexplained refusal without a quorum |
+| A3 linearizability | Revisions that contradict real time, or values that do not follow from the writes in that order. Lists count as a read of each record in their range, absent ones included; a write with an unknown outcome may apply once |
+| V1 messages | A message between a conductor and a host or network node that the receiver's decoder rejects; with over 32 hosts, 3 hosts and 1 network node are sampled. Packets are captured passively, decrypted with the node's TLS key log, and decoded by the archive that the receiving process imports from |
+| V2 rows | A control service that runs without its columns; a sampled row whose old and new columns differ; a changed checksum of the soft-deleted rows; an old column after contract |
+| V3 new behaviour | A feature, a message version or a cap of N+1 while a process of N is a member; a registered N member after that; a contract feature before contract, or any feature missing after it |
+| O1 applied once | A second switch or reboot of a node; a service restart without a fault that ends processes, outside a failed maintenance and the next; a cordon left behind; no new leader 5 s after one is killed or stopped, with the database up. Each failed attempt, injected release and old or empty disk permits one more in that operation |
+| O2 order | More nodes in maintenance than the limit; a switch or reboot outside maintenance; control nodes not first in an upgrade, or not last in a rollback |
+| O3, S1 all layers | A service on the wrong release when an operation ends; a missing service or a leftover process at the end |
+| O4 pauses | A pause that `[expected]` does not list, or a required one that is absent; maintenance that starts in a pause, except one restore of each canary that a soak has named; an unreachable member reported, or resumed from, over 30 s late |
+| O5 capacity | Guest processes above a host's memory; two members of a group on one host or rack; a guest present at a reboot; a placement on a cordoned host; a migrated ratio above `max_migrated_memory_ratio` |
+| O6 canaries | A defective release on a second node of a role and class, not restored, without a pause, or ready to finalize. Its declared `harms` are excused. A2 and O5 report a probe guest that is left over, and more than 8 on a host |
+| S2 deadline | A different final state, or a run longer than `deadline_s` |
+
+Comparisons with the process table allow 150 ms, plus the longest delay of the watcher in
+that run (`extra.watcher_delay_ms`).
+
+A gap in the probes makes a run invalid by these rules:
+
+| Gap | Invalid if |
+|---|---|
+| Over 15 ms between two pings | With the next round trip it exceeds 200 ms in a handoff, or 500 ms in a migration |
+| Over 30 ms between two pings | Those of one handoff and its measured stalls exceed 200 ms together |
+| Over 75 ms without a disk request | With the next read it exceeds 200 ms in a handoff |

@@ -399,7 +399,7 @@ The fixes of F7 and F8 were written by this review. They add probes and change n
 result or a lost write, and only F4 was found. Of these, the first two were observed.
 
 - In `node-agent-killed`, a successor was killed just after it had taken over. That is a hypervisor's
-  restart, and paused two guests for 173 ms. Such a restart [has taken 207 ms](../docs/hypervisor.md#measured-pauses),
+  restart, and paused two guests for 173 ms. Such a restart has taken 207 ms,
   so that timing can break G4.
 - In the same scenario, on `e7c4474` and on `9ccf8ca`, 8 guests in one maintenance lacked a peer and clock
   samples. On the former, their host came right after one whose switch had been repeated.

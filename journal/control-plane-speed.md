@@ -128,3 +128,15 @@ At 40 hosts on 32 otherwise idle vCPUs, `benchmarks.upgrade scenarios/handoff.to
 |---|---|---|---|---|
 | `07eaedc` | pass, invalid, pass | 4.7, 4.3, 4.7 s | 512, 433, 542 ms | 447, 857, 1,344 ms |
 | `c895dff`, before HAProxy's change | pass, pass, pass | 1.8, 1.9, 1.5 s | 39, 27, 34 ms | 549, 493, 442 ms |
+
+## Reconnection, as recorded in `f913970`
+
+`python -m benchmarks.reconnection` runs three conductors and 1,600 links on loopback. Three runs of
+each column, on a virtual machine with 8 vCPUs:
+
+| Measure | Three CPUs | `--conductor-cpus 1` |
+|---|---|---|
+| Switching all three conductors | 0.2 s | 0.3 to 0.4 s |
+| Then, until every member's heartbeat is stored | 1.6 s | 3.7 to 4.3 s |
+| The same after one conductor is killed | 0.7 to 1.2 s | 1.3 to 2.0 s |
+| Three idle conductors | 0.27 to 0.30 cores | 0.22 to 0.23 cores |

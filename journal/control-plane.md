@@ -74,3 +74,18 @@ not-null constraint as `NOT VALID`, because a validation would scan under the ex
 `tests/control/test_releases.py` covers unpinned replies, a handler that needs a new field, a feature
 that ignores the cap, a trigger that overwrites newer values, a constraint that rejects old inserts,
 a changed type, and prepared statements across an expansion.
+
+## Costs, as recorded in `4997715`
+
+`python -m benchmarks.control_plane` uses 400 hosts, 9,000 guests, a million deleted servers, one
+API process and one PostgreSQL 15 server without standbys or fsync. The ranges cover two runs on a
+shared 32-core machine.
+
+| Measure | Result |
+|---|---|
+| Mixed load (85% reads, Zipf keys), one API process | 2,900 to 4,100 requests/s |
+| Creates, one API process | 2,100 to 2,200 a second |
+| Placing 9,000 pending guests | 3.4 to 3.6 s |
+| A page of 100 servers | 5 to 7 ms |
+| Every host with its guests, for the drain planner | 90 to 100 ms |
+| Backfill of a million rows, unpaced | 4.1 to 4.5 s |

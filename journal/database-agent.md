@@ -80,3 +80,25 @@ decided a part, and `failover.md` records how each earlier hole was patched sepa
 Of fourteen faults, the fault test found two, the model one, the lab's scenarios two more, and the independent check nine.
 Without the API, the primary's power loss stopped writes for 2.1 to 2.5 s in 20 failovers at 500 and 2,000 requests/s, of
 which 2 s are the timeout. A shorter one was not tried: clients give a commit 2 s too.
+
+## Outages and model sizes, as recorded in `82217cd`
+
+On virtual machines of 8 cores, except where stated.
+
+| Measure | Result | Method |
+|---|---|---|
+| Tenants' write outage when the primary's node loses power, 500 requests/s | Median 2.4 s; 2.2 to 2.4 s | `scenarios/failover.toml` at that rate with a fault of 15 s; five seeds |
+| The same at 2,000 requests/s | Median 2.4 s; 2.3 to 2.5 s | The same |
+| Overlapping faults: 210 seeds, 2,994 faults, 965,900 acknowledged writes | No lost write, no stale read. Longest outage with a quorum: 5.3 s | `python -m benchmarks.database_faults --first-seed 4000 --count 210` |
+| Failovers in 30 minutes beside five busy loops for each of 4 CPUs, 500 requests/s | None | `python -m benchmarks.database_failover --saturated-s 1800` |
+
+`tests/failover/model.py` checks every interleaving of three members, with the agent's own decision functions, lag, pauses,
+partitions, and old and empty disks. It finds no violation at these bounds, and finds one when any of its 13 rules is
+removed. It does not model `force-election` or PostgreSQL's files.
+
+| Elections | Restarts | Writes | States |
+|---|---|---|---|
+| 2 | 2 | 1 | 12.7 million |
+| 3 | 1 | 1 | 30.3 million |
+| 3 | 2 | 0 | 21.4 million |
+| 2 | 3 | 0 | 4.0 million |

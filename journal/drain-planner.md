@@ -1,7 +1,7 @@
 # Drain planner
 
 All figures are simulated, on `scenarios/morrow-drain.toml` unless stated. Seeds 1 to 3 were used
-for tuning (1 to 8 for the wave alignment); the figures in `docs/drains.md` use 101 to 110.
+for tuning (1 to 8 for the wave alignment); the figures in the last section use 101 to 110.
 
 ## Problem
 
@@ -85,3 +85,40 @@ pool and looks at a few destinations for each guest. Only `Driver.list_hosts` co
 revision, once for each selection. Bisecting the smallest host limit over all 4,000 values took 4.8
 s; searching upward from work ÷ window takes 1.8 s. An exact solver was not tried: 1.10 leaves it
 under 3% to gain outside the waves and pre-copy.
+
+## Makespan and CPU time, as recorded in `8fe23c5`
+
+All figures here are simulated. `scenarios/morrow-drain.toml` has 400 hosts of 256
+to 768 GiB at 85%, 9,000 guests, 10 GbE, 5-minute reboots, 30 creates a minute with deletes, a limit
+of 12 and the default soak. For the lower bound, each host sends its initial guests once and reboots, within the host
+limit, its pool's spare memory and its rack's uplink.
+
+`python benchmarks/drain_policies.py`, seeds 101 to 110, which were not used for tuning; median,
+with the range in brackets:
+
+| Policy | Makespan, hours | Without soak ÷ bound | Migrated ÷ drained memory | Refused creates |
+|---|---|---|---|---|
+| This planner | 6.70 (6.66–6.77) | 1.09 (1.08–1.10) | 1.014 (1.004–1.018) | 0 |
+| Sliding window | 7.07 (7.04–7.12) | 1.15 (1.15–1.16) | 1.039 (1.033–1.042) | 0 |
+| Batches that wait for their slowest host | 9.31 (9.23–9.35) | 1.56 (1.54–1.56) | 1.032 (1.027–1.040) | 0 |
+
+The planner is 1.4 times as fast as batches; the bound allows less than 1.6. Both peers migrate one
+guest a host at a time to the emptiest idle destination, and both overcommit rack uplinks. The
+forecast was between 0.8% below and 1.3% above the makespan.
+
+With `--limit 48 --soak 0 --policies planner`, seeds 201 to 210 take 2.20 hours (2.08–2.27), 1.58 times the bound, with no refused
+create. That misses the target of 2 hours. The 380 general hosts end after 1.9 hours; the 20 hosts of pool `db` have spare memory
+for only three at a time.
+
+`python benchmarks/drain_scale.py --cases handoff drain` multiplies that fleet by ten. CPU time of
+one core of a 32-core machine, the simulated cloud included:
+
+| Measure | 400 hosts, 9,000 guests | 4,000 hosts, 90,000 guests |
+|---|---|---|
+| First plan with its forecast, every host rebooting | 0.07 s | 1.6 s |
+| Selecting or reserving a host: p50, p99, maximum | 1.8, 12, 52 ms | 3.6, 12, 884 ms |
+| CPU time for each host, drain at a limit of 12 | 96 ms | 88 ms |
+| CPU time for each host, handoff | 2.3 ms | 2.1 ms |
+| Peak memory | 50 MiB | 238 MiB |
+
+Each poll reads every unfinished migration, so the cost for each host grows with the host limit.

@@ -37,7 +37,7 @@ changes it and forces a full read-back.
   set rejects overlapping elements. It was not built.
 - **Repair is a new generation.** It reuses the path that every upgrade tests.
 - **No connection tracking.** After a migration the peer may send first, and the destination would
-  drop that packet until the guest sent one. The price is the list of replies in `docs/agents.md`.
+  drop that packet until the guest sent one. The price is the list of replies in `docs/cloud.md`.
 
 ## Failures
 
@@ -90,3 +90,14 @@ That was 10.8 ms of a mean maintenance of 97 ms. Closing the sockets in `stop` [
 
 Now each agent puts copies of its sockets into the node agent's descriptor store, where they replace the predecessor's. The node agent closes
 those in a thread. The replacement waits for the audit's delay, since the activation is itself such a transaction.
+
+## The cost of 2,000 rules, as recorded in `51c2355`
+
+`python -m benchmarks.many_rules` gave these medians for a
+host with 25 guests of 2,000 rules each, on a saturated virtual machine with 32 cores:
+
+| | Release 1 | Release 4 |
+|---|---|---|
+| Replacing one guest's rules | 177 ms | 341 ms |
+| Loading all rules, one run | 3.2 s | 5.7 s |
+| CPU time of a packet that matches no rule, whole path (23 µs with 2 rules) | 146 µs | 26 µs |

@@ -93,3 +93,24 @@ guests' weight, and `handoff.toml` reset 22 requests on an overloaded machine. I
 With one shard for 900 guests, `handoff.toml` was `invalid`: the shard also made about 5,400 TCP
 exchanges a second, so its loop sent the 10 ms pings every 150 to 200 ms. The number of shards now
 follows the rate of exchanges, not the number of guests.
+
+## The division of the CPUs
+
+All nodes share the machine's CPUs. A process that has finished starting runs at nice 0 to −10, lower
+with more hosts for each CPU. The load and the probes run at nice −10; with 8 CPUs or more, the guests'
+probes and the process watcher have the real-time priority of the hypervisors' forwarders.
+
+With more hosts than CPUs, and 24 CPUs or more, the lab divides the CPUs, and the storage server has that
+real-time priority too.
+
+| Processes | CPUs | From four hosts for each CPU |
+|---|---|---|
+| Control and network nodes, the client's balancer, the API load | The last quarter | The same |
+| Hypervisors, the guests' probes, the process watcher | The other three quarters | The first half |
+| Guests, the storage server | The other three quarters | The third quarter |
+| The hosts' agents and their successors | The other three quarters | The same, so they can still delay a guest |
+
+## Success ratios in the fault scenarios
+
+A failover can fill much of a short run. `chaos-small.toml` and `scenarios/database` therefore require only 10% or 50% of
+all first attempts to succeed, and 99% of those outside faults.

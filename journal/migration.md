@@ -232,3 +232,33 @@ busy guest too late for the 30 s in which it must pause. A migration measures ag
 Each volume request runs in a short-lived thread. Blocking calls would stop its network probes during
 a storage stall, and io_uring or AIO would add a thread to each of 9,000 guests (see `speed.md`). A background write would hide a stale
 page from the next full check, so each write first compares both ends of the page.
+
+## Pauses and throughput, as recorded in `f9e24e1`
+
+The first row is from a virtual machine with 32 cores, the others from
+an idle one with 8 cores. The guests are processes of 8 to 64 MiB (1 GiB on the unshaped link) and the
+links are veth pairs, so these figures say nothing about a real network's round trip.
+
+| Measure | Result | Command |
+|---|---|---|
+| Pause on 40 hosts at 85%, 3 runs | p50 13–16 ms, p99 81–86 ms, max 118 ms; no ping lost | `hitless lab run scenarios/drain.toml` |
+| Pause of a guest with a bulk stream and new connections, 4 runs of 40 migrations | p50 14–23 ms, max 51 ms | `python -m benchmarks.migration_throughput` |
+| Another guest's worst round trip during each of those | p50 5.5–8.2 ms, max 47 ms | the same |
+| Throughput on a link shaped to 100 MiB/s, 12 migrations | 93–94 MiB/s: 97–98% of plain TLS | the same |
+| Throughput on an unshaped link, 12 migrations | 794–1,032 MiB/s: 100–133% of plain TLS | the same |
+
+Those three drains passed, with at most 0.1 CPUs stolen by the physical host. [One with 4.7 stolen](migration.md#real-time-threads-broke-a-whole-drain) broke the time limits.
+
+A pause is the longest round trip of a ping. The lab pings every 10 ms, so it can understate a pause
+by that much; the benchmark pings every millisecond.
+
+Throughput is timed from the request to copy until the switchover, and includes the handshakes, the
+allocation of the destination's RAM and the pause. Plain TLS is one connection with the same cipher
+and congestion control, from a fixed buffer to a receiver that discards it; it ran at 653–912 MiB/s.
+On the unshaped link the migration uses two connections and nearly all eight cores, most of them
+because this virtual machine is slow to supply new memory. Expect less on a host with fewer idle cores.
+
+## No post-copy
+
+Post-copy would make every migration converge, but the failure of either host would then lose the guest. A pool can
+opt in to throttling instead, which stops the guest for at most 40% of every 50 ms.

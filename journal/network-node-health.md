@@ -45,3 +45,17 @@ A peer's announcement is valid for 3 s, so if it dies the stale node is back wit
 bound. Pinging its health address would also cover a peer whose agent is stopped, and was left out.
 When a peer returns from a reboot, the stale node withdraws at once only if it already knew that it
 lagged; otherwise new guests' flows through it stall for 4 s.
+
+## When a node withdraws
+
+Every 250 ms a network node pings `public_gateway`, its peers and three hosts. It withdraws when one side has
+missed four rounds, if that side has answered since the boot. For the public side it does so only while a peer is healthy.
+
+Network nodes send each other their route revisions every 250 ms, on UDP port 4791 of the tenant
+network. A node withdraws while it has lagged for 3 s and a peer with newer routes holds its health
+addresses. It returns when it catches up, or 3 s after it last heard such a peer. A node reports its drain
+only while a peer is healthy.
+
+Hosts send their guests' addresses to the same port. A node that has heard no conductor for 2.5 s routes unknown
+guests to those hosts, until a conductor answers again. While no forwarding node hears a conductor, each create takes the 8 s, and an
+agent that restarts learns no route.

@@ -63,3 +63,9 @@ In run 3, three of five computes' ovs-vswitchd slept for the same 2.95 s, with n
 other labs raised the machine's load average to about 200. Only their six guests lost pings, and only then. Inferred:
 their 5 s poll of port statistics waited for the RTNL lock, which all network namespaces share. The lab now turns
 that poll off. A link change still takes the lock, and three consecutive passes remain to be shown.
+
+## The load of the upgrade test
+
+From another chassis, each VM gets 50 pings, two disk writes and one new connection a
+second, and keeps two TCP connections. Clients without retries read from all six APIs, and follow tokens,
+traits, images, volumes, ports and servers through their life cycles.

@@ -116,3 +116,11 @@ From 13:08 to 10:48 with one more test (one run each, overlapping on one 8-core 
 in maintenance instead of one cut their phase from 4:37 to 2:58, and three computes in the unpin
 instead of one cut the rest from 5:07 to 3:48. What remains is mostly oslo.messaging's sleep of 0.5 s
 in each call from a compute, which is Nova as shipped.
+
+## Why the preflight requires each setting
+
+- Without `use_queue_manager`, a stopping service drops requests.
+- An empty `live_migration_activation_strategy` trades lost packets for duplicates.
+- Unless `api_workers` exceeds the real count, a stopped Neutron replica's port events are lost.
+- Without `flow-limit=0`, each new tap drops tunnel packets in the userspace datapath.
+- Without the libvirt hook, a migration's source can undo the destination's port binding.

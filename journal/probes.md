@@ -47,3 +47,23 @@ The catalogue then ran on saturated 4-core machines, and missed three:
   Capping the allowance at ten times the service's kernel time found it in 23 s. A lower minimum effect was rejected: a good API rose by 0.14 cores in a run at Morrow's size.
 - A trigger that fails 1% of updates passed the expansion's soak, and was found after 341 s. A soak now lasts while a required ratio's last two blocks are worse.
   Simulated with five writes a second, that finds 97% instead of 39%. The defect was not run again.
+
+## The built-in driver's probes
+
+| Metrics | Probe | Rate |
+|---|---|---|
+| `api.*` | Writes through each replica, read back through all, with empty, longest and non-ASCII values; each tenant `GET` route in its OpenAPI document | 60 reads and 30 writes a second for each replica |
+| `api.resource_errors` | A volume or group is created twice with one idempotency key, read with a valid and an invalid token, and deleted. Servers are listed in two pages | 1 a second for each replica |
+| `conductor.*` | An agent's requests, through that conductor's codec and handlers. The reply must have the guest's memory, volume size and rules | 10 a second |
+| `scheduler.*`, `guest.*`, `rules.change_failures` | A guest with a volume of 1 or 5 GB is placed by one chosen scheduler, boots, gets other rules and is deleted | 3 a second in all |
+| `scheduler.violations` | A guest that asks for the host of a member of its group must stay pending | Continuous |
+| `guest.losses` | Any guest that should run on the host, and that its hypervisor no longer knows. A guest that exits does not count | 1 query a second |
+| `packets.*`, `connections.*`, `rules.denied_passed` | SYNs, and full-size TCP, UDP and ICMP packets, to a guest that stays through the host's handoff. Its 71 rules have port ranges and source networks | 300 a second for each host, 2,000 in all |
+| `packets.stalls` | Half a second in which one of those packets takes 200 ms longer than on most hosts, or a fifth are lost | |
+| `peers.*`, `fragments.*` | Probe guests send each other datagrams, to private and floating addresses, and echo fragmented ones. Losses that no single host explains count for all network nodes | 40 and 5 a second for each host |
+| `volume.*` | That guest writes a block, and reads the previous one, 4 GiB away | 20 a second for each host |
+
+Each latency is also tested at its 10th percentile, as `NAME_p10` with a factor of 1.5, where a delay of every request shows even on a saturated machine.
+
+The network nodes' node agents record each probe that enters and leaves, so a loss or delay counts for one node. The
+schedulers and conductors of version 0.1.0 cannot be probed singly, so a canary's failures are then compared with zero.

@@ -220,6 +220,33 @@ Nice -15 was kept, as it leaves a guest on the same CPU a quarter of it. The pau
 with nice -15, which broke O4: with hosts of 1,024 MiB a drain paused for capacity. The alternated runs had 2,048 MiB.
 
 With nice -15, `qemu.toml` then ran five times on 32 cores. On `4203fac` one run passed, with handoff pauses of 67 ms at the median and 106 at most. The other was `invalid` (70 and 114 ms): 5 of 42 handoffs lacked
-100 Hz pings from another guest, as the probing guests sent only 2 to 7 in about 0.1 s; three of them were on the host in maintenance. The three runs of `af9df5b` are in [the manual](../docs/qemu.md#measured-pauses).
+100 Hz pings from another guest, as the probing guests sent only 2 to 7 in about 0.1 s; three of them were on the host in maintenance. The three runs of `af9df5b` are [below](#pauses-as-recorded-in-c787f48).
 
 The five consecutive runs of `8218c37`, with the real-time boost, had migration pauses of 121 to 166 ms at the median and 284 ms at most.
+
+## Pauses, as recorded in `c787f48`
+
+All figures are for QEMU 7.2 under software emulation, on AMD EPYC virtual machines with no other work.
+
+`hitless lab run scenarios/qemu.toml` upgrades 16 guests on 5 hosts, rolls back and upgrades again. A run has
+42 or 43 handoffs and 10 or 11 migrations. A handoff's pause is the sum of the guest's stalls. These three
+consecutive runs of commit `af9df5b` on 32 cores passed, and lost no connection, no write and none of 67,771 pings.
+
+| Run | Handoff: median | Maximum (limit 200 ms) | Migration: median | Maximum (limit 500 ms) |
+|---|---|---|---|---|
+| 1 | 62 ms | 108 ms | 163 ms | 200 ms |
+| 2 | 57 ms | 102 ms | 148 ms | 290 ms |
+| 3 | 69 ms | 104 ms | 168 ms | 290 ms |
+
+A run of `f9e24e1` passed too, with handoff pauses of 51 ms at the median and 74 ms at most. In all four, at most 0.1 CPUs were stolen by the physical host. A run can be `invalid` when an emulated guest is too slow to ping another at 100 Hz, and
+[earlier builds](qemu-runtime.md) failed G4 with one CPU or more stolen.
+
+`python -m benchmarks.qemu_pause --rounds 3 --runs 8` probes one guest of 128 MiB every millisecond, here on
+8 cores. The variants alternate.
+
+| Variant | Median of each round | Maximum | Pings lost |
+|---|---|---|---|
+| `hitless` handoff | 51, 56, 63 ms | 107 ms | 0 of 22,815 |
+| Stock QEMU, shared RAM (`x-ignore-shared`) | 54, 63, 56 ms | 102 ms | 167 of 16,706 |
+| `hitless` migration, TLS at 200 MiB/s | 79, 80, 73 ms | 265 ms | 0 of 37,042 |
+| Stock QEMU, local copy of the RAM | 64, 67, 65 ms | 168 ms | 233 of 24,709 |

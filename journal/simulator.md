@@ -25,7 +25,7 @@ The first guesses gave 35.5 s for `drain-serial.toml`, against 40.9 s with real 
 a load average of 100). The journals showed where: a drain took 3.14 s instead of 2.55 s, and a
 control node's switch 0.31 s instead of 0.06 s. Migration set-up went from 0.15 to 0.3 s, clean-up
 from 0.1 to 0.12 s and the service start from 1.0 to 1.1 s, which gave 39.7 s. Nothing was fitted
-after that; `docs/simulator.md` has the other runs.
+after that; the other runs are below.
 
 ## What the schedules found
 
@@ -54,7 +54,7 @@ steps.
 | `drain-serial`, 11 | idle, 8 cores | 42.2 s | −6.2% |
 | `drain-mixed`, 11 (failed A1; probably out of CPU) | the same | 60.7 s | −36% |
 
-The latest runs are in `docs/simulator.md`. `example.toml` was added as a third small scenario after
+The latest runs are [below](#calibration-as-recorded-in-08ec4f1). `example.toml` was added as a third small scenario after
 the 40-host ones had missed the goal, so "three within 15%" holds only up to 16 hosts.
 
 ## Not modelling `has_switched`
@@ -70,3 +70,45 @@ the planner's use of the field; the crash schedules do not.
 | `drain-mixed.toml` | 42.1 s | 41.6 s |
 | `drain.toml` | 99.2 s | 100.8 s |
 | `morrow-drain.toml` | 23,198 s | 23,146 s |
+
+## Calibration, as recorded in `08ec4f1`
+
+The durations in `hitless_lab/simulator/timings.py` were fitted to `scenarios/drain-serial.toml` with seed
+1. `python benchmarks/drain_calibration.py` runs scenarios with real processes and in the simulator:
+
+| Scenario | Hosts | Seed | Real | Simulated | Difference |
+|---|---|---|---|---|---|
+| `drain-serial.toml` | 6 | 12 | 42.0 s | 39.9 s | −5.0% |
+| `example.toml` | 12 | 12 | 46.1 s | 43.9 s | −4.7% |
+| `drain-mixed.toml` | 16 | 12 | 43.6 s | 42.1 s | −3.4% |
+| `drain.toml` | 40 | 1 | 132.2 s | 97.6 s | −26% |
+
+The goal is 15%, and the 40-host scenario misses it. Each row is one passing run on a 32-core machine
+that other work kept at a load average of 35 to 75, and the model has no CPU contention. The forecast
+of `hitless plan` was within 11% for the first and third rows, and 44% short for `example.toml`, whose
+20 s straggler it cannot know. The durations were fitted to slower switches and migrations than
+today's, so the simulator overstates short steps.
+
+These guests have 8 to 64 MiB. That shows that the model follows the real executor, planner and
+links; it does not show that a 384 GiB guest behaves as modelled.
+
+## Crash schedules, as recorded in `5da8725`
+
+Every run must satisfy the checker and end in `finalized` or `rolled_back`, without a pause unless a
+message was lost. `python benchmarks/drain_schedules.py` applies each disruption at every point of
+four fleets, and runs 5,000 random schedules of up to eight disruptions. None of those 14,819 fails.
+A failure prints the `--replay` arguments that show its trace. `make test` runs a sample.
+
+## The disruptions of a crash schedule
+
+A run passes a point before and after every call that changes the journal, the cloud or a node. A
+schedule disrupts chosen points of a six-host upgrade that mixes handoffs, partial drains and
+reboots; odd seeds also roll back after activation and upgrade again.
+
+| Disruption | Effect |
+|---|---|
+| `crash` | The leader is killed. |
+| `orphan` | The leader is killed, and its request arrives up to 27 s after its successor has started. |
+| `suspend` | The leader is stopped, is replaced, and wakes. |
+| `lose` | The request or its reply is lost. |
+| `rollback` | The operator requests a rollback. |
