@@ -114,3 +114,12 @@ real-time priority too.
 
 A failover can fill much of a short run. `chaos-small.toml` and `scenarios/database` therefore require only 10% or 50% of
 all first attempts to succeed, and 99% of those outside faults.
+
+## A host's probes on several shards
+
+With the kernel's packet path, `handoff.toml` was invalid in 5 of 8 runs: 20 to 46 of 1,810 guests got a ping only every 15 to 19 ms
+in their handoff. A probe's sender now does the whole delivery in its system call, and one shard had all guests of a host. The shards
+were 20% busy on average, and saturated in such bursts. The guess that the network nodes' sample caused it was wrong; the gaps came at other times.
+
+Whole hosts had only served to wake the relay less often. A shard now gets four guests of a host, and the network nodes' sample is
+random guests again, which is also more sensitive. The next run had a longest interval of 10.5 ms, and `morrow.toml` passed.

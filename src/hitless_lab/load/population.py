@@ -16,7 +16,8 @@ from hitless_lab.probes.worker import ObserverTasks, Worker
 from hitless_lab.scenario_values import DEFAULT_POOL
 
 INITIAL_BATCH_SIZE = 150
-MAX_GROUP_SIZE = 32  # Guests of one host whose periodic probes are sent together.
+# Guests of one host for one shard, which the fast probes of a whole host would saturate.
+MAX_GROUP_SIZE = 4
 BATCH_TIMEOUT_S = 1
 RULE_CHANGES_PER_S = 2
 
@@ -72,15 +73,8 @@ class Population:
         guests_by_host = defaultdict(list)
         for item in self._description.guests:
             guests_by_host[item.plan.host].append(_convert_guest(self._description, item))
-        groups = [
-            guests[start : start + MAX_GROUP_SIZE]
-            for guests in guests_by_host.values()
-            for start in range(0, len(guests), MAX_GROUP_SIZE)
-        ]
-        # Hosts that an upgrade takes in succession should not share a shard.
-        random.Random(f"shards-{self._scenario.seed}").shuffle(groups)
         batch_size = 0
-        for guests in groups:
+        for guests in guests_by_host.values():
             await self._add_guests(guests)
             batch_size += len(guests)
             if batch_size >= INITIAL_BATCH_SIZE:
@@ -128,11 +122,15 @@ class Population:
         return task
 
     async def _add_guests(self, guests: Sequence[Guest]) -> None:
+        """`guests` are those of one host."""
         self._history.guests += guests
-        shard = min(self._shards, key=self._guest_counts.__getitem__)
-        self._guest_counts[shard] += len(guests)
-        await shard.call(ProbeShard.add_guests, guests)
-        self.shards_by_guest |= {guest.guest_id: shard for guest in guests}
+        phase_s = random.random() * self._scenario.probes.ping_interval_s
+        for start in range(0, len(guests), MAX_GROUP_SIZE):
+            group = guests[start : start + MAX_GROUP_SIZE]
+            shard = min(self._shards, key=self._guest_counts.__getitem__)
+            self._guest_counts[shard] += len(group)
+            await shard.call(ProbeShard.add_guests, group, phase_s)
+            self.shards_by_guest |= {guest.guest_id: shard for guest in group}
         self.guests |= {guest.guest_id: guest for guest in guests}
 
     async def _repeat(self, rate_per_s: float, action: Callable[[], Awaitable[None]]) -> None:

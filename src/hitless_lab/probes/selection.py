@@ -143,8 +143,7 @@ class ProbeSelector:
             or "network" in self._roles_in_maintenance.values()
             or self.reverted_network_nodes
         ):
-            sample_setting = steady_setting._replace(has_local_peer=True)
-            settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
+            settings |= dict.fromkeys(self._get_network_sample(), steady_setting)
         manual_nodes = itertools.chain(self.reverted_hosts, *self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
@@ -206,12 +205,6 @@ class ProbeSelector:
             x for x in self._network_sample if x in self.hosts_by_guest
         ]
         if len(sample) < size:
-            # Whole hosts: a network node treats all guests alike, and waking a hundred hypervisors
-            # for single packets can saturate the machine (journal/speed.md).
-            hosts = sorted(self._guests_by_host)
-            self._random.shuffle(hosts)
-            guest_ids = (item for host in hosts for item in sorted(self._guests_by_host[host]))
-            sample += itertools.islice(
-                (x for x in guest_ids if x not in sample), size - len(sample)
-            )
+            candidates = sorted(self.hosts_by_guest.keys() - sample)
+            sample += self._random.sample(candidates, size - len(sample))
         return sample

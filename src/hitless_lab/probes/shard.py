@@ -43,7 +43,6 @@ class ProbeSetting(NamedTuple):
     interval_s: float
     from_peer: bool = False  # Another guest probes it too.
     disk_reads: bool = False
-    has_local_peer: bool = False  # From the same host, whose packets also pass a network node.
     is_coarse: bool = False  # Only pings: the guest does not sample its clock.
 
 
@@ -84,13 +83,12 @@ class ProbeShard:
         self._tasks.spawn(self._poll_replies())
         self._tasks.spawn(self._send_fast_pings())
 
-    async def add_guests(self, guests: Sequence[Guest]) -> None:
-        """The periodic probes of `guests` share one phase.
+    async def add_guests(self, guests: Sequence[Guest], phase_s: float) -> None:
+        """The periodic probes of one host's guests share `phase_s`.
 
-        A host that is woken once for all of its guests needs far less CPU for each packet
-        (journal/speed.md). The phase is random, so it does not bias the measured pauses.
+        They then find the host's rules and routes in the CPU's cache. The phase must be random, so
+        that it does not bias the measured pauses.
         """
-        phase_s = random.random() * self._probes.ping_interval_s
         first_index = len(self._sessions)
         for index, guest in enumerate(guests, first_index):
             session = GuestSession(guest, index, self._probes, phase_s, self._tasks)
@@ -186,8 +184,8 @@ class ProbeShard:
         )
 
     def _assign_prober(self, target: GuestSession) -> None:
-        """The first pass over the idle probers takes only those of the preferred host."""
-        count, is_local = len(self._idle_probers), self._settings[target].has_local_peer
+        """The first pass over the idle probers takes only those of another host."""
+        count = len(self._idle_probers)
         for index in range(2 * count):
             if not self._idle_probers:
                 return
@@ -196,7 +194,7 @@ class ProbeShard:
                 continue
             if (
                 prober is not target
-                and (index >= count or is_local == (prober.phase_s == target.phase_s))
+                and (index >= count or prober.phase_s != target.phase_s)
                 and prober.peer_settled.is_set()
                 and self._is_established(prober)
             ):
