@@ -157,6 +157,15 @@ async def test_replaced_machine_is_boosted_without_a_real_time_priority(cluster,
     await wait_until(lambda: read_setting(pid) == (os.SCHED_OTHER, QEMU_NICE))
 
 
+async def test_guests_check_waits_until_the_boost_of_the_new_process_has_ended(cluster, spec):
+    host = cluster.hosts[0]
+    (previous_pid,) = host.list_guest_processes()
+    assert (await host.switch_release(2)).state == "succeeded"
+    assert await find_problems(host) == ()
+    (pid,) = host.list_guest_processes().keys() - {previous_pid}
+    assert os.getpriority(os.PRIO_PROCESS, pid) == QEMU_NICE
+
+
 async def test_machine_continues_when_its_destination_dies_or_stalls(cluster, spec):
     async with Load(spec.address, SEED, bulk=False):
         for number in (signal.SIGKILL, signal.SIGSTOP):

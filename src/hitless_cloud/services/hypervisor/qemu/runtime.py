@@ -30,7 +30,11 @@ from hitless_cloud.services.hypervisor.qemu.machines import (
     get_machine,
 )
 from hitless_cloud.services.hypervisor.qemu.method import QemuMethod
-from hitless_cloud.services.hypervisor.qemu.priority import boost_process, restore_process
+from hitless_cloud.services.hypervisor.qemu.priority import (
+    BOOST_DURATION_S,
+    boost_process,
+    restore_process,
+)
 from hitless_cloud.services.hypervisor.qemu.sending import Sender, receive_state
 from hitless_cloud.services.hypervisor.runtime import RuntimeContext
 from hitless_cloud.services.messages import GuestSpec
@@ -53,6 +57,7 @@ class QemuRuntime(LocalRuntime):
         self._failures: dict[VirtualMachine, str] = {}
         self._slots = asyncio.Semaphore(_CONCURRENT_REPLACEMENT_COUNT)
         self._quiescing = asyncio.Event()
+        self._warm_up_deadline = 0.0  # Of the latest new process, in monotonic time.
 
     async def delete_guest(self, guest_id: str) -> None:
         async with self._lock_guest(guest_id):
@@ -66,6 +71,8 @@ class QemuRuntime(LocalRuntime):
         self._start_replacements()  # An operator's `resume` repeats those that failed.
         if self._replacements:
             await asyncio.wait(self._replacements.values(), timeout=CHECK_TIMEOUT_S)
+        # A guest's pause lasts beyond "cont", and the host's maintenance must include all of it.
+        await asyncio.sleep(self._warm_up_deadline - time.monotonic())
         return [
             f"guest {machine.spec.guest_id} still runs in a QEMU process of another release: "
             + self._failures.get(machine, "its replacement has not finished")
@@ -161,6 +168,7 @@ class QemuRuntime(LocalRuntime):
             _log.warning("cannot replace QEMU of %s: %r", machine.spec.guest_id, error)
             return False
         self._failures.pop(machine, None)
+        self._warm_up_deadline = time.monotonic() + BOOST_DURATION_S
         await machine.connect_kernel_path()
         return True
 
