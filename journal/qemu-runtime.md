@@ -250,3 +250,36 @@ A run of `f9e24e1` passed too, with handoff pauses of 51 ms at the median and 74
 | Stock QEMU, shared RAM (`x-ignore-shared`) | 54, 63, 56 ms | 102 ms | 167 of 16,706 |
 | `hitless` migration, TLS at 200 MiB/s | 79, 80, 73 ms | 265 ms | 0 of 37,042 |
 | Stock QEMU, local copy of the RAM | 64, 67, 65 ms | 168 ms | 233 of 24,709 |
+
+## A frame purged at the stop
+
+`test_machine_survives_a_hypervisor_crash_during_its_replacement` once lost a ping on a loaded machine. The assumption that a stopped QEMU
+keeps every frame was wrong. `do_vm_stop` changes the run state, and then releases the global lock until the virtual CPU has paused. The main loop
+queues a frame that it reads meanwhile, and `net_vm_change_state_handler` purges that queue. A new process gets the frame from the log. A guest
+that continued in its old process, after a crash, a cancelled replacement or an aborted migration, did not.
+
+The frames now pass a `filter-buffer` during a copy. Its queue is not purged, and its timer stops with the guest. Not built: repeating the frame
+after `cont`, which reorders it and needs a log that survives a crash; and holding the frames before the stop, whose time a live migration cannot know.
+
+| Test, three runs each, with a ping every millisecond | Before | With the buffer |
+|---|---|---|
+| 40 cancelled replacements | None lost: the interval is too short | Not run |
+| 20, each with a backlog delivered during the stop | 9, 6 and 13 of about 4,400 lost | None lost |
+
+The buffer's timer has a period of 0.5 ms. From the source, not tested: if the guest's receive queue of 1,024 frames is full at the stop, the excess
+is still purged, and is lost if the guest stays.
+
+## A maintenance that ended inside the pause
+
+Invalid runs of `qemu.toml` had been blamed on load, but run 1 below had 27 idle CPUs, and its pings were 10 ms apart during each maintenance.
+The `guests` check returned at `cont`, before the guest answers. In all 40 handoffs the maintenance, and with it the fast probes, ended 43 to 137 ms before
+the interval that the checker measures. The check now waits for the 250 ms of the new process's boost, which raised the median maintenance from 266 to about 500 ms.
+
+Every run, on 32 cores with no stolen time. Runs 2 to 4 are consecutive and have the wait.
+
+| Run | Handoff: median, maximum | Migration: median, maximum | Pings lost | Result |
+|---|---|---|---|---|
+| 1 | 51, 98 ms | 98, 154 ms | 0 of 14,282 | Invalid: 11 of 40 handoffs lacked fast pings |
+| 2 | 50, 96 ms | 92, 155 ms | 0 of 22,564 | Pass |
+| 3 | 74, 112 ms | 97, 132 ms | 0 of 23,092 | Pass |
+| 4 | 55, 144 ms | 98, 152 ms | 0 of 22,792 | Pass |

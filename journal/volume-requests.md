@@ -22,5 +22,4 @@ smaller buffer, so a rollback to 0.1.0 could not serve such a guest.
   correct because a write is durable when it returns. fio opens its own descriptors, so the benchmark gives it that filter for all of them.
   One run on an overloaded machine, 16 writers with `fsync`: 10.9, 15.3 and 9.9 MB/s, against 16.9, 6.0 and 5.3 directly. Its sequential ratios were 54% and 41%.
 - Unsynced writes stay at the synced rate. A write-back cache would break the promise that a returned write is durable.
-- QEMU still uses the FUSE file. A direct NBD connection was not built: QEMU has no network in its sandbox, so it could not reconnect,
-  and its replacement and a migration's destination would be second writers.
+- QEMU still uses the FUSE file. [A direct NBD connection](qemu-direct-nbd.md) was built, and is not safe.
