@@ -32,6 +32,34 @@ round trip plus the gap before it; the runs above had the round trip alone, so *
 
 `traffic` uses 6.4 to 7.2 of 8 cores. It has about 56 handoff samples, so its p99 is its maximum.
 
+## On a quiet machine of 32 cores
+
+Every run, in order. The last column of `dense` is the round trip plus the gap of 50 ms before it, against a limit of 100 ms. None lost a packet.
+
+| `dense` | Result | Neighbours' longest ping, ms | Longest handoff pause, ms |
+|---|---|---|---|
+| `522fbf5` | **Fail** | 60.7 | 107.8 |
+| The same, with a trace that did not start | Pass | 44.2 | 94.5 |
+| The same, traced | Pass | 72.7 | 71.4 |
+| Without the switch's boost, traced | Pass | 71.3 | 70.7 |
+| With the boost limited to 10 ms of CPU time; the first traced | 4 passes | 59.0, 78.2, 104.1, 41.4 | 80.8, 71.4, 74.5, 69.4 |
+
+In the failure five guests of one host waited for the same 58 ms. That run was not traced, so **its cause is not established**. The traces show
+guests that wait until a real-time thread leaves its CPU, and two such threads that run for long:
+
+- **The lab's process watcher**, for up to 92 ms, mostly while it reads the services' descriptors to find a connection's owner. Its runs end with the longest pings
+  of all three traces. They came 2 to 4 s before the dense hosts' switches, and could fail a run if they met one.
+- **Boosted agents** that load a host's rules and routes, for up to 35 ms, inside the switch. With the limit the longest was 15 ms, in one trace each.
+  One pair of `handoff.toml` showed no cost: maintenance p50 48.8 ms with the limit and 55.4 without; both passed.
+
+A first reading had boosted agents running for up to 219 ms. That was wrong: the trace kept only the context switches of real-time threads, and
+so missed the end of a run whose thread had lowered its own priority.
+
+| Run | `522fbf5` | With the boost's limit |
+|---|---|---|
+| `traffic`: result; handoff pause p99; neighbours; longest migration pause | Pass; 0.9 ms; 7.7 ms; 61.2 ms | Pass; 1.6 ms; 7.6 ms; 85.4 ms |
+| `benchmarks.migration_traffic`, 20 migrations at 1.0 Gbit/s: lost; reordered; longest pause | 0 of 1,486,812; 0; 53.4 ms | 0 of 1,485,817; 0; 45.9 ms |
+
 ## Stalls
 
 **The stall of many CPUs at once was not reproduced**, on 8-core virtual machines that boot with `preempt=none`.

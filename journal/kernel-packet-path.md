@@ -70,7 +70,7 @@ restores them. If 0.1.0 recovers from a crash instead, they stay enlarged until 
 
 `benchmarks.migration_traffic` then ran only on an overloaded machine, where its sender reached 0.58 to 0.72 Gbit/s. Three runs, with 40 migrations,
 lost and reordered none of 3.2 million datagrams. Two more ended early: one switchover exceeded 0.35 s, and one had no outcome in 30 s. Both
-preceded the wait for an earlier backlog and the limit on a checkpoint's datagrams; their cause was not established. **No run at 1 Gbit/s has confirmed the fix.**
+preceded the wait for an earlier backlog and the limit on a checkpoint's datagrams; their cause was not established. [Two later runs](bulk-load.md#on-a-quiet-machine-of-32-cores) at 1 Gbit/s lost and reordered nothing.
 
 ## A counted packet overtaken
 
