@@ -60,6 +60,10 @@ so missed the end of a run whose thread had lowered its own priority.
 | `traffic`: result; handoff pause p99; neighbours; longest migration pause | Pass; 0.9 ms; 7.7 ms; 61.2 ms | Pass; 1.6 ms; 7.6 ms; 85.4 ms |
 | `benchmarks.migration_traffic`, 20 migrations at 1.0 Gbit/s: lost; reordered; longest pause | 0 of 1,486,812; 0; 53.4 ms | 0 of 1,485,817; 0; 45.9 ms |
 
+One run of each other benchmark, on `fc1f657`, after a first attempt that lacked iperf3 and fio. `benchmarks.packet_path` met every target: 106%, 89% and 115% of
+a veth for TCP in, TCP out and small packets; 106 handoffs at 234,095 packets/s lost none, with a p99 of 2.0 ms; a neighbour's longest ping took 2.2 ms.
+`benchmarks.volume_throughput` reached 71% of nbdkit for synced writes and for reads, 112% and 118% for 16 writers with `O_DSYNC` and `fsync`, and 36% of its unsynced writes.
+
 ## Stalls
 
 **The stall of many CPUs at once was not reproduced**, on 8-core virtual machines that boot with `preempt=none`.
