@@ -4,6 +4,7 @@ import errno
 import os
 import socket
 import struct
+import zlib
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -36,6 +37,7 @@ _FR_ACT_TO_TBL = 1
 _NEXT_HOP_HEADER = struct.Struct("=HBBi")  # rtnexthop: length, flags, weight - 1, index.
 _IPV4_REQUEST = ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 0, 0, 0, 0, 0)
 _VNI = 1
+_TUNNEL_PROTOCOLS = range(112, 176)  # Assigned to no routing daemon.
 
 
 class NextHop(NamedTuple):
@@ -113,7 +115,7 @@ class RouteTable:
 
     def _build_route(self, destination: str, next_hops: tuple[NextHop, ...]) -> Message:
         route_type = _RTN_UNICAST if next_hops else _RTN_BLACKHOLE
-        payload = self._pack_destination(destination, _RTPROT_STATIC, 0, route_type)
+        payload = self._pack_destination(destination, _select_protocol(next_hops), 0, route_type)
         if next_hops:
             payload += pack_attribute(_RTA_MULTIPATH, b"".join(map(self._pack_next_hop, next_hops)))
         return Message(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, payload)
@@ -133,6 +135,17 @@ class RouteTable:
             attributes += pack_attribute(_RTA_ENCAP | NLA_F_NESTED, tunnel)
         length = _NEXT_HOP_HEADER.size + len(attributes)
         return _NEXT_HOP_HEADER.pack(length, flags, 0, next_hop.interface_index) + attributes
+
+
+def _select_protocol(next_hops: tuple[NextHop, ...]) -> int:
+    """Spread tunnel destinations over the buckets that the kernel's `fib_find_info` searches.
+
+    Its hash covers the protocol and the interface but not the tunnel, so with one protocol each
+    insertion is linear in the number of tunnel destinations (journal/scale.md).
+    """
+    if len(next_hops) != 1 or not (address := next_hops[0].tunnel_destination):
+        return _RTPROT_STATIC
+    return _TUNNEL_PROTOCOLS[zlib.crc32(address.encode()) % len(_TUNNEL_PROTOCOLS)]
 
 
 def _parse_next_hops(attributes: dict[int, bytes]) -> Iterator[NextHop]:
