@@ -1,14 +1,18 @@
 """A network node's maps load in small transactions, beside a predecessor that reads its own."""
 
+import asyncio
 import concurrent.futures
 import ipaddress
 import itertools
 import socket
 import threading
 
+import pytest
+
 from hitless.linux import libc
 from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import Hook, parse_element
+from hitless.linux.nftables_netlink import Hook, NftablesError, NftablesNetlink, parse_element
+from hitless_cloud.services.network import generation as generation_module
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
 from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.ruleset import ADDRESS_MAP_TYPE, TABLE, Ruleset
@@ -27,7 +31,7 @@ def list_pairs():
     return [(str(address), str(address + (1 << 16))) for address in addresses]
 
 
-def load_generation():
+def create_generation():
     libc.unshare(libc.CLONE_NEWNET)
     nftables = Nftables()
     nftables.commit([f"add table {TABLE}"])
@@ -38,7 +42,17 @@ def load_generation():
     generation.update(ruleset)
     generation.activate()
     generation.abandon()
-    return nftables, name
+    return nftables, name, generation
+
+
+def load_generation():
+    return create_generation()[:2]
+
+
+def build_map(name, *elements):
+    ruleset = Ruleset()
+    ruleset.add_set(name, ADDRESS_MAP_TYPE, elements)
+    return ruleset
 
 
 def read_map(nftables, name):
@@ -74,3 +88,47 @@ def test_a_map_can_be_read_while_another_one_changes():
             finished.set()
         additions.result()
     assert counts == [ELEMENT_COUNT] * 3
+
+
+@pytest.mark.parametrize("omitted_command", ["", "add", "delete"])
+def test_own_changes_are_verified_without_a_dump(monkeypatch, omitted_command):
+    nftables, name, generation = run_in_thread(create_generation)
+    commit = nftables.commit
+    monkeypatch.delattr(NftablesNetlink, "dump_elements")
+    nftables.commit = lambda lines: commit([x for x in lines if x.split()[0] != omitted_command])
+    generation.replace_elements(
+        build_map(name, "10.0.0.1 : 10.1.0.1"), build_map(name, "10.9.0.1 : 10.1.0.1")
+    )
+    if omitted_command:
+        with pytest.raises(NftablesError, match="differs from the desired elements"):
+            generation.verify()
+    else:
+        generation.verify()
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize(
+    "command", ["add element {} {{ 10.9.0.2 : 10.1.0.2 }}", "delete element {} {{ 10.0.0.2 }}"]
+)
+def test_a_prefetch_finds_foreign_changes(monkeypatch, command, is_concurrent):
+    async def verify_changes():
+        nftables, name, generation = create_generation()
+        nftables.netlink.dump_elements = None  # The event loop's socket must not dump.
+        damage = [command.format(f"{TABLE} {name}")]
+        nftables.commit([f"add set {TABLE} other {{ type inet_service; }}"])
+        async with generation.prefetch_maps():
+            generation.replace_elements(
+                build_map(name, "10.0.0.1 : 10.1.0.1"), build_map(name, "10.0.0.1 : 10.9.0.1")
+            )
+            if is_concurrent:
+                nftables.commit(damage)
+            generation.verify()
+        assert generation.has_foreign_commits() == is_concurrent
+        if not is_concurrent:
+            nftables.commit(damage)
+        async with generation.prefetch_maps():
+            with pytest.raises(NftablesError, match=r"\.0\.2 : 10\.1\.0\.2"):
+                generation.verify()
+
+    monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
+    run_in_thread(lambda: asyncio.run(verify_changes()))

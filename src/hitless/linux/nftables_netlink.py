@@ -163,9 +163,13 @@ class NftablesNetlink:
         messages = self._dump(_build_message(_GET_ELEMENTS, table, pack_text(2, name)))
         return [item for attributes in messages for item in split_attributes(attributes[3])]
 
+    def get_element(self, table: Table, name: str, key: bytes) -> bytes | None:
+        """Return the item that `dump_elements` would have for `key`."""
+        reply = self._netlink.get(_build_elements_message(_GET_ELEMENTS, table, name, [(key, 0)]))
+        return reply and next(split_attributes(parse_attributes(reply, _HEADER_SIZE)[3]))
+
     def has_element(self, table: Table, name: str, key: bytes) -> bool:
-        request = _build_elements_message(_GET_ELEMENTS, table, name, [(key, 0)])
-        return self._netlink.get(request) is not None
+        return self.get_element(table, name, key) is not None
 
     def list_expiring_keys(
         self, table: Table, name: str, key_prefix: bytes, key_size: int

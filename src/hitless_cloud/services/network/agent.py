@@ -312,8 +312,9 @@ class NetworkAgent(AgentBase, abc.ABC):
         if self.failure or self._is_filter_damaged() or time.monotonic() >= self._audit_at:
             # The random part lets nodes drift apart.
             self._audit_at = time.monotonic() + AUDIT_INTERVAL_S * random.uniform(0.8, 1)
-            self._ruleset_outdated |= self.refresh_view()
-            self._apply("everything")
+            async with self._generation.prefetch_maps():
+                self._ruleset_outdated |= self.refresh_view()
+                self._apply("everything")
         elif is_changed:
             self._apply("settings")
         else:
@@ -331,12 +332,13 @@ class NetworkAgent(AgentBase, abc.ABC):
         return any(self.find_table_drift()) or self._generation.is_bypassed()
 
     async def _find_problems(self) -> list[str]:
-        if self.failure or self._ruleset_outdated:
-            return [self.failure or f"the rules of revision {self.revision} are still loading"]
-        try:
-            self._generation.verify()
-        except NftablesError as error:
-            return [str(error)]
+        async with self._generation.prefetch_maps():
+            if self.failure or self._ruleset_outdated:
+                return [self.failure or f"the rules of revision {self.revision} are still loading"]
+            try:
+                self._generation.verify()
+            except NftablesError as error:
+                return [str(error)]
         return [drift.problem for drift in self._find_drift()] + self.find_route_problems()
 
 

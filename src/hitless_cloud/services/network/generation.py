@@ -7,16 +7,19 @@ releases, which need only the prefix to delete it. Packets enter through the bas
 the same in every release and name the active generation's entry chain.
 """
 
+import asyncio
+import contextlib
 import math
 import os
 import re
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import NftablesError
 from hitless_cloud.services.network.ruleset import (
+    ADDRESS_MAP_TYPE,
     ElementSet,
     Ruleset,
     RulesetReader,
@@ -25,6 +28,7 @@ from hitless_cloud.services.network.ruleset import (
 )
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
+MIN_PREFETCHED_ELEMENT_COUNT = 20_000  # A smaller map is dumped in under 0.1 s.
 _MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
 _MAX_LOADED_RULE_COUNT = 1000  # For each transaction, libnftables first reads every chain.
 _PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
@@ -66,6 +70,8 @@ class Generation:
         # While the kernel's commit count has this value, its rules are known to match.
         self._verified_commit_count: int | None = None
         self._expected_commit_count = 0  # The last verified one, plus this object's commits.
+        self._own_commit_count = 0
+        self._prefetched = Ruleset()
 
     @property
     def is_loaded(self) -> bool:
@@ -124,19 +130,45 @@ class Generation:
         installed = self._reader.list_objects(with_sets=False)  # The base has none.
         return self.active and any(self._reader.find_differences(installed, self._base))
 
+    @contextlib.asynccontextmanager
+    async def prefetch_maps(self) -> AsyncIterator[None]:
+        """Dump large maps in a thread, for the `verify` calls of a block that does not await.
+
+        A dump of 180,000 elements takes a second or more, and beside an idle successor every
+        audit needs one (journal/scale.md).
+        """
+        names = [
+            name
+            for name, item in self._loaded.sets.items()
+            if item.data_type == ADDRESS_MAP_TYPE
+            and len(item.elements) >= MIN_PREFETCHED_ELEMENT_COUNT
+        ]
+        if not (names and self.has_foreign_commits()):
+            yield
+            return
+        foreign_commit_count = self._count_foreign_commits()
+        with contextlib.suppress(OSError):  # `verify` then dumps the maps, and reports a failure.
+            self._prefetched = await asyncio.to_thread(self._reader.dump_address_maps, names)
+        try:
+            yield
+        finally:
+            self._prefetched = Ruleset()
+            if self._count_foreign_commits() != foreign_commit_count:  # The dump may predate them.
+                self._verified_commit_count, self._expected_commit_count = None, 0
+
     def verify(self) -> None:
         """Raise NftablesError unless the kernel has the loaded rules and, if active, uses them."""
         commit_count = self._nftables.netlink.get_commit_count()
         if commit_count == self._verified_commit_count:
             return
         if commit_count != self._expected_commit_count:
-            self._verified = Ruleset()  # Another process may have changed any object.
+            self._verified = self._prefetched  # Another process may have changed any object.
         installed, loaded, verified = self._reader.list_objects(), self._loaded, self._verified
         unverified = Ruleset(
             {key: item for key, item in loaded.chains.items() if verified.chains.get(key) != item},
             {key: item for key, item in loaded.sets.items() if verified.sets.get(key) != item},
         )
-        differences = list(self._reader.find_differences(installed, unverified))
+        differences = list(self._reader.find_differences(installed, unverified, verified))
         if self.active:
             differences += self._reader.find_differences(installed, self._base)
         if differences:
@@ -177,6 +209,10 @@ class Generation:
     def _commit(self, commands: list[str]) -> None:
         self._nftables.commit(commands)
         self._expected_commit_count += 1
+        self._own_commit_count += 1
+
+    def _count_foreign_commits(self) -> int:
+        return self._nftables.netlink.get_commit_count() - self._own_commit_count
 
 
 def _plan_additions(loaded: Ruleset, desired: Ruleset) -> list[Ruleset]:

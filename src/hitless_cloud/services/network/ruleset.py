@@ -1,5 +1,6 @@
 """nftables chains and sets as values: read back, compared, and turned into commands."""
 
+import contextlib
 import dataclasses
 import hashlib
 import os
@@ -140,8 +141,14 @@ class RulesetReader:
             {name: ElementSet(":" * is_map, frozenset()) for name, is_map in sets.items()},
         )
 
-    def find_differences(self, installed: Ruleset, expected: Ruleset) -> Iterator[str]:
-        """Describe each object of `expected` that differs. `installed` is from `list_objects`."""
+    def find_differences(
+        self, installed: Ruleset, expected: Ruleset, verified: Ruleset | None = None
+    ) -> Iterator[str]:
+        """Describe each object of `expected` that differs. `installed` is from `list_objects`.
+
+        `verified` has sets as they were read earlier; only the caller has changed them since.
+        """
+        verified_sets = verified.sets if verified else {}
         for name, chain in expected.chains.items():
             if name not in installed.chains:
                 yield f"chain {name} is missing"
@@ -150,28 +157,54 @@ class RulesetReader:
         for name, item in expected.sets.items():
             if name not in installed.sets:
                 yield f"{item.kind} {name} is missing"
-            elif differences := self._read_elements(name, item.data_type) ^ item.elements:
+            elif differences := self._compare_elements(name, item, verified_sets.get(name)):
                 examples = sorted(differences)[:3]
                 yield f"{item.kind} {name} differs from the desired elements in {examples}"
+
+    def dump_address_maps(self, names: Iterable[str]) -> Ruleset:
+        """Read the maps on a socket of their own, so that another thread can run this.
+
+        A concurrent commit to a map can make its dump omit elements.
+        """
+        maps = Ruleset()
+        with contextlib.closing(NftablesNetlink()) as netlink:
+            for name in names:
+                items = netlink.dump_elements(TABLE_ID, name)
+                elements = self._format_elements(name, ADDRESS_MAP_TYPE, items)
+                maps.add_set(name, ADDRESS_MAP_TYPE, elements)
+        return maps
 
     def _has_rules(self, name: str, chain: Chain) -> bool:
         if name not in self._digests or self._digests[name][0] != chain:
             self._digests[name] = chain, tuple(map(compute_digest, chain.rules))
         return self._netlink.list_comments(TABLE_ID, name) == self._digests[name][1]
 
+    def _compare_elements(
+        self, name: str, expected: ElementSet, verified: ElementSet | None
+    ) -> set[str]:
+        """Look up only an address map's changed keys, since a dump takes quadratic time."""
+        if verified is None or expected.data_type != ADDRESS_MAP_TYPE:
+            return self._read_elements(name, expected.data_type) ^ expected.elements
+        added = expected.elements - verified.elements
+        changed = added | (verified.elements - expected.elements)
+        keys = {socket.inet_aton(element.partition(" : ")[0]) for element in changed}
+        items = (self._netlink.get_element(TABLE_ID, name, key) for key in keys)
+        return {_format_element(item, ADDRESS_MAP_TYPE) for item in items if item} ^ added
+
     def _read_elements(self, name: str, data_type: str) -> set[str]:
-        known = self._element_texts.get(name, {})
         # After a large commit the kernel resizes the hash table, and does not flag a dump meanwhile
         # as interrupted.
         for _ in range(_MAX_READ_ATTEMPTS):
             items = self._netlink.dump_elements(TABLE_ID, name)
             if len(set(items)) == len(items):
-                texts = {
-                    item: known.get(item) or _format_element(item, data_type) for item in items
-                }
-                self._element_texts[name] = texts
-                return set(texts.values())
+                return self._format_elements(name, data_type, items)
         raise NftablesError(f"{name} changed during each of {_MAX_READ_ATTEMPTS} dumps")
+
+    def _format_elements(self, name: str, data_type: str, items: list[bytes]) -> set[str]:
+        known = self._element_texts.get(name, {})
+        texts = {item: known.get(item) or _format_element(item, data_type) for item in items}
+        self._element_texts[name] = texts
+        return set(texts.values())
 
 
 def _format_element(content: bytes, data_type: str) -> str:
