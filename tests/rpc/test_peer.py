@@ -5,6 +5,7 @@ import ssl
 from contextlib import ExitStack
 
 import pytest
+import uvloop
 
 from hitless.node import certificates
 from hitless.rpc.acceptor import HANDSHAKES_PER_ITERATION
@@ -176,3 +177,35 @@ async def test_caller_that_reads_no_reply_is_disconnected(address, tmp_path):
             await peer.call("echo", bytes(MAX_FRAME_BYTES - 100), timeout_s=0.5)
     peer._transport.resume_reading()
     await asyncio.wait_for(peer.closed.wait(), 5)
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
+def test_large_frame_is_written_in_chunks_until_a_write_fails(
+    run_loop, tmp_path, monkeypatch, caplog
+):
+    sizes, write = [], ssl.SSLObject.write
+
+    def record_write(connection, content):
+        sizes.append(len(content))
+        return write(connection, content)
+
+    async def send_frames():
+        with socket.create_server(("127.0.0.1", 0)) as listening_socket:
+            context = build_context(tmp_path, "server", server_side=True)
+            listener = await serve(listening_socket, handle_frame, context)
+            address = f"127.0.0.1:{listening_socket.getsockname()[1]}"
+        peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+        body = random.Random(1).randbytes(10 << 20)
+        assert await peer.call("echo", body, timeout_s=30) == b"client" + body
+        assert max(sizes) == 64 << 10
+        descriptor = peer._transport.get_extra_info("socket").fileno()
+        with socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as connection:
+            connection.shutdown(socket.SHUT_WR)
+        calls = [peer.call("echo", body, timeout_s=30) for _ in range(2)]
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(result) for result in results] == [ConnectionError] * 2
+        listener.close()
+
+    monkeypatch.setattr(ssl.SSLObject, "write", record_write)
+    run_loop(send_frames())
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]

@@ -25,6 +25,7 @@ MAX_CONCURRENT_REQUESTS = 1024
 MAX_UNREAD_BYTES = MAX_REPLY_BYTES  # Of replies to a caller that does not read them.
 HANDSHAKE_TIMEOUT_S = 5.0
 _HEADER_BYTES = 4
+_TLS_WRITE_BYTES = 64 << 10
 _log = logging.getLogger(__name__)
 
 
@@ -205,7 +206,22 @@ class Peer(asyncio.Protocol):
         if len(payload) + _HEADER_BYTES > max_size:
             raise ValueError(f"{frame.method}: {len(payload)} bytes exceed {max_size}")
         if not self.closed.is_set() and not self._transport.is_closing():
-            self._transport.write(len(payload).to_bytes(_HEADER_BYTES) + payload)
+            content = len(payload).to_bytes(_HEADER_BYTES) + payload
+            if len(content) <= _TLS_WRITE_BYTES or self.identity is None:
+                self._transport.write(content)
+            else:
+                self._write_chunks(content)
+
+    def _write_chunks(self, content: bytes) -> None:
+        """OpenSSL's output buffer keeps the size of the connection's largest write."""
+        try:
+            connection = self._transport.get_extra_info("socket")
+        except RuntimeError:  # uvloop has closed the socket.
+            connection = None
+        for start in range(0, len(content), _TLS_WRITE_BYTES):
+            if connection is None or connection.fileno() < 0:
+                return  # A write has failed, and `connection_lost` is scheduled.
+            self._transport.write(content[start : start + _TLS_WRITE_BYTES])
 
 
 class Listener:
