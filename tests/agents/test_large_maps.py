@@ -132,3 +132,13 @@ def test_a_prefetch_finds_foreign_changes(monkeypatch, command, is_concurrent):
 
     monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
     run_in_thread(lambda: asyncio.run(verify_changes()))
+
+
+def test_repeated_changes_of_one_element_are_merged_in_order():
+    nftables, name, generation = run_in_thread(create_generation)
+    first, second, third = (build_map(name, f"10.0.0.1 : 10.{index}.0.1") for index in (1, 2, 3))
+    for old, new in itertools.pairwise([first, second, first, third]):
+        generation.replace_elements(old, new)
+    nftables.commit([f"add set {TABLE} other {{ type inet_service; }}"])  # Forces a dump.
+    generation.verify()
+    assert ("10.0.0.1", "10.3.0.1") in read_map(nftables, name)

@@ -65,6 +65,8 @@ class Generation:
         self._base = build_base(self.prefix)
         self._owner = _take_ownership(self.prefix)
         self._loaded = Ruleset()
+        # By set, whether each changed element is present. Merging them copies the whole set.
+        self._element_changes: dict[str, dict[str, bool]] = {}
         self._verified = Ruleset()  # What `_loaded` was at the last comparison.
         self._others: dict[str, Ruleset] = {}
         # While the kernel's commit count has this value, its rules are known to match.
@@ -89,6 +91,7 @@ class Generation:
         elements. It would find a new chain empty, and be dropped (journal/fault-runs.md).
         """
         deadline = time.monotonic() + timeout_s
+        self._merge_element_changes()
         for addition in _plan_additions(self._loaded, desired):
             if time.monotonic() > deadline:
                 return False
@@ -106,13 +109,10 @@ class Generation:
         """`old` and `new` have the loaded chains, and those elements that leave and that enter."""
         if commands := build_commands(old, new):
             self._commit(commands)
-            sets = {
-                name: item._replace(
-                    elements=(item.elements - old.sets[name].elements) | new.sets[name].elements
-                )
-                for name, item in self._loaded.sets.items()
-            }
-            self._loaded = Ruleset(self._loaded.chains, sets)
+            for name, item in new.sets.items():
+                changes = self._element_changes.setdefault(name, {})
+                changes |= dict.fromkeys(old.sets[name].elements, False)
+                changes |= dict.fromkeys(item.elements, True)
 
     def has_foreign_commits(self) -> bool:
         """Return whether anyone else has changed a rule since the last comparison."""
@@ -163,6 +163,7 @@ class Generation:
             return
         if commit_count != self._expected_commit_count:
             self._verified = self._prefetched  # Another process may have changed any object.
+        self._merge_element_changes()
         installed, loaded, verified = self._reader.list_objects(), self._loaded, self._verified
         unverified = Ruleset(
             {key: item for key, item in loaded.chains.items() if verified.chains.get(key) != item},
@@ -196,6 +197,13 @@ class Generation:
         self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _merge_element_changes(self) -> None:
+        while self._element_changes:
+            name, changes = self._element_changes.popitem()
+            item = self._loaded.sets[name]
+            toggled = {key for key, exists in changes.items() if exists != (key in item.elements)}
+            self._loaded.sets[name] = item._replace(elements=item.elements ^ toggled)
 
     def _fill_set(self, name: str, desired: ElementSet) -> None:
         """The kernel does not preempt a transaction, and one of 18,000 elements takes 130 ms."""
