@@ -1,13 +1,15 @@
 """What keeps the control plane's cost independent of the number of hosts."""
 
 import asyncio
+import types
 
 import pytest
 
 from hitless.database.config import DatabaseUnavailableError
 from hitless.orchestrator.driver import Move
 from hitless.protocol.node_api import StaleEpochError
-from hitless_cloud.services.conductor import closing, reachability
+from hitless_cloud.compat.registry import Registry
+from hitless_cloud.services.conductor import closing, heartbeat_pacing, reachability
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.messages import WatchRoutes
 from hitless_cloud.services.scheduler import schedule_guests
@@ -214,3 +216,50 @@ async def test_queued_requests_leave_connections_for_other_operations(cloud):
     released.set()
     await holders
     assert await watch == {}
+
+
+async def test_extension_outlasts_the_queue_by_the_retry_duration(monkeypatch):
+    now_s, extension_times_s, finished = 100, [], asyncio.Event()
+
+    def get_queue_delay_s():
+        nonlocal now_s
+        if (now_s := now_s + 1) == 110:
+            finished.set()
+        return float(now_s == 102)
+
+    async def execute_statement(sql):
+        extension_times_s.append(now_s)
+
+    monkeypatch.setattr(reachability, "CHECK_INTERVAL_S", 0)
+    monkeypatch.setattr(reachability, "time", types.SimpleNamespace(monotonic=lambda: now_s))
+    database = types.SimpleNamespace(execute=execute_statement)
+    task = asyncio.create_task(reachability.extend_reachability(database, get_queue_delay_s))
+    await finished.wait()
+    task.cancel()
+    assert extension_times_s == [102, 103, 104, 105]
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "queue_delay_s", "expected_s"),
+    [(1600, 0.1, 1), (6000, 0, 1.5), (16_000, 0, 1.75), (1600, 0.3, 1.75)],
+)
+def test_heartbeat_interval_grows_with_the_load(peer_count, queue_delay_s, expected_s):
+    listener = types.SimpleNamespace(
+        peers=range(peer_count), get_queue_delay_s=lambda: queue_delay_s
+    )
+    assert heartbeat_pacing.compute_heartbeat_interval_s(listener) == expected_s
+
+
+async def test_busy_conductor_delays_only_the_heartbeats_of_hosts(cloud, monkeypatch):
+    intervals_s, record_heartbeat = {}, Registry.record_heartbeat
+
+    def record_interval(registry, heartbeat, on_reply_due, interval_s):
+        intervals_s[heartbeat.incarnation.partition(":")[0]] = interval_s
+        record_heartbeat(registry, heartbeat, on_reply_due, interval_s)
+
+    monkeypatch.setattr(heartbeat_pacing, "MAX_HEARTBEATS_PER_S", 0.1)
+    monkeypatch.setattr(Registry, "record_heartbeat", record_interval)
+    await cloud.add_node("host")
+    await cloud.add_node("network", "network")
+    await wait_until(lambda: {"host", "network"} <= intervals_s.keys())
+    assert (intervals_s["host"], intervals_s["network"]) == (1.75, 1)

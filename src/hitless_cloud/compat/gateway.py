@@ -8,6 +8,7 @@ import msgspec
 from hitless.database.client import Database
 from hitless.rpc.peer import Frame, Handler, Peer, RemoteError
 from hitless_cloud.compat.membership import (
+    HEARTBEAT_INTERVAL_S,
     Heartbeat,
     Registration,
     RegistrationRefusedError,
@@ -41,7 +42,9 @@ class MembershipGateway:
     async def close(self) -> None:
         await self._registry.close()
 
-    def accept_heartbeat(self, peer: Peer, frame: Frame) -> bool:
+    def accept_heartbeat(
+        self, peer: Peer, frame: Frame, host_interval_s: float = HEARTBEAT_INTERVAL_S
+    ) -> bool:
         """An inline handler, since heartbeats are most of a conductor's work.
 
         It leaves an invalid heartbeat, and a peer's second concurrent one, to `wrap`.
@@ -56,7 +59,9 @@ class MembershipGateway:
             return False
         self._waiting_peers.add(peer)
         send_reply = functools.partial(self._answer_heartbeat, peer, frame, heartbeat.incarnation)
-        self._registry.record_heartbeat(heartbeat, send_reply)
+        # A network node infers its isolation from the age of the last reply.
+        interval_s = host_interval_s if peer.identity.role == "host" else HEARTBEAT_INTERVAL_S
+        self._registry.record_heartbeat(heartbeat, send_reply, interval_s)
         return True
 
     def _answer_heartbeat(self, peer: Peer, frame: Frame, incarnation: str) -> None:

@@ -40,7 +40,10 @@ class Registration(Strict, frozen=True):
 
 
 class Heartbeat(Strict, frozen=True):
-    """Answered when the epoch exceeds `known_epoch`, or after `HEARTBEAT_INTERVAL_S`."""
+    """Answered when the epoch exceeds `known_epoch`, or after `HEARTBEAT_INTERVAL_S`.
+
+    A busy conductor answers a host later, but within the member's timeout.
+    """
 
     incarnation: str
     known_epoch: int

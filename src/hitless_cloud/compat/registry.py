@@ -138,19 +138,21 @@ class Registry:
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         reply_due = asyncio.Event()
-        self.record_heartbeat(heartbeat, reply_due.set)
+        self.record_heartbeat(heartbeat, reply_due.set, HEARTBEAT_INTERVAL_S)
         await reply_due.wait()
         return self.build_reply(heartbeat.incarnation)
 
-    def record_heartbeat(self, heartbeat: Heartbeat, on_reply_due: Callable[[], None]) -> None:
-        """Call `on_reply_due` within `HEARTBEAT_INTERVAL_S`, or once the version state is newer."""
+    def record_heartbeat(
+        self, heartbeat: Heartbeat, on_reply_due: Callable[[], None], interval_s: float
+    ) -> None:
+        """Call `on_reply_due` within `interval_s`, or once the version state is newer."""
         incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
         self._received[incarnation] = epoch
         if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
             self._acknowledged_epochs[incarnation] = epoch
             self._flush_requested.set()
         if self._state is None or self._state.epoch <= heartbeat.known_epoch or self._is_isolated():
-            self._get_reply_slot().append(on_reply_due)
+            self._get_reply_slot(interval_s).append(on_reply_due)
         else:
             on_reply_due()
 
@@ -167,9 +169,9 @@ class Registry:
     def _is_isolated(self) -> bool:
         return time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S
 
-    def _get_reply_slot(self) -> list[Callable[[], None]]:
+    def _get_reply_slot(self, interval_s: float) -> list[Callable[[], None]]:
         now = time.monotonic()
-        index = int((now + HEARTBEAT_INTERVAL_S) / _REPLY_SLOT_S)
+        index = int((now + interval_s) / _REPLY_SLOT_S)
         if index not in self._reply_slots:
             self._reply_slots[index] = []
             delay_s = index * _REPLY_SLOT_S - now

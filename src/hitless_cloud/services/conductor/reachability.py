@@ -6,12 +6,15 @@ longer than the 5 s for which a heartbeat counts, so its absence says nothing ab
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
 
 from hitless.database.client import Database
 
 CHECK_INTERVAL_S = 0.25
 MIN_QUEUE_DELAY_S = 0.25
+# A member that timed out in the queue may try the lost conductor next, for 2.5 s and a backoff.
+RETRY_DURATION_S = 3.5
 
 # The row with the empty incarnation has the start of the current period, for all conductors. Only
 # its first 15 s extend, so a flood of connections cannot hide a failure for longer.
@@ -30,9 +33,12 @@ UPDATE heartbeats SET received_at = now() - interval '2 seconds' WHERE incarnati
 
 
 async def extend_reachability(database: Database, get_queue_delay_s: Callable[[], float]) -> None:
-    """While handshakes are queued, keep the heartbeats of reachable hosts from expiring."""
+    """While handshakes are queued or retried, keep reachable hosts' heartbeats from expiring."""
+    deadline = 0.0
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         if get_queue_delay_s() >= MIN_QUEUE_DELAY_S:
+            deadline = time.monotonic() + RETRY_DURATION_S
+        if time.monotonic() < deadline:
             with contextlib.suppress(ConnectionError):
                 await database.execute(EXTEND_SQL)

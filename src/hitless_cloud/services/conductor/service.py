@@ -14,6 +14,7 @@ from hitless_cloud.compat.gateway import MembershipGateway
 from hitless_cloud.services.checks import PROBE_QUERY, ConductorProbe
 from hitless_cloud.services.conductor.closing import ConnectionCounter, close_gradually
 from hitless_cloud.services.conductor.handlers import AgentRequests
+from hitless_cloud.services.conductor.heartbeat_pacing import compute_heartbeat_interval_s
 from hitless_cloud.services.conductor.probing import run_probe
 from hitless_cloud.services.conductor.reachability import extend_reachability
 from hitless_cloud.services.service import ControlBase, adopt_listener
@@ -59,4 +60,5 @@ class Conductor(ControlBase):
     def _inspect_frame(self, peer: Peer, frame: Frame) -> bool:
         if frame.method == "identify":
             self._connections.increment()
-        return self._gateway.accept_heartbeat(peer, frame)
+        interval_s = compute_heartbeat_interval_s(self._listener)
+        return self._gateway.accept_heartbeat(peer, frame, interval_s)
