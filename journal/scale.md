@@ -113,7 +113,7 @@ In the last real run the first eight G4 findings were within 1.1 s on four machi
 saturated. That suggests the path and does not prove it. No other promise failed. The API's batches gain at 5,000 requests/s, and nothing clear at 2,000 or less.
 Each API process then still uses up to 0.9 cores.
 
-## What limits now
+## What limited the second round
 
 1. **A conductor is one process.** On VMs 5,333 members' heartbeats take 0.5 to 0.7 cores, so after a loss little is left for handshakes.
    Next: one connection for each host, or several processes.
@@ -123,3 +123,74 @@ Each API process then still uses up to 0.9 cores.
 4. **The ledger.** A migration takes five turns of a lock that is always held, and about 50 reads. A commit on these VMs is 7 to 10 ms by estimate.
 
 Not measured: 10,000 hosts, CPU for each host with no load, `morrow.toml` against the release, and the checker on hollow runs.
+
+## Third round: designs
+
+The figures of this section are from one process on a shared machine, once each unless three are given.
+
+**Installing routes.** 90,000 routes to 4,000 hosts took 23.1 s, 21 of them in the kernel. `perf` put 77% of the samples in `fib_find_info` and its
+comparisons: its hash has the interface and the protocol but not the tunnel, so all hosts shared a bucket. A route now has one of 64 unassigned
+protocols, chosen by its tunnel destination: 1.8 s. Released agents read, replace and delete routes of any protocol.
+Next-hop objects would remove the search, and were not built: they are further state to audit and delete, which no released agent knows.
+
+**Wrong guess:** that this was what blocked a network node in an upgrade, which reinstalls no route. The blocking call on that path is the dump of the address maps.
+It is quadratic: 0.2 s for 90,000 elements and 1.0 s for 180,000. An agent needed one in each audit after a create, and every 3 s beside an idle successor.
+The pause itself was not reproduced on the old code.
+
+| Change | Gain at 180,000 elements |
+|---|---|
+| After its own commits, the agent looks up only the changed keys | A comparison takes 17 ms instead of 950 |
+| After a foreign commit, a thread dumps the maps, and the agent looks up the keys that differ | The dump blocks no route change or health renewal |
+| Changes are merged into the expected set at the comparison | A route change no longer copies the set, which took most of its 25 ms |
+
+A deletion during the thread's dump can make it skip one element. A skipped expected element is looked up; a foreign addition is missed
+if it is that very element. Maps under 20,000 elements, which include Morrow's, are dumped without the thread. The comparison at activation still blocks.
+
+**A lost conductor.** A heartbeat costs about 0.1 ms, so 8,000 members saturated each survivor, and two handshakes for each long iteration got 17% of
+its samples. A member sends its next heartbeat on the reply, so the conductor sets the rate, also for released members. It now delays a host's reply for up to 1.75 s:
+in proportion above 4,000 connections, and fully while handshakes are queued. The price is slack: a member times out after a stall of 0.75 s instead of 1.5.
+More handshakes for each iteration were not tried, since longer iterations delay the conductor's own database calls.
+The logs also showed members that timed out in a queue and then tried the lost conductor. The extension now outlasts the queue by 3.5 s, within its 15 s. The two were not timed apart.
+
+**Staging.** The limit was not encryption. OpenSSL's output buffer never shrinks, so each connection faulted in and kept a bundle's size. For 1,000 connections and 930 kB, alternated:
+
+| Writes | Sender's CPU time | Its peak memory |
+|---|---|---|
+| Whole | 1.88, 2.20, 1.80 s | 976 MiB |
+| 64 KiB, chosen | 1.03, 1.23, 1.16 s | 145 MiB |
+| 32 KiB | 1.14, 1.05, 1.26 s | 118 MiB |
+
+## Third round: runs
+
+These are all runs, with hollow hosts on one 32-core machine: 4,000 at 5,000 requests/s, or 400 at 500.
+The first column lacks the last three changes (the merge, the conductor's and staging), and had a sampling profiler attached.
+
+| 4,000 hosts, not alternated | Partial | All changes |
+|---|---|---|
+| Upgrade, with no pause, unreachable host or failed request | 164.5 s | 120.9 s |
+| Its staging, control nodes and hosts | 24, 46, 87 s | 10, 40, 66 s |
+| Its read p99, and before it | 146, 33 ms | 63, 31 ms |
+| `plan`, twice; unchanged code | 2.3, 1.9 s | 2.2, 1.7 s |
+| Migrations a second, 80 in flight; unchanged code | 42.7 | 45.6; 123.6 at 400 hosts |
+| Unreachable after a loss | 554, and a create of 23 s | Below |
+| Control nodes' cores with no operation, and the conductors' | 10.05, 1.49 | 9.74, 1.28; 2.36, 0.22 at 400 hosts |
+
+| `loss`, alternated on another machine | `b3e8536` | All changes |
+|---|---|---|
+| Time that its vCPUs waited for the physical host | 2, 1, 90 s | 1, **321**, **152** s |
+| From the guests' insertion to the end of the steady phase | 139, 147 s; the third run reached its 200 s limit | 33, 34, 41 s |
+| Unreachable hosts | 38, 0 | 0, 0, 0 |
+| Surviving conductors' cores | 1.65, 1.48 | 1.08, 1.49, 1.50 |
+| Slowest request | 5.1, 5.0 s | 5.0, **25.0**, 5.5 s |
+| Slowest create until running | 13.4, 8.2 s | 7.0, **23.7**, **16.1** s |
+
+In the run with 25 s the API was overloaded before the loss, with a median of 0.6 s.
+
+## What limits now
+
+1. **The hosts' 66 s.** The leader uses 0.7 cores, and no function has over an eighth of its samples.
+2. **The control nodes' 40 s** are 16,000 handshakes of about 2 ms, one conductor after another. Next: one connection for each host.
+3. **The ledger.** In the ten commonest samples of its lock at 4,000 hosts, the holder waits for its client between two statements. Next: fewer round trips in a conductor's batch.
+4. **An idle successor on a network node** makes both agents dump their maps every few seconds. Next: a layout with several smaller maps.
+
+Not measured: 10,000 hosts, the slower VMs of the second round, and the checker on hollow runs.
