@@ -58,7 +58,7 @@ async def cordon_host(client: OperatorClient, name: str) -> None:
 @click.argument("name")
 @pass_client
 async def uncordon_host(client: OperatorClient, name: str) -> None:
-    """Remove the cordon of `host cordon` or `host drain`."""
+    """Remove the cordon of `host cordon`, `host drain` or a failed node update."""
     await client.run_host_action(name, "uncordon")
     click.echo(f"{name} is uncordoned.")
 

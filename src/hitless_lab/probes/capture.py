@@ -28,7 +28,8 @@ MAX_COMPLETE_HOST_COUNT = 32  # Up to this size, every host and network node is 
 SAMPLED_HOST_COUNT = 3
 POLL_INTERVAL_S = 0.05
 MAX_OWNER_LOOKUPS = 5
-MAX_CAPTURED_BYTES = 256 << 20
+# Six hosts exceed 256 MiB in the first half of an upgrade with default soaks.
+MAX_CAPTURED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 8
 
 
 @dataclasses.dataclass
