@@ -48,7 +48,7 @@ In the failure five guests of one host waited for the same 58 ms. That run was n
 guests that wait until a real-time thread leaves its CPU, and two such threads that run for long:
 
 - **The lab's process watcher**, for up to 92 ms, mostly while it reads the services' descriptors to find a connection's owner. Its runs end with the longest pings
-  of all three traces. They came 2 to 4 s before the dense hosts' switches, and could fail a run if they met one.
+  of all three traces. They came 2 to 4 s before the dense hosts' switches, and could fail a run if they met one. It now sleeps after every 200 descriptors.
 - **Boosted agents** that load a host's rules and routes, for up to 35 ms, inside the switch. With the limit the longest was 15 ms, in one trace each.
   One pair of `handoff.toml` showed no cost: maintenance p50 48.8 ms with the limit and 55.4 without; both passed.
 

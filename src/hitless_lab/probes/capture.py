@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux import libc
+from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.rpc.peer import Frame, FrameKind
 from hitless_cloud.deployment.ports import CONDUCTOR_PORT
 from hitless_lab.checker.history import CapturedMessage, Process
@@ -28,6 +29,7 @@ MAX_COMPLETE_HOST_COUNT = 32  # Up to this size, every host and network node is 
 SAMPLED_HOST_COUNT = 3
 POLL_INTERVAL_S = 0.05
 MAX_OWNER_LOOKUPS = 5
+DESCRIPTORS_PER_CHUNK = 200
 # Six hosts exceed 256 MiB in the first half of an upgrade with default soaks.
 MAX_CAPTURED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 8
 
@@ -162,7 +164,10 @@ class MessageCapture:
     def _resolve_process(
         self, process: Process, sides: Mapping[tuple[Endpoint, Endpoint] | None, _Side]
     ) -> None:
-        for entry in os.scandir(f"/proc/{process.pid}/fd"):
+        # This process is real-time, and a hypervisor of 200 guests has thousands of descriptors.
+        entries = list(os.scandir(f"/proc/{process.pid}/fd"))
+        chunks = iterate_throttled_chunks(0, len(entries), DESCRIPTORS_PER_CHUNK)
+        for entry in (item for start, end in chunks for item in entries[start:end]):
             with contextlib.suppress(FileNotFoundError):
                 if not (link := os.readlink(entry)).startswith("socket:"):
                     continue
