@@ -2,9 +2,11 @@
 
 import pytest
 
+from hitless.linux import packets
 from hitless_cloud.driver.probes.flows import Flow, list_network_flows
-from hitless_cloud.driver.probes.packets import Hop, Probe
+from hitless_cloud.driver.probes.packets import Hop, Probe, is_reply_to
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, detect_stalls
+from hitless_cloud.driver.probes.timeouts import AdaptiveTimeout
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import operations, probes
 
@@ -97,3 +99,26 @@ def test_network_nodes_get_the_losses_that_no_host_explains(lossy_pairs, expecte
     flows = [Flow(tuple(pair), 40, 40 * (pair in lossy_pairs)) for pair in ("ab", "bc", "cd", "da")]
 
     assert sum(flow.lost_count for flow in list_network_flows(flows)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "expected_s"),
+    [([], 10), ([0.4] * 30, 10), ([9.5] * 30, 28.5), ([0.4, 9.5] * 15, 10), ([50] * 30, 60)],
+)
+def test_timeout_grows_only_if_most_probes_are_slow(durations_s, expected_s):
+    timeout = AdaptiveTimeout()
+    for duration_s in durations_s:
+        timeout.record_success(duration_s)
+    assert timeout.get_timeout_s(10) == expected_s
+
+
+def test_only_the_probed_port_answers_a_probe():
+    probe = Probe("host-0", "100.64.0.2", "connection", 0, 0, port=7008)
+    guest, prober = (probe.address, 7008), ("10.5.0.1", 20000)
+    reply, other_port = (
+        packets.build_tcp_segment((probe.address, port), prober, 1, 0, packets.TCP_ACK, 0, b"")
+        for port in (7008, 7007)
+    )
+    later_fragment = reply[:6] + (178).to_bytes(2) + reply[8:]
+    candidates = reply, other_port, later_fragment, packets.build_udp_datagram(guest, prober, b"")
+    assert [is_reply_to(probe, packet) for packet in candidates] == [True, False, False, False]

@@ -22,6 +22,7 @@ from hitless_cloud.driver.probes.measurements import (
     SCHEDULING_FAILURES,
     SCHEDULING_LATENCY,
 )
+from hitless_cloud.driver.probes.timeouts import AdaptiveTimeout
 from hitless_cloud.driver.probes.traffic import (
     ECHO_PORT,
     LOSS_TIMEOUT_S,
@@ -66,6 +67,9 @@ class GuestProber:
         self._measurements = context.measurements
         self._placement_numbers = itertools.count()
         self._create_lock = asyncio.Lock()
+        self._scheduling_timeout = AdaptiveTimeout()
+        self._boot_timeout = AdaptiveTimeout()
+        self._deletion_timeout = AdaptiveTimeout()
 
     async def keep_resident(self, host: str) -> None:
         group_id = None
@@ -134,7 +138,10 @@ class GuestProber:
             self._measurements.record_outcome(host, RULE_CHANGE_FAILURES, has_failed=not is_applied)
         if (await self._api.change_server("DELETE", path)).is_success:
             sql = "SELECT NOT EXISTS (SELECT FROM guests WHERE id = $1)"
-            is_gone = await self._wait_for_row(sql, guest, _DELETION_TIMEOUT_S)
+            started_at = time.monotonic()
+            timeout_s = self._deletion_timeout.get_timeout_s(_DELETION_TIMEOUT_S)
+            if is_gone := await self._wait_for_row(sql, guest, timeout_s):
+                self._deletion_timeout.record_success(time.monotonic() - started_at)
             self._measurements.record_outcome(host, DELETION_FAILURES, has_failed=not is_gone)
 
     @contextlib.asynccontextmanager
@@ -155,14 +162,17 @@ class GuestProber:
 
     async def _wait_for_boot(self, host: str, guest: ProbeGuest, memory_mib: int) -> bool:
         is_process = memory_mib == _PROCESS_MEMORY_MIB
-        timeout_s = _PROCESS_BOOT_TIMEOUT_S if is_process else _MACHINE_BOOT_TIMEOUT_S
+        timeout_s = self._boot_timeout.get_timeout_s(
+            _PROCESS_BOOT_TIMEOUT_S if is_process else _MACHINE_BOOT_TIMEOUT_S
+        )
         started_at = time.monotonic()
         sql = "SELECT state = 'running' FROM guests WHERE id = $1"
         has_booted = await self._wait_for_answer(host, guest, ECHO_PORT, timeout_s)
         remaining_s = started_at + timeout_s - time.monotonic()
         if has_booted := has_booted and await self._wait_for_row(sql, guest, remaining_s):
             self.memory_sizes_mib = [memory_mib]
-            self._measurements.record_latency(host, BOOT_LATENCY, time.monotonic() - started_at)
+            self._boot_timeout.record_success(latency_s := time.monotonic() - started_at)
+            self._measurements.record_latency(host, BOOT_LATENCY, latency_s)
         if memory_mib == self.memory_sizes_mib[-1]:  # Otherwise it may have been too small.
             self._measurements.record_outcome(host, BOOT_FAILURES, has_failed=not has_booted)
         return has_booted
@@ -177,8 +187,9 @@ class GuestProber:
                 await probes.request_placement(connection, guest.id, host, scheduler)
             started_at = time.monotonic()
             sql = "SELECT host = requested_host FROM guests WHERE id = $1"
-            if await self._wait_for_row(sql, guest, _SCHEDULING_TIMEOUT_S):
-                latency_s = time.monotonic() - started_at
+            timeout_s = self._scheduling_timeout.get_timeout_s(_SCHEDULING_TIMEOUT_S)
+            if await self._wait_for_row(sql, guest, timeout_s):
+                self._scheduling_timeout.record_success(latency_s := time.monotonic() - started_at)
                 self._measurements.record_latency(scheduler, SCHEDULING_LATENCY, latency_s)
                 self._measurements.record_outcome(scheduler, SCHEDULING_FAILURES, has_failed=False)
                 return True

@@ -23,6 +23,7 @@ ProbeKind = Literal["connection", "segment", "ack", "icmp", "udp"]
 _PAYLOAD = secrets.token_bytes(1410)  # With the TCP and IP headers, a guest's MTU.
 _ICMP_OR_UDP_HEADER_END = 28
 _BURST_SIZE = 32
+_PROTOCOLS = {"icmp": socket.IPPROTO_ICMP, "udp": socket.IPPROTO_UDP}
 
 
 @dataclasses.dataclass(slots=True)
@@ -40,6 +41,7 @@ class Probe:
     sent_ns: int  # Real time, as in the kernel's timestamps.
     round_trip_s: float | None = None
     is_corrupted: bool = False
+    port: int = 0  # The guest's.
     # By network node and `is_reply`.
     hops: dict[tuple[str, bool], Hop] = dataclasses.field(default_factory=dict)
 
@@ -56,6 +58,16 @@ def _build_probe(kind: ProbeKind, source: packets.Address, destination: packets.
     flags = packets.TCP_SYN if kind == "connection" else packets.TCP_ACK
     payload = _PAYLOAD if kind == "segment" else b""
     return packets.build_tcp_segment(source, destination, 1, 0, flags, 1024, payload)
+
+
+def is_reply_to(probe: Probe, packet: bytes) -> bool:
+    """The probe's own port is not enough: a later fragment has its payload at that offset."""
+    is_first_fragment = int.from_bytes(packet[6:8]) & 0x1FFF == 0
+    return (
+        is_first_fragment
+        and packet[9] == _PROTOCOLS.get(probe.kind, socket.IPPROTO_TCP)
+        and (probe.kind == "icmp" or int.from_bytes(packet[20:22]) == probe.port)
+    )
 
 
 class PacketProber:
@@ -75,7 +87,7 @@ class PacketProber:
 
     def send_probe(self, host: str, address: str, kind: ProbeKind, port: int) -> Probe:
         source_port = next(self._ports)
-        probe = Probe(host, address, kind, time.monotonic(), 0)
+        probe = Probe(host, address, kind, time.monotonic(), 0, port=port)
         self.probes_by_port[source_port] = probe
         with contextlib.suppress(OSError):  # An unroutable guest is an unresponsive one.
             sender, _ = self._sockets or self._open_sockets(address)
@@ -98,6 +110,8 @@ class PacketProber:
         for packet in self._sockets[1].receive_packets() if self._sockets else ():
             probe = self.probes_by_port.get(packet.port)
             if probe is None or probe.is_answered or not packet.is_reply:
+                continue
+            if not is_reply_to(probe, packet.content):
                 continue
             is_echo = probe.kind in ("icmp", "udp")
             if socket.inet_ntoa(packet.content[12:16]) != probe.address or (
