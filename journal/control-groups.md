@@ -18,9 +18,21 @@ So a group for each lab node means a hypervisor at nice -10. `handoff.toml`, red
 With 30 times a host's weight for the other nodes, even `smoke.toml` failed G4 twice in two runs. `dense.toml` saturates 8 cores and
 failed either way, but with groups it collapsed: pauses of 40 s against 2.7 s. So the real-time priorities, the switch's boost, the warm-up's priority and
 the CPU keys stay, and the lab's groups are optional. Guests keep their groups: one with 20 busy sessions gets the CPU time of one with a single loop.
-This machine binds the CPU controller to v1. So v2 was checked once by hand, in an emulated Debian 12 with systemd and `Delegate=cpu`, with the
-hypervisor's group functions but not the hypervisor. Groups with 1, 10 and 3 busy loops got 334, 332 and 337 ms, and survived `daemon-reload`,
-`restart`, and `stop` then `start`.
+
+## cgroup v2
+
+The runs above used v1. v2 was checked in an emulated Debian 12 (`mmdebstrap`, QEMU with 2 vCPUs, Linux 6.12, systemd 252), with the shipped
+unit, the real node agent and hypervisor, and a stub conductor. No change was needed. With both process and QEMU guests:
+
+- Every thread of a launched guest was in its group after the change of user, with `cpu.weight` 100, or 931 for QEMU. A deleted guest's group was removed.
+- A guest started without `Delegate=cpu` got its group after `daemon-reload` and the hypervisor's next recovery, with no restart of the unit.
+- Guests kept their PIDs, groups and weights across `restart`, `stop` then `start` (also with a `daemon-reload` between), `daemon-reload`,
+  `daemon-reexec`, and a SIGKILL of the node agent or the hypervisor. Process guests also served disk requests on the same connection after each.
+- The hypervisor kept `SCHED_RR` 3. Debian's 6.1 and 6.12 cloud kernels have no `CONFIG_RT_GROUP_SCHED`.
+
+With process guests in their groups, the unit also restarted with `Delegate=no`, and later guests started without a group.
+Five of the six tests in `test_cpu_shares.py` passed. In the sixth the handoff timed out under emulation, as did one under the unit; the test passed unchanged
+with `-icount shift=0`, where the clock counts instructions. QEMU's boost and replacement, and migrations, have not run on v2.
 
 ## Copy processes
 
