@@ -92,3 +92,15 @@ the RTNL for each new one. A guest added eight. CPU time to connect one guest, i
 
 Not built: tcx holds the RTNL for a full grace period for each attachment, and one block for several hooks only divides the cost.
 A real host has too few guests to notice any of this.
+
+## On 8 cores
+
+Process guests on a virtual machine with 8 cores, with no overlay and no filter. Three runs each.
+
+| `python -m benchmarks.packet_path` | Result | Target |
+|---|---|---|
+| TCP in | 9.8–11.9 Gbit/s: 98–99% of a veth pair | 80% |
+| TCP out | 9.1–13.1 Gbit/s: 97–101% | 80% |
+| 64 B datagrams from one sender | 112,000–136,000 a second: 82–89% | 80% |
+| 314 handoffs under 100,000 datagrams a second | None of 18 million lost; pause p99 3.7–6.7 ms | 0; 10 ms |
+| Round trip to a flooded guest's neighbour | At most 7.6 ms | 20 ms |

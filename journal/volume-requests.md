@@ -23,3 +23,17 @@ smaller buffer, so a rollback to 0.1.0 could not serve such a guest.
   One run on an overloaded machine, 16 writers with `fsync`: 10.9, 15.3 and 9.9 MB/s, against 16.9, 6.0 and 5.3 directly. Its sequential ratios were 54% and 41%.
 - Unsynced writes stay at the synced rate. A write-back cache would break the promise that a returned write is durable.
 - QEMU still uses the FUSE file. [A direct NBD connection](qemu-direct-nbd.md) was built, and is not safe.
+
+## On 8 cores
+
+`python -m benchmarks.volume_throughput`: fio on a process guest's volume, as a share of fio on its nbdkit directly.
+Each figure is the ratio of the medians of three alternated runs, on one of two virtual machines with 8 cores. The target is 50%;
+bold figures miss it.
+
+| Workload | Release 4 | `--release 3` | Limit |
+|---|---|---|---|
+| Sequential 1 MiB writes, each synced | 66%, 81% | **28%, 23%** | Before release 4, eight durable requests in turn |
+| Sequential 1 MiB reads | 52%, 64% | 54%, 63% | |
+| 16 writers of 4 KiB with `O_DSYNC` | 92%, 90% | 82%, 76% | |
+| The same with `fsync` | 182%, in one noisy run on busy CPUs | Not measured | fio has the guest's [seccomp filter](../docs/hypervisor.md#volumes) |
+| Sequential writes, one sync at the end | **31%, 36%** | **14%, 10%** | Every write to a volume is durable |
