@@ -64,7 +64,8 @@ async def measure(arguments):
             identity = {"user": user_id, "group": user_id, "preexec_fn": apply_guest_filter}
             return await run_fio(options, pass_fds=[root], cwd="/", **identity)
 
-        for name in ("synced_write", "16_dsync_writers"):  # fio fails if a block reads back wrong.
+        # fio fails if a block reads back wrong.
+        for name in ("synced_write", "16_dsync_writers", "16_fsync_writers"):
             await run_on_volume([*WORKLOADS[name], "--verify=crc32c", "--number_ios=512"])
         for name, workload in WORKLOADS.items():
             options = [*workload, "--time_based", f"--runtime={arguments.duration_s}"]

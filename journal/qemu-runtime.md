@@ -283,3 +283,10 @@ Every run, on 32 cores with no stolen time. Runs 2 to 4 are consecutive and have
 | 2 | 50, 96 ms | 92, 155 ms | 0 of 22,564 | Pass |
 | 3 | 74, 112 ms | 97, 132 ms | 0 of 23,092 | Pass |
 | 4 | 55, 144 ms | 98, 152 ms | 0 of 22,792 | Pass |
+
+## The buffer removes backpressure
+
+A review showed on bare QEMU that with the `filter-buffer` it reads every frame, and keeps about 10,000 for a guest that does not receive.
+More than 8,192 unreceived frames then made the switchover deliver none. It now delivers the logged ones. Frames that QEMU
+dropped still count as unreceived, so such a guest can get duplicates. If 0.1.0 recovers from a crash during a copy, the filter stays until
+that QEMU is replaced. Both are by reading.

@@ -96,8 +96,8 @@ class InboundPath(PacketPath):
         self._log = collections.deque(maxlen=_LOG_LENGTH if enabled else 0)
 
     def get_last_packets(self, frame_count: int) -> list[bytes]:
-        """Return the IPv4 packets among the last `frame_count` logged frames."""
-        frames = list(self._log)[-frame_count:] if 0 < frame_count <= len(self._log) else []
+        """Return the IPv4 packets among the last `frame_count` frames, as far as logged."""
+        frames = list(self._log)[-frame_count:] if frame_count > 0 else []
         return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(IPV4_FRAME_HEADER)]
 
     def _write_and_record(self, content: bytes) -> None:

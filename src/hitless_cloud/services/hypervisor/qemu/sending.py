@@ -145,9 +145,9 @@ class Sender:
         self._machine.outbound.hold()
         received_count = await self._query_queue_index() - self._first_index
         inbound = self._machine.inbound
-        return inbound.get_last_packets(
-            (inbound.frame_count - received_count) % _QUEUE_INDEX_MODULUS
-        )
+        count = (inbound.frame_count - received_count) % _QUEUE_INDEX_MODULUS
+        # The upper half is negative: the guest also received frames from before the log.
+        return inbound.get_last_packets(count) if count < _QUEUE_INDEX_MODULUS // 2 else []
 
     def cancel(self) -> None:
         self._machine.inbound.set_logging(False)
