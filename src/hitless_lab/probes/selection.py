@@ -143,7 +143,8 @@ class ProbeSelector:
             or "network" in self._roles_in_maintenance.values()
             or self.reverted_network_nodes
         ):
-            settings |= dict.fromkeys(self._get_network_sample(), steady_setting)
+            sample_setting = steady_setting._replace(has_local_peer=True)
+            settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
         manual_nodes = itertools.chain(self.reverted_hosts, *self.manual_nodes.values())
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
@@ -205,6 +206,12 @@ class ProbeSelector:
             x for x in self._network_sample if x in self.hosts_by_guest
         ]
         if len(sample) < size:
-            candidates = sorted(self.hosts_by_guest.keys() - sample)
-            sample += self._random.sample(candidates, size - len(sample))
+            # Whole hosts: a network node treats all guests alike, and guests that probe each other
+            # keep half as many processes busy (journal/lab.md).
+            hosts = sorted(self._guests_by_host)
+            self._random.shuffle(hosts)
+            guest_ids = (item for host in hosts for item in sorted(self._guests_by_host[host]))
+            sample += itertools.islice(
+                (x for x in guest_ids if x not in sample), size - len(sample)
+            )
         return sample

@@ -43,6 +43,7 @@ class ProbeSetting(NamedTuple):
     interval_s: float
     from_peer: bool = False  # Another guest probes it too.
     disk_reads: bool = False
+    has_local_peer: bool = False  # From the same host, whose packets also pass a network node.
     is_coarse: bool = False  # Only pings: the guest does not sample its clock.
 
 
@@ -184,8 +185,8 @@ class ProbeShard:
         )
 
     def _assign_prober(self, target: GuestSession) -> None:
-        """The first pass over the idle probers takes only those of another host."""
-        count = len(self._idle_probers)
+        """The first pass over the idle probers takes only those of the preferred host."""
+        count, is_local = len(self._idle_probers), self._settings[target].has_local_peer
         for index in range(2 * count):
             if not self._idle_probers:
                 return
@@ -194,7 +195,7 @@ class ProbeShard:
                 continue
             if (
                 prober is not target
-                and (index >= count or prober.phase_s != target.phase_s)
+                and (index >= count or is_local == (prober.phase_s == target.phase_s))
                 and prober.peer_settled.is_set()
                 and self._is_established(prober)
             ):
