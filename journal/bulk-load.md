@@ -96,7 +96,7 @@ later. `vm.compaction_proactiveness=0` is the next experiment; it was not run. I
 
 ## `morrow.toml` on the kernel's packet path
 
-**No run has passed.** On 32 cores, alternated. The new source also had control groups and copy processes, which this scenario does not use,
+**None of these passed**; [later runs](lab.md#the-network-nodes-sample) differ. On 32 cores, alternated. The new source also had control groups and copy processes, which this scenario does not use,
 and ran under `perf`. Each run began about a minute after the last, perhaps before its namespaces were freed. A limit of 470 s ended the new source's runs before their reports.
 
 | Source | Wait for physical CPUs, s | Creating the guests, s | Outcome |

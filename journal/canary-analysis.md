@@ -91,3 +91,21 @@ Left open: in the second pause the analysis named two network nodes, not the 23 
 `old-standby-and-lost-primary.toml` paused a good release with `api.resource_errors` at 50%, from one moment on. The driver deleted
 unused probe guests and left their servers live. A list limits the servers before it joins the guests, so once such a server had one of the two
 smallest IDs, the first page had no `next`. The driver now deletes both rows. No good-release run had included that probe.
+
+## Good releases again, on shared kernels
+
+| Seeds | Labs on a kernel | Outcome |
+|---|---|---|
+| 9001 to 9003, default soaks; 9004 to 9006 | 1 | No pause |
+| 9011 to 9018 | 8 | **Five false pauses** on `guest.boot_failures` |
+| 9021 to 9028 | 8, later 12 | **Five more.** The other three paused once the next row had started |
+| With the changes below: 9111 to 9119 | 9 to 12 | Two paused, on missed heartbeats and failed boots; then all were stopped. A load average of 290, with 50 threads waiting for the RTNL |
+| 9101 to 9103 | 1 | No pause |
+| 9201 to 9215, without the later waves | 5 | No pause |
+
+**A fixed timeout amplifies a small slowdown.** With eight labs, boots took 9 to 10 s before any change, against a timeout of 10 s. A few percent more
+then read as 100% failures. The timeouts for boots, placements and deletions now follow three times the median of all nodes. The first guess, that an
+installation beside the labs had blocked the disk, was wrong: the second batch had none. Agents that miss heartbeats are a true reason to pause.
+
+**A denied probe seemed to pass** 15 times in 5,645 intervals of good releases. A reply was matched only by its address and the prober's port, and
+a later fragment of another probe has its payload at that offset. Replies now need the protocol and the guest's port too.

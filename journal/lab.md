@@ -121,5 +121,24 @@ With the kernel's packet path, `handoff.toml` was invalid in 5 of 8 runs: 20 to 
 in their handoff. A probe's sender now does the whole delivery in its system call, and one shard had all guests of a host. The shards
 were 20% busy on average, and saturated in such bursts. The guess that the network nodes' sample caused it was wrong; the gaps came at other times.
 
-Whole hosts had only served to wake the relay less often. A shard now gets four guests of a host, and the network nodes' sample is
-random guests again, which is also more sensitive. The next run had a longest interval of 10.5 ms, and `morrow.toml` passed.
+Whole hosts had only served to wake the relay less often. A shard now gets four guests of a host.
+The next run had a longest interval of 10.5 ms, and none of the next four was invalid.
+
+## The network nodes' sample
+
+The same change made that sample 115 random guests, each probed from another host. That was a mistake: it doubles the busy guests.
+All runs of `morrow.toml`, none of which lost a ping; B alternated with `c6c4a59`:
+
+| Source, machine | CPUs stolen | Makespan, s | Longest handoff pause, ms | Result |
+|---|---|---|---|---|
+| Random sample, A | 0.0, 0.0 | 48.5, 47.6 | 44, 56 | Two passes, both with a profiler |
+| Random sample, `edf03b6`, B | 2.6, 0.8, 0.0 | 108.7, 56.9, 50.6 | 392, 459, 252 | **Three failures** of G4, each first on host-0. A time limit cut off a fourth run |
+| `c6c4a59`, B | 1.1, 0.2, 0.3, 0.0 | 48.8, 34.1, 35.6, 29.7 | 193, 37, 32, 28 | One failure of G4, three passes |
+
+A's passes had pings of 212 and 152 ms too. They began with the sample's probes, before any network node or host had switched, and ended with them.
+Without the sample, each of the three CPU partitions had only three idle CPUs. The sample is whole hosts again.
+
+Other findings of those runs:
+
+- Creating the guests takes 109 to 120 s on A. Listing all hosts' rules takes 60 s; starting `nft` from a thread gained nothing.
+- In A's first run 72 network agents took 50 to 220 ms longer to switch than the other agents, and in the second five. The four that were examined waited in an nftables commit.

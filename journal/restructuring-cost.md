@@ -16,3 +16,13 @@ network agent's wider audit. The decision function's share was not separated fro
 host. Next: run the node checks once for `apply` and its preflight, and verify the backfill while the hosts switch.
 
 `scenarios/morrow.toml` passed its one run on that source: 48.2 s, no lost ping, handoff pause at most 35 ms.
+
+## With cached readiness checks, and the kernel's packet path
+
+| Series | `c6c4a59` | New | Medians |
+|---|---|---|---|
+| `5b61dda` | 7.74, 7.06, 7.26 s | 9.78, 9.78, 8.46 s | +35% |
+| `b3e8536` | 12.7, 8.7, 7.5 s | 11.5, 9.8, 10.7 s | +23% |
+
+Four of the six new runs were [invalid](lab.md#a-hosts-probes-on-several-shards). In the first series an upgrade spent 0.17 s more on the plan,
+0.1 s on the preflight, about 0.4 s on the hosts and 0.15 s on the contract. The data path's share was not separated.
