@@ -101,11 +101,15 @@ smallest IDs, the first page had no `next`. The driver now deletes both rows. No
 | 9021 to 9028 | 8, later 12 | **Five more.** The other three paused once the next row had started |
 | With the changes below: 9111 to 9119 | 9 to 12 | Two paused, on missed heartbeats and failed boots; then all were stopped. A load average of 290, with 50 threads waiting for the RTNL |
 | 9101 to 9103 | 1 | No pause |
-| 9201 to 9215, without the later waves | 5 | No pause |
+| 9201 to 9227, without the later waves | 5 | No pause |
 
 **A fixed timeout amplifies a small slowdown.** With eight labs, boots took 9 to 10 s before any change, against a timeout of 10 s. A few percent more
 then read as 100% failures. The timeouts for boots, placements and deletions now follow three times the median of all nodes. The first guess, that an
 installation beside the labs had blocked the disk, was wrong: the second batch had none. Agents that miss heartbeats are a true reason to pause.
 
 **A denied probe seemed to pass** 15 times in 5,645 intervals of good releases. A reply was matched only by its address and the prober's port, and
-a later fragment of another probe has its payload at that offset. Replies now need the protocol and the guest's port too.
+a later fragment of another probe has its payload at that offset. Replies now need the protocol and the guest's port too, and none
+passed in 8,416 intervals.
+
+The last two rows' 30 recordings gave no alarm in 1,000 resamples. Three defects were run again, and stopped: no boots in 36 s,
+denied traffic in 9 s, and the trigger that fails 1% of updates in 53 s.

@@ -14,8 +14,8 @@ The targets are set for the reference fleet, [Morrow](#at-morrows-size), on one 
 | Rollback | ≤ 60 s | Met in the one run below; [**missed**](cpu-scheduling.md#the-runs-of-c364365-and-of-its-successors) in an earlier one on a slow machine |
 | `status`, `plan`, a page of servers | ≤ 1 s each | Met at 500 requests/s; `plan` **missed** it at 2,000 |
 | Against Ansible | ≥ 20× | [Met](#against-ansible); missed once on a slow machine |
-| Handoff pause, 25 guests a host | p99 ≤ 10 ms | Met on [one host](#the-packet-path) in some runs; [**missed**](#under-more-load-and-a-failure) in a whole cloud on one machine |
-| Handoff pause, 200 guests or every core busy | ≤ 200 ms | [Met](#the-packet-path) |
+| Handoff pause, 25 guests a host | p99 ≤ 10 ms | Met on one host in some runs; [**missed**](#under-more-load-and-a-failure) in a whole cloud on one machine |
+| Handoff pause, 200 guests or every core busy | ≤ 200 ms | Met |
 | API p99 during the upgrade | ≤ 50 ms and ≤ 1.5× | **Missed**: under 50 ms in three runs, at 1.6 to 2.7× |
 | 2,000 requests/s during an upgrade | Linearizable | [Met](#under-more-load-and-a-failure) in one run, with a p99 of 2.1 s |
 | Reconnection after a control node's loss | 1,600 members in 5 s | [Met](#under-more-load-and-a-failure), in one run |

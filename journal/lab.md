@@ -122,7 +122,7 @@ in their handoff. A probe's sender now does the whole delivery in its system cal
 were 20% busy on average, and saturated in such bursts. The guess that the network nodes' sample caused it was wrong; the gaps came at other times.
 
 Whole hosts had only served to wake the relay less often. A shard now gets four guests of a host.
-The next run had a longest interval of 10.5 ms, and none of the next four was invalid.
+The next run had a longest interval of 10.5 ms, and none of the next four runs was invalid.
 
 ## The network nodes' sample
 
@@ -137,6 +137,7 @@ All runs of `morrow.toml`, none of which lost a ping; B alternated with `c6c4a59
 
 A's passes had pings of 212 and 152 ms too. They began with the sample's probes, before any network node or host had switched, and ended with them.
 Without the sample, each of the three CPU partitions had only three idle CPUs. The sample is whole hosts again.
+The next run on A passed in 43.8 s, and its longest ping in that period took 34 ms. **B has not run it.**
 
 Other findings of those runs:
 

@@ -46,7 +46,7 @@ The catalogue then ran on saturated 4-core machines, and missed three:
 - A busy loop got less CPU time than the allowance for its node's packets. Counting an always runnable service as a whole core found it only after its soak.
   Capping the allowance at ten times the service's kernel time found it in 23 s. A lower minimum effect was rejected: a good API rose by 0.14 cores in a run at Morrow's size.
 - A trigger that fails 1% of updates passed the expansion's soak, and was found after 341 s. A soak now lasts while a required ratio's last two blocks are worse.
-  Simulated with five writes a second, that finds 97% instead of 39%. The defect was not run again.
+  Simulated with five writes a second, that finds 97% instead of 39%. One further run stopped it after 53 s.
 
 ## The built-in driver's probes
 
