@@ -4,8 +4,8 @@
     start     apply the node's settings and activate the generation, in one small transaction
     later     delete the predecessor's generation; repair whatever differs from the desired state
 
-The installed rules and routes stay as they are until a view is known to be complete and no older
-than the one that they were built from.
+The installed rules and routes stay as they are until a view is known to be no older than the one
+that they were built from. A guest that the view omits without marking it deleted keeps both.
 """
 
 import abc
@@ -73,7 +73,7 @@ class AppliedView(Strict, frozen=True):
 
 
 class UnusableViewError(OSError):
-    """The desired state is missing, stale or incomplete."""
+    """The desired state is missing or stale."""
 
 
 class NetworkAgent(AgentBase, abc.ABC):
@@ -127,8 +127,8 @@ class NetworkAgent(AgentBase, abc.ABC):
         """Load the view's rules into `generation`, which may be new. False: call again."""
 
     @abc.abstractmethod
-    def find_omitted_routes(self) -> list[str]:
-        """Return the installed guest routes that the view neither contains nor marks deleted."""
+    def adopt_omitted_guests(self) -> list[str]:
+        """Keep the routed guests that the view does not mention, and return their addresses."""
 
     @abc.abstractmethod
     def apply_routes(self, *, reread: bool) -> None:
@@ -140,6 +140,11 @@ class NetworkAgent(AgentBase, abc.ABC):
     def refresh_view(self) -> bool:
         """Update what the view derives from the kernel. Return whether the rules must change."""
         return False
+
+    def save_view(self) -> None:
+        """Record the view in the runtime directory, for later agents."""
+        view = AppliedView(1, self.revision, self.gateways)
+        write_file(self._view_path, msgspec.json.encode(view), sync=False)
 
     def prepare_activation(self, generation: Generation) -> None:
         """Adapt the sets outside the generations to `generation`."""
@@ -265,6 +270,8 @@ class NetworkAgent(AgentBase, abc.ABC):
             self._repair_settings()
         if self.revision < 0:
             raise UnusableViewError("no conductor has sent the desired state")
+        if self.serving and not generation.active:
+            self._check_view()
         if self._ruleset_outdated:
             if not self.nftables.netlink.is_enabled(TABLE_ID) and not self.serving:
                 self.nftables.commit([f"create table {TABLE}"])
@@ -279,12 +286,13 @@ class NetworkAgent(AgentBase, abc.ABC):
         if not self.serving:
             return
         if not generation.active:
-            self._check_view()
             self.prepare_activation(generation)
             generation.activate()
         if self.applied_revision != self.revision:
-            view = AppliedView(1, self.revision, self.gateways)
-            write_file(self._view_path, msgspec.json.encode(view), sync=False)
+            try:
+                self.save_view()
+            except OSError as error:  # A full directory must not delay routes or reports.
+                _log.error("revision %d is not saved for later agents: %s", self.revision, error)
         self.apply_routes(reread=scope != "changes")
         self.applied_revision = self.revision
         if scope == "everything":
@@ -296,9 +304,13 @@ class NetworkAgent(AgentBase, abc.ABC):
             raise UnusableViewError(
                 f"revision {self.revision} is older than the installed {installed_revision}"
             )
-        if omitted := self.find_omitted_routes():
-            raise UnusableViewError(
-                f"revision {self.revision} omits {len(omitted)} installed routes: {omitted[:3]}"
+        if omitted := self.adopt_omitted_guests():
+            self._ruleset_outdated = True
+            _log.warning(
+                "keeping %d guests that revision %d omits: %s",
+                len(omitted),
+                self.revision,
+                omitted[:3],
             )
 
     def _schedule_audit(self, delay_s: float) -> None:

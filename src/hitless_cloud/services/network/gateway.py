@@ -70,6 +70,8 @@ class GatewayNetworkAgent(NetworkAgent):
         super().__init__(context, codec, layout)
         if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
             raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
+        self._private_network = ipaddress.IPv4Network(self.config.network.private_network)
+        self._floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
         self._floating_addresses: dict[str, str] = {}  # By private address.
         # What the rules have for each address that changed since their update; None for nothing.
         self._previous_floating_addresses: dict[str, str | None] = {}
@@ -155,13 +157,20 @@ class GatewayNetworkAgent(NetworkAgent):
             self.revision, self._draining = state.revision, state.draining
         self.converge(rules_changed=bool(self._previous_floating_addresses))
 
-    def find_omitted_routes(self) -> list[str]:
+    def adopt_omitted_guests(self) -> list[str]:
         self._resolve_interfaces()
-        installed = self.guest_table.read()
+        installed, omitted = self.guest_table.read(), []
+        for destination in installed.keys() - self._routes.keys() - self._deleted_destinations:
+            address, _, prefix_length = destination.partition("/")
+            for next_hop in installed[destination][:1]:
+                if prefix_length == "32" and self._derive_route(
+                    address, next_hop.tunnel_destination
+                ):
+                    omitted.append(address)
         # The view is about to be activated, and only these differences are left to install.
         differences = installed.items() ^ self._routes.items()
         self._changed_destinations = {destination for destination, _ in differences}
-        return sorted(installed.keys() - self._routes.keys() - self._deleted_destinations)
+        return omitted
 
     def apply_routes(self, *, reread: bool) -> None:
         if reread:
@@ -206,17 +215,21 @@ class GatewayNetworkAgent(NetworkAgent):
         if previous_address != self._floating_addresses.get(route.address):
             self._previous_floating_addresses.setdefault(route.address, previous_address)
 
+    def _derive_route(self, address: str, tunnel_address: str) -> bool:
+        """Set a route that no conductor has sent. Return False if it can be no guest's."""
+        offset = int(ipaddress.IPv4Address(address)) - int(self._private_network[0])
+        if not (tunnel_address and 0 <= offset < self._private_network.num_addresses):
+            return False
+        self._set_route(Route(address, str(self._floating_network[offset]), tunnel_address))
+        return True
+
     def _add_unknown_guests(self, guest_lists: Mapping[str, bytes]) -> None:
         """A known guest keeps its route: after a migration its source forwards for this node."""
-        private_network = ipaddress.IPv4Network(self.config.network.private_network)
-        floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
         for tunnel_address, content in guest_lists.items():
             for address in decode_guest_list(content):
                 if address in self._floating_addresses:
                     continue
-                offset = int(ipaddress.IPv4Address(address)) - int(private_network[0])
-                if 0 <= offset < private_network.num_addresses:
-                    self._set_route(Route(address, str(floating_network[offset]), tunnel_address))
+                if self._derive_route(address, tunnel_address):
                     self._unconfirmed_addresses.add(address)
         if self._changed_destinations:
             self.converge(rules_changed=True)

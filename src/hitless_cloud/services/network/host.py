@@ -9,6 +9,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Mapping
+from pathlib import Path
 
 from hitless.linux.links import read_link
 from hitless.linux.nftables_netlink import NftablesError
@@ -35,6 +36,7 @@ from hitless_cloud.services.network.messages import SOCKET_NAME, ConnectPort, Li
 from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.peers import send_guest_list
 from hitless_cloud.services.network.ruleset import TABLE, Ruleset
+from hitless_cloud.services.network.saved_ports import load_ports, save_ports
 from hitless_cloud.services.network.settings import OVERLAY_RULE, UPLINK_TABLE_ID
 from hitless_cloud.services.retry import repeat_forever
 
@@ -55,7 +57,8 @@ class HostNetworkAgent(NetworkAgent):
         self._prober = GatewayProber()
         self._guest_list_due_at = 0.0
         self._listed_ports: tuple[Port, ...] = ()
-        self._ports: dict[str, Port] = {}  # By address.
+        self._ports: dict[str, Port] = {}  # By address. An unknown guest's ID is empty.
+        self._ports_path = Path(context.runtime_directory, "network-ports")
         self._server_addresses: set[str] = set()  # See `replies.py`.
         self._port_rulesets: dict[tuple[str, Port, bool], Ruleset] = {}  # From `_build_filter`.
         self._unused_sets: list[str] = []
@@ -151,10 +154,24 @@ class HostNetworkAgent(NetworkAgent):
         previous_ports, self._ports = self._ports, ports
         return ports != previous_ports
 
-    def find_omitted_routes(self) -> list[str]:
-        known = {f"{port.address}/32" for port in (*self._listed_ports, *self._ports.values())}
+    def adopt_omitted_guests(self) -> list[str]:
+        """A guest whose port no predecessor has saved gets no rules: it receives only replies."""
+        known = {port.address for port in self._listed_ports} | self._ports.keys()
         routes = self.guest_table.read()
-        return [key for key, next_hops in routes.items() if next_hops and key not in known]
+        omitted = [
+            address
+            for address in (key.removesuffix("/32") for key in routes if key.endswith("/32"))
+            if address not in known and self._find_guest_interface(address)
+        ]
+        if omitted:
+            saved = load_ports(self._ports_path, self.read_applied_view().revision) or {}
+            self._ports |= {key: saved.get(key) or Port("", key, (), 0) for key in omitted}
+        return omitted
+
+    def save_view(self) -> None:
+        self._ports_path.unlink(missing_ok=True)  # A failed write must leave no outdated ports.
+        super().save_view()
+        save_ports(self._ports_path, self.revision, self._ports.values())
 
     def apply_routes(self, *, reread: bool) -> None:
         # Always read: the kernel removes a route with its interface.
@@ -164,7 +181,7 @@ class HostNetworkAgent(NetworkAgent):
             self._set_uplinks(
                 self._uplinks or {gateway.tunnel_address for gateway in self.gateways}
             )
-        ports = self._ports.values()
+        ports = [port for port in self._ports.values() if port.guest_id]
         self._connected_guest_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
         for port in ports:
             # An incoming port may belong to a new migration, which needs its own report.
@@ -228,7 +245,7 @@ class HostNetworkAgent(NetworkAgent):
         uplinks = self._prober.probe(self.gateways, self._uplinks)
         if uplinks != self._uplinks or self.failure:  # After a failure, no audit reaches them.
             self._set_uplinks(uplinks)
-        ports = [port for port in self._ports.values() if not port.incoming]
+        ports = [port for port in self._ports.values() if port.guest_id and not port.incoming]
         is_waiting = any(port.guest_id not in self._connected_guest_ids for port in ports)
         if is_waiting or time.monotonic() >= self._guest_list_due_at:
             self._guest_list_due_at = time.monotonic() + _GUEST_LIST_INTERVAL_S
