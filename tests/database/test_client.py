@@ -7,7 +7,12 @@ import pytest
 
 from hitless.database import primary
 from hitless.database.client import BARRIER_CALL, Database
-from hitless.database.config import DatabaseConfig, DatabaseUnavailableError, OutcomeUnknownError
+from hitless.database.config import (
+    DatabaseConfig,
+    DatabaseUnavailableError,
+    LockTimeoutError,
+    OutcomeUnknownError,
+)
 from hitless.database.primary import DISCOVERY_TIMEOUT_S
 from tests.support.postgres import find_free_port, run_server
 from tests.support.waiting import wait_until
@@ -221,3 +226,46 @@ async def test_discovery_notices_a_promotion_while_another_server_is_silent(serv
         await asyncio.to_thread(server.run_sql, "SELECT pg_promote()")
         assert await read == 1
     await database.close()
+
+
+@pytest.mark.parametrize("scope", ["role", "transaction", "earlier_transaction"])
+async def test_cancelled_commit_wait_is_noticed_although_warnings_are_disabled(server, scope):
+    disable_warnings = "SET client_min_messages = error"
+    if scope == "role":
+        server.run_sql(f"ALTER ROLE postgres {disable_warnings}")
+    database = Database(msgspec.structs.replace(server.create_database(), pool_size=1))
+    async with database.transaction() as connection:
+        await connection.execute(disable_warnings if scope == "earlier_transaction" else "SELECT")
+    await remove_quorum(server)
+
+    async def commit():
+        if scope != "transaction":
+            await database.execute_with_barrier(f"SELECT {BARRIER_CALL} AS marker")
+            return
+        async with database.transaction(timeout_s=60) as connection:
+            await connection.execute(disable_warnings)
+
+    task = asyncio.create_task(commit())
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    await wait_until(lambda: task.done() or server.run_sql(cancel))
+    with pytest.raises(OutcomeUnknownError):
+        await task
+    await database.close()
+
+
+async def test_statement_cannot_make_its_commit_asynchronous(server, database):
+    await remove_quorum(server)
+    with pytest.raises(OutcomeUnknownError):
+        async with database.transaction() as connection:
+            await connection.execute("INSERT INTO items VALUES (1); SET synchronous_commit = off")
+
+
+async def test_lock_timeout_at_the_commit_can_be_retried(database):
+    await database.execute("CREATE TABLE names (name text UNIQUE INITIALLY DEFERRED)")
+    async with database.transaction(timeout_s=30) as holder:
+        await holder.execute("SET LOCAL idle_in_transaction_session_timeout = 0")
+        await holder.execute("INSERT INTO names VALUES ('a')")
+        with pytest.raises(LockTimeoutError):
+            async with database.transaction(timeout_s=30) as connection:
+                await connection.execute("SET LOCAL lock_timeout = 30")
+                await connection.execute("INSERT INTO names VALUES ('a')")

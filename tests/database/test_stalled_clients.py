@@ -33,3 +33,21 @@ async def test_client_stalled_between_parse_and_bind_is_terminated(database_conf
                     break
     await database.close()
     assert is_acquired
+
+
+async def test_copy_that_waits_for_its_client_is_not_terminated(database_config):
+    database = Database(database_config)
+    await database.execute("CREATE TABLE items (key integer)")
+
+    async def generate_rows():
+        yield b"1\n"
+        for _ in range(3):
+            with pytest.raises(LockTimeoutError):
+                await lock_in_statement(database)
+        yield b"2\n"
+
+    async with database.transaction(60) as connection:
+        await connection.execute(LOCK_SQL)
+        await connection.copy_to_table("items", source=generate_rows())
+    assert len(await database.fetch("TABLE items")) == 2
+    await database.close()

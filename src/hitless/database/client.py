@@ -22,6 +22,7 @@ from hitless.database.primary import (
     BARRIER_CALL,
     BARRIER_SQL,
     BARRIER_TIMEOUT_S,
+    COMMIT_SETTINGS,
     DISCOVERY_TIMEOUT_S,
     Connection,
     Primary,
@@ -39,12 +40,17 @@ _WARM_CONNECTION_COUNT = 4
 _MAX_OWN_BARRIER_COUNT = 4
 # An admitted request mostly waits for a shared barrier, without a connection.
 _ADMITTED_REQUESTS_PER_CONNECTION = 4
+_COMMIT_SQL = "; ".join(
+    [*(f"SET {name} = {value}" for name, value in COMMIT_SETTINGS.items()), BARRIER_SQL, "COMMIT"]
+)
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
-# there would hold its locks indefinitely. Such a session has sent no COMMIT.
+# there would hold its locks indefinitely. Such a session has sent no COMMIT. A COPY waits for its
+# client in the same state.
 _TERMINATE_STALLED_SQL = """
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = current_database() AND usename = current_user AND state = 'active'
-  AND wait_event = 'ClientRead' AND query_start < clock_timestamp() - interval '1.5 s'"""
+  AND wait_event = 'ClientRead' AND query_start < clock_timestamp() - interval '1.5 s'
+  AND pid NOT IN (SELECT pid FROM pg_stat_progress_copy)"""
 # The wait has ended, so only candidates are known. Another role's xact_start is hidden.
 _LOCK_HOLDERS_SQL = """
 SELECT DISTINCT format('PID %s (user %s, application %L)', pid, usename, application_name)
@@ -135,9 +141,13 @@ class Database:
                     raise DatabaseUnavailableError("no quorum confirmed the read") from error
                 raise
             try:
-                await connection.execute(f"{BARRIER_SQL}; COMMIT")
+                await connection.execute(_COMMIT_SQL)
+            except _LOCK_FAILURES as error:  # NOTIFY and deferred triggers lock at the commit.
+                raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
                 if not _is_failure(connection, error):
+                    if not await primary.pass_barrier():
+                        raise DatabaseUnavailableError("no quorum confirmed the read") from error
                     raise
             else:
                 if not connection.is_closed():

@@ -36,8 +36,12 @@ BARRIER_CALL = "pg_logical_emit_message(true, 'b', '')"  # Makes its transaction
 BARRIER_SQL = f"SELECT {BARRIER_CALL}"
 _CHECKED_BARRIER_SQL = f"SELECT current_setting('synchronous_standby_names'), {BARRIER_CALL}"
 _STATE_SQL = f"SELECT pg_is_in_recovery(), current_setting('{WAIT_REASON_SETTING}', true)"
-_SESSION_SETTINGS = {
-    "synchronous_commit": "on",  # Whatever the server, the database or the role sets.
+# Whatever the server, the database, the role or a transaction's own statements set.
+COMMIT_SETTINGS = {
+    "synchronous_commit": "on",
+    "client_min_messages": "warning",  # Only a warning tells of a cancelled wait for a standby.
+}
+_SESSION_SETTINGS = COMMIT_SETTINGS | {
     # Bounds how long a stopped or partitioned client holds its locks.
     "idle_in_transaction_session_timeout": "2s",
     # Below the operation's timeout, so that a write behind such a client has a known outcome.
