@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import os
+import resource
 import signal
 import sys
 import time
@@ -12,6 +14,8 @@ from msgspec.structs import replace
 
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import NoPrimaryError
+from hitless.database.primary import PrimaryFinder
+from hitless_cloud.failover.config import REFUSAL_PORT
 from hitless_lab.description import LabError
 from hitless_lab.launcher.commands import open_descriptor, run_program
 from hitless_lab.launcher.database import POSTGRES_BIN_DIRECTORY
@@ -49,6 +53,10 @@ async def wait_for_reason(load, text):
 
 async def get_epoch(cluster, node):
     return (await cluster.agents.get_status(node.name)).epoch
+
+
+async def connect_to(cluster, node):
+    return await PrimaryFinder(cluster.database_config).connect(f"{node.address}:{POSTGRES_PORT}")
 
 
 async def commit_on_two_members(cluster, load):
@@ -320,6 +328,97 @@ async def damaged_data_directory_is_replaced(cluster, load):
     for segment in (standby.disk / "data/pg_wal").glob("0" * 7 + "?" * 17):
         segment.unlink()
     await standby.boot()
+
+
+@register_case
+async def standbys_that_accept_no_connections_elect_a_primary(cluster, load):
+    """Their last snapshot is of a transaction with over 64 subtransactions."""
+    primary, *standbys = await cluster.wait_until_healthy()
+    clone_counts = [node.read_log().count("role=cloning") for node in cluster.nodes]
+    connection = await connect_to(cluster, primary)
+    await connection.execute("CREATE TABLE samples (key integer)")
+    await connection.execute("SET idle_in_transaction_session_timeout = 0; BEGIN")
+    await connection.execute("SAVEPOINT s; INSERT INTO samples VALUES (1);" * 100)
+    await primary.run_sql("CHECKPOINT;")
+    await wait_for_commit(load)
+    for node in standbys:
+        await node.run_sql("CHECKPOINT;")
+    for node in (primary, *standbys):
+        await node.cut_power()
+    for node in cluster.nodes:
+        await node.boot()
+    await wait_for_commit(load)
+    await cluster.wait_until_healthy()
+    assert [node.read_log().count("role=cloning") for node in cluster.nodes] == clone_counts
+
+
+@register_case
+async def restarted_standbys_elect_while_the_primarys_agent_is_stopped(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    primary.send_signal(signal.SIGSTOP, b"python")
+    await asyncio.sleep(3)
+    for node in standbys:
+        node.send_signal(signal.SIGKILL, b"postgres")
+        await asyncio.sleep(5)
+    await wait_for_commit(load)
+    primary.send_signal(signal.SIGCONT, b"python")
+
+
+@register_case
+async def primary_that_accepts_no_connections_is_replaced(cluster, load):
+    primary, standby, _ = await cluster.wait_until_healthy()
+    epoch = await get_epoch(cluster, standby)
+    [postmaster] = primary.list_pids(b"bin/postgres")
+    os.kill(postmaster, signal.SIGSTOP)
+
+    async def has_new_epoch():
+        return await get_epoch(cluster, standby) > epoch
+
+    await wait_until(has_new_epoch, 30)
+
+
+@register_case
+async def only_a_long_wait_for_a_standby_ends_a_session(cluster, load):
+    primary, *standbys = await cluster.wait_until_healthy()
+    connection = await connect_to(cluster, primary)
+    await connection.execute("CREATE TABLE samples (key integer)")
+    for node in standbys:  # So that no election interferes.
+        node.send_signal(signal.SIGSTOP, b"python")
+
+    async def commit_with_delay(statement_s, delay_s):
+        sql = f"INSERT INTO samples SELECT 1 FROM pg_sleep({statement_s})"
+        statement = asyncio.create_task(connection.execute(sql))
+        await asyncio.sleep(statement_s - 1)
+        for node in standbys:
+            node.send_signal(signal.SIGSTOP, b"postgres")
+        await asyncio.wait([statement], timeout=1 + delay_s)
+        for node in standbys:
+            node.send_signal(signal.SIGCONT, b"postgres")
+        await asyncio.gather(statement, return_exceptions=True)
+        return not connection.is_closed()
+
+    assert await commit_with_delay(6, 1)
+    assert not await commit_with_delay(2, 20)
+    for node in standbys:
+        node.send_signal(signal.SIGCONT, b"python")
+
+
+@register_case
+async def refused_clients_do_not_exhaust_the_descriptors(cluster, load):
+    _, standby, _ = await cluster.wait_until_healthy()
+    await standby.cut_power()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))  # systemd's default.
+    await standby.boot()
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    await cluster.wait_until_healthy()
+    script = f"""
+import resource, socket, time
+resource.setrlimit(resource.RLIMIT_NOFILE, (2000, 2000))
+connections = [socket.create_connection(("127.0.0.1", {REFUSAL_PORT})) for _ in range(1500)]
+time.sleep(1)"""
+    await standby.run(sys.executable, "-c", script)
+    assert "Too many open files" not in standby.read_log()
 
 
 async def run_case(directory, name):

@@ -28,6 +28,7 @@ _INTERVAL_S = 0.1
 _RETRY_INTERVAL_S = 0.5
 _CLONE_RETRY_INTERVAL_S = 2.0
 _DEPOSED_PERIOD_S = 30.0
+_SNAPSHOT_TIMEOUT_S = 20.0  # A primary logs its running transactions every 15 s.
 # An excluded member may have led epochs that the others have forgotten.
 _FORCED_EPOCH_MARGIN = 100
 _log = logging.getLogger(__name__)
@@ -133,12 +134,14 @@ class Agent:
             is_deposed=time.monotonic() < self._deposed_until,
         )
         own = self.status
+        primary = rules.find_primary(own, peers)
+        self._detector.can_catch_up = primary is not None
         if own.role == "candidate":
             return self._update(role="waiting") if own.needs_primary else None
         electors = [status for status in (own, *peers) if status.needs_primary]
         if own.needs_primary and rules.is_quorum(electors, own, excluded):
             return await self._take_part_in_election(peers)
-        if primary := rules.find_primary(own, peers):
+        if primary:
             await self._join(primary)
         return None
 
@@ -282,6 +285,10 @@ class Agent:
     async def _follow(self, member: str) -> None:
         self._postgres.follow(member, self.status.epoch)
         self._update(problem="")
+        deadline = time.monotonic() + _SNAPSHOT_TIMEOUT_S
+        while not await self._postgres.accepts_connections() and time.monotonic() < deadline:
+            self._detector.record_replay(None)  # It acknowledges commits, but cannot be asked.
+            await asyncio.sleep(_INTERVAL_S)
         while True:
             replayed_lsn = await self._postgres.get_replayed_lsn()
             self._disk.check_continuity(replayed_lsn)

@@ -25,6 +25,7 @@ SLOW_COMMIT_S = 0.1
 SLOW_PERIOD_S = 4.0  # A primary is slow if each commit of this period was.
 _STALL_TIMEOUT_S = 5.0
 _INTERVAL_S = 0.1
+_CONNECTION_INTERVAL_S = 0.5
 _MAX_TICK_S = 0.3
 _MAX_TIMEOUT_FACTOR = 3
 _OWN_DISK_FACTOR = 5
@@ -39,15 +40,19 @@ class Detector:
         self._disk = disk
         self._tls_context = create_anonymous_context(config.tls.authority)
         self._unresponsive_s = self._slow_s = self._stalled_s = self._own_commit_s = 0.0
+        self._unaccepted_s = 0.0
         self._replayed_lsn: int | None = None
         self._timeout_s = FAILURE_TIMEOUT_S
         self._slow_commit_s = SLOW_COMMIT_S
         self.first_lsn: int | None = None  # The primary's, at the first probe of `probe_primary`.
         self.is_caught_up = False  # Until then a commit may be waiting for this member.
+        self.can_catch_up = False  # Otherwise only a commit without this member counts.
 
     def describe_failure(self) -> str:
         if self._unresponsive_s > self._timeout_s:
             return f"no commit in {self._timeout_s:g} s"
+        if self._unaccepted_s > 2 * self._timeout_s:
+            return f"no new connection in {2 * self._timeout_s:g} s"
         if self._slow_s > max(SLOW_PERIOD_S, self._timeout_s):
             return f"no commit faster than {self._slow_commit_s:g} s in {SLOW_PERIOD_S:g} s"
         return ""
@@ -62,7 +67,7 @@ class Detector:
         self.reset()
 
     def reset(self) -> None:
-        self._unresponsive_s = self._slow_s = 0.0
+        self._unresponsive_s = self._unaccepted_s = self._slow_s = 0.0
 
     def record_replay(self, lsn: int | None) -> None:
         """None starts the wait for progress again."""
@@ -83,15 +88,39 @@ class Detector:
             elapsed_s = time.monotonic() - started_at
             self._own_commit_s = elapsed_s - _INTERVAL_S
             self._unresponsive_s += min(elapsed_s, _MAX_TICK_S)
+            self._unaccepted_s += min(elapsed_s, _MAX_TICK_S)
             self._slow_s += min(elapsed_s, _MAX_TICK_S)
             if self.first_lsn and self._unresponsive_s < FAILURE_TIMEOUT_S / 2:
                 self._stalled_s += min(elapsed_s, _MAX_TICK_S)
 
-    async def probe_primary(self, member: str, epoch: int) -> NoReturn:
+    async def probe_primary(self, member: str, epoch: int) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._probe_commits(member, epoch))
+            tasks.create_task(self._probe_connections(member))
+
+    async def _probe_connections(self, member: str) -> NoReturn:
+        """Open sessions commit without the postmaster, but a restarted client needs it.
+
+        A new backend reads the end of the stream and exits. That costs no handshake, leaves no
+        line in the log and succeeds at max_connections, which a failover would not cure.
+        """
+        address = (self._config.members[member], self._config.postgres_port)
+        while True:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(self._timeout_s):
+                    reader, writer = await asyncio.open_connection(*address)
+                    with contextlib.closing(writer):
+                        writer.write_eof()
+                        if not await reader.read(1):  # A failed fork is answered with an error.
+                            self._unaccepted_s = 0.0
+            await asyncio.sleep(_CONNECTION_INTERVAL_S)
+
+    async def _probe_commits(self, member: str, epoch: int) -> NoReturn:
         slot = get_slot_name(self._config, self._config.name, epoch)
         while True:
             with contextlib.suppress(*SQL_ERRORS):
                 connection = await self._connect(member)
+                self._unaccepted_s = 0.0
                 try:
                     while await self._commit(connection, slot):
                         await asyncio.sleep(_INTERVAL_S)
@@ -114,10 +143,9 @@ class Detector:
         started_at = time.monotonic()
         # Not a timeout of the query, whose cancellation would open another connection.
         timer = asyncio.get_running_loop().call_later(self._timeout_s, connection.terminate)
+        is_local = self.can_catch_up and not self.is_caught_up
         try:
-            lsn = await connection.fetchval(
-                _PROBE_SQL, slot, "on" if self.is_caught_up else "local"
-            )
+            lsn = await connection.fetchval(_PROBE_SQL, slot, "local" if is_local else "on")
         finally:
             timer.cancel()
         if lsn is None:

@@ -8,6 +8,8 @@ import contextlib
 import os
 import shutil
 import signal
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,15 +31,18 @@ _POLL_INTERVAL_S = 0.01
 _CONNECT_INTERVAL_S = 0.05
 _QUERY_TIMEOUT_S = 5.0  # A server that exceeds it is restarted.
 _CLEAN_STOP_TIMEOUT_S = 3.0
+_IDLE_SAMPLE_COUNT = 10  # Consecutive ones, after which a server counts as having replayed its log.
+_COMMIT_WAIT_TIMEOUT_S = 5.0
 _STARTUP_SQL = """SELECT pid, wait_event = 'RecoveryRetrieveRetryInterval' AS is_idle,
 current_setting('primary_conninfo') = '' AS has_no_upstream
 FROM pg_stat_activity WHERE backend_type = 'startup'"""
 _CREATE_SLOTS_SQL = """SELECT pg_create_physical_replication_slot(name, true)
 FROM unnest($1::name[]) name WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"""
-# Such a backend does not notice that its client has left, so they would use up max_connections.
-_TERMINATE_WAITERS_SQL = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')
-AND query_start < clock_timestamp() - interval '5 s'"""
+# The lock on its own virtual ID names a transaction, also among the commits of one statement.
+_WAITERS_SQL = """SELECT pid, virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
+WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep') AND virtualxid = virtualtransaction"""
+_TERMINATE_WAITERS_SQL = f"""SELECT pg_terminate_backend(pid) FROM ({_WAITERS_SQL}) waiters
+WHERE virtualxid = ANY ($1::text[])"""
 
 
 class Postgres:
@@ -50,6 +55,9 @@ class Postgres:
         self._settings.write_access_files()
         self._connection: Connection | None = None
         self._is_standby = False  # False from the request for a promotion.
+        self._is_replaying = False  # It has said that it accepts no connections yet.
+        self._has_only_local_log = False  # It has had no upstream since its start.
+        self._commit_wait_starts: dict[str, float] = {}  # By virtual transaction ID.
         self._promotion_path = Path(config.runtime_directory, "promoted")  # Tells a successor so.
         self.wal = WalDirectory(self._data_directory, self._bin_directory)
         self.postmaster = Postmaster.find(self._data_directory)
@@ -57,6 +65,8 @@ class Postgres:
     async def adopt(self) -> bool:
         """Return whether the running server is a primary. `freeze` restarts one in promotion."""
         await self.wal.read_control_data()
+        if not await self.accepts_connections():
+            return False
         is_in_recovery = await self._fetch_value("SELECT pg_is_in_recovery()")
         self._is_standby = is_in_recovery and not self._promotion_path.exists()
         return not is_in_recovery
@@ -76,18 +86,16 @@ class Postgres:
                 if not self._disk.has_data():
                     return EMPTY
                 await self._start()
-            await self._stop_receiver()
-            await self.wal.read_control_data()
-            timeline = self.wal.get_newest_timeline()
-            if not await self.wal.is_timeline_reached(timeline):
-                await self.stop()  # Only a restart makes it forget that timeline.
-            elif self.wal.has_split_record(position := await self._replay_log(timeline)):
+            if (position := await self._find_log_end()) is None:
+                await self.stop()
+            elif self.wal.has_split_record(position):
                 await self.stop()
                 self.wal.erase_split_record(position)
             else:
                 return position
 
     def follow(self, member: str, epoch: int) -> None:
+        self._has_only_local_log = False
         self._settings.upstream = (member, epoch)
         self._reload()
 
@@ -95,7 +103,10 @@ class Postgres:
         self._is_standby = False
         self._promotion_path.touch()
         self.wal.reserve_timelines(epoch)
-        await self._fetch_value("SELECT pg_promote(false)")
+        # As pg_promote() does, which needs a connection. The server first replays all its WAL.
+        (self._data_directory / "promote").touch()
+        if self.postmaster is not None:
+            self.postmaster.send_signal(signal.SIGUSR1)
         while await self._fetch_value("SELECT pg_is_in_recovery()"):
             await asyncio.sleep(_POLL_INTERVAL_S)
 
@@ -109,8 +120,13 @@ class Postgres:
         await self._fetch_value(_CREATE_SLOTS_SQL, names)
 
     async def describe_log(self, epoch: int) -> PrimaryLog:
-        await self._fetch_value(_TERMINATE_WAITERS_SQL)
+        await self._terminate_commit_waiters()
         return PrimaryLog(self.wal.read_ancestors(epoch), self.wal.get_oldest_lsn())
+
+    async def accepts_connections(self) -> bool:
+        """A standby refuses them until a record of its log lists all running subtransactions."""
+        with self._convert_errors():
+            return await self._attempt_connection() is not None
 
     async def get_replayed_lsn(self) -> int:
         sql = "SELECT pg_last_wal_replay_lsn(), pg_is_wal_replay_paused()"
@@ -130,7 +146,7 @@ class Postgres:
         if is_clean and self._is_running():
             with contextlib.suppress(OSError):  # Shortens the stop's own checkpoint.
                 await self._fetch_value("CHECKPOINT")
-        self._is_standby = False
+        self._is_standby = self._is_replaying = False
         self._disconnect()
         if self.postmaster is not None:
             await self.postmaster.stop(_CLEAN_STOP_TIMEOUT_S if is_clean else 0)
@@ -164,7 +180,8 @@ class Postgres:
 
     def _reload(self) -> None:
         # A postmaster that has not answered yet may have no handler for the signal.
-        if self._connection is not None and self.postmaster and self._settings.write():
+        has_answered = self._connection is not None or self._is_replaying
+        if has_answered and self.postmaster and self._settings.write():
             self.postmaster.send_signal(signal.SIGHUP)
 
     async def _start(self) -> None:
@@ -182,7 +199,36 @@ class Postgres:
         self.postmaster = Postmaster.start(
             [program, *self._settings.list_arguments(self.wal.control.replay_limits)], directory
         )
-        self._is_standby = True
+        self._is_standby = self._has_only_local_log = True
+
+    async def _terminate_commit_waiters(self) -> None:
+        """Such backends do not notice that their clients have left, and use up max_connections."""
+        now, previous = time.monotonic(), self._commit_wait_starts
+        starts = {key: previous.get(key, now) for _, key in await self._fetch(_WAITERS_SQL)}
+        self._commit_wait_starts = starts
+        if keys := [key for key, start in starts.items() if now - start > _COMMIT_WAIT_TIMEOUT_S]:
+            await self._fetch(_TERMINATE_WAITERS_SQL, keys)
+
+    async def _find_log_end(self) -> Position | None:
+        """Return None if the server must restart first."""
+        idle_count = 0
+        while not await self.accepts_connections():
+            if not self._has_only_local_log:
+                return None  # Without a connection, only a restart is known to stop its receiver.
+            is_idle = self._is_replaying and self.postmaster and self.postmaster.is_replay_idle()
+            idle_count = idle_count + 1 if is_idle else 0
+            if idle_count >= _IDLE_SAMPLE_COUNT:
+                await self.wal.read_control_data()
+                if end := await self.wal.find_consistent_end(self.wal.get_newest_timeline()):
+                    return end
+                idle_count = 0
+            await asyncio.sleep(_CONNECT_INTERVAL_S)
+        await self._stop_receiver()
+        await self.wal.read_control_data()
+        timeline = self.wal.get_newest_timeline()
+        if not await self.wal.is_timeline_reached(timeline):
+            return None  # Only a restart makes it forget that timeline.
+        return await self._replay_log(timeline)
 
     async def _stop_receiver(self) -> None:
         """The startup process idles only without a receiver, and reloads before it starts one.
@@ -222,9 +268,8 @@ class Postgres:
             self._connection.terminate()
             self._connection = None
 
-    async def _connect(self) -> Connection:
-        """Wait for as long as the server replays its WAL."""
-        while self._connection is None:
+    async def _attempt_connection(self) -> Connection | None:
+        if self._connection is None:
             if not self._is_running():
                 raise OSError("PostgreSQL has exited; its log has the cause")
             try:
@@ -236,17 +281,26 @@ class Postgres:
                     ssl=False,
                     timeout=_QUERY_TIMEOUT_S,
                 )
-            except (ConnectionError, FileNotFoundError, asyncpg.CannotConnectNowError):
-                await asyncio.sleep(_CONNECT_INTERVAL_S)
-            else:
-                self._reload()
+            except asyncpg.CannotConnectNowError as error:
+                # Only the refusal during replay has a detail, not those at a start or a stop.
+                self._is_replaying = bool(error.detail)
+            except (ConnectionError, FileNotFoundError):
+                pass
+            self._reload()
         return self._connection
 
     async def _fetch(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
-        try:
-            connection = await self._connect()
+        """Wait for as long as the server replays its WAL."""
+        with self._convert_errors():
+            while (connection := await self._attempt_connection()) is None:
+                await asyncio.sleep(_CONNECT_INTERVAL_S)
             async with asyncio.timeout(_QUERY_TIMEOUT_S):
                 return await connection.fetch(sql, *arguments)
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
         except asyncio.CancelledError:
             self._disconnect()  # Otherwise the cancellation could hit the next query.
             raise

@@ -51,7 +51,17 @@ class Postmaster:
         return None
 
     def is_running(self) -> bool:
-        return not select.select([self._descriptor], [], [], 0)[0]
+        poller = select.poll()  # select() fails for a descriptor above 1,023.
+        poller.register(self._descriptor, select.POLLIN)
+        return not poller.poll(0)
+
+    def is_replay_idle(self) -> bool:
+        """Return whether the startup process sleeps: it neither runs nor waits for the disk."""
+        for pid in self._list_children():
+            with contextlib.suppress(OSError):
+                if b": startup" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "S"
+        return False
 
     def send_signal(self, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -67,11 +77,15 @@ class Postmaster:
                     await asyncio.wait_for(wait_for_descriptor(self._descriptor), timeout_s)
         if self.is_running():
             self.send_signal(signal.SIGSTOP)  # So that it neither forks nor reaps meanwhile.
-            for pid in Path(f"/proc/{self._pid}/task/{self._pid}/children").read_text().split():
+            for pid in self._list_children():
                 with contextlib.suppress(ProcessLookupError):
-                    os.kill(int(pid), signal.SIGKILL)
+                    os.kill(pid, signal.SIGKILL)
             self.send_signal(signal.SIGKILL)
             await wait_for_descriptor(self._descriptor)
         if self._child is not None:
             self._child.poll()
         os.close(self._descriptor)
+
+    def _list_children(self) -> list[int]:
+        path = Path(f"/proc/{self._pid}/task/{self._pid}/children")
+        return [int(pid) for pid in path.read_text().split()]

@@ -8,7 +8,9 @@ from pathlib import Path
 
 
 class ProgramError(OSError):
-    pass
+    def __init__(self, message: str, output: str) -> None:
+        super().__init__(message)
+        self.output = output
 
 
 async def run_program(*command: str | Path, standard_input: str = "") -> str:
@@ -28,7 +30,8 @@ async def run_program(*command: str | Path, standard_input: str = "") -> str:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         raise
+    text = output.decode(errors="replace")
     if process.returncode:
         message = " ".join(errors.decode(errors="replace").split())
-        raise ProgramError(message or f"{command[0]} exited with {process.returncode}")
-    return output.decode(errors="replace")
+        raise ProgramError(message or f"{command[0]} exited with {process.returncode}", text)
+    return text

@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+import resource
 import signal
 import socket
 import sys
@@ -72,6 +73,9 @@ def run_agent(config_path: str) -> None:
     handler.setFormatter(EscapingFormatter("%(asctime)s %(levelname)s %(message)s"))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     config = load_toml(config_path, AgentConfig)
+    # In an outage, each of HAProxy's clients can hold a connection to the refusal port.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with open(Path(config.runtime_directory, "agent.lock"), "w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

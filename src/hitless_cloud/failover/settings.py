@@ -72,7 +72,7 @@ class Settings:
             "port": config.postgres_port,
             "user": REPLICATION_USER,
             "passfile": self._directory / "pgpass",
-            "sslmode": "verify-ca",
+            "sslmode": "verify-full",  # Every host has a certificate of the same authority.
             "sslrootcert": self._authority_path,
             "keepalives_idle": 1,
             "keepalives_interval": 1,

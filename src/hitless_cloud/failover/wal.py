@@ -6,6 +6,7 @@ ID up to its primary's. So an epoch that is no ancestor has an empty file.
 
 import itertools
 import os
+import re
 import struct
 from pathlib import Path
 from typing import NamedTuple
@@ -25,6 +26,8 @@ class ControlData(NamedTuple):
     segment_bytes: int
     page_bytes: int
     replay_limits: dict[str, int]
+    checkpoint_lsn: int
+    consistent_lsn: int | None  # Replay must reach it. None while a clone's end is unknown.
 
 
 def parse_lsn(text: str) -> int:
@@ -45,7 +48,7 @@ class WalDirectory:
         self._data_directory = data_directory
         self._bin_directory = bin_directory
         self._path = data_directory / "pg_wal"
-        self.control = ControlData(0, 0, 0, 0, {})
+        self.control = ControlData(0, 0, 0, 0, {}, 0, None)
 
     async def read_control_data(self) -> None:
         output = await run_program(self._bin_directory / "pg_controldata", self._data_directory)
@@ -57,6 +60,10 @@ class WalDirectory:
             int(fields["Bytes per WAL segment"]),
             int(fields["WAL block size"]),
             {name: int(fields[label]) for name, label in REPLAY_LIMITS.items()},
+            parse_lsn(fields["Latest checkpoint location"]),
+            None
+            if parse_lsn(fields["Backup start location"])
+            else parse_lsn(fields["Minimum recovery ending location"]),
         )
 
     def get_newest_timeline(self) -> int:
@@ -74,22 +81,35 @@ class WalDirectory:
 
     async def has_record(self, position: Position) -> bool:
         """Return whether a complete record begins at `position`."""
+        return "rmgr:" in await self._dump_records(position, "--limit=1")
+
+    async def find_consistent_end(self, timeline: int) -> Position | None:
+        """Return where replay ends, or None if the log ends before the data is consistent."""
+        fork_lsns = (end.lsn for end in self.read_ancestors(timeline))
+        start = Position(timeline, max([self.control.checkpoint_lsn, *fork_lsns]))
+        match = re.search(r"between \S+ and (\S+):", await self._dump_records(start, "--stats"))
+        if match is None or self.control.consistent_lsn is None:
+            return None
+        end = Position(timeline, parse_lsn(match[1]))
+        return end if end.lsn >= self.control.consistent_lsn else None
+
+    async def _dump_records(self, position: Position, option: str) -> str:
+        """Return pg_waldump's output for the complete records from `position`."""
         # Without their names, pg_waldump fails on any blank segment and waits for a missing one.
         lsns = itertools.count(position.lsn, self.control.segment_bytes)
         paths = (self._get_segment_path(Position(position.timeline, lsn)) for lsn in lsns)
         segments = list(itertools.takewhile(_is_written, paths))
         if not segments:
-            return False
+            return ""
         try:
-            output = await run_program(
-                *(self._bin_directory / "pg_waldump", "--limit=1"),
+            return await run_program(
+                *(self._bin_directory / "pg_waldump", option),
                 *(f"--start={format_lsn(position.lsn)}", segments[0], segments[-1]),
             )
         except ProgramError as error:
             if "could not find a valid record" in str(error) or "error in WAL record" in str(error):
-                return False
+                return error.output
             raise
-        return "rmgr:" in output
 
     async def is_timeline_reached(self, timeline: int) -> bool:
         """Return whether the log has a record of `timeline`, and not only its history file."""
