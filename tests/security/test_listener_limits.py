@@ -18,6 +18,7 @@ import pytest_asyncio
 from hitless.linux.namespaces import enter_network_namespace
 from hitless_cloud.deployment.ports import API_PORT
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
+from hitless_lab.processes import list_node_processes
 from hitless_lab.scenario import load_scenario
 from tests.support.lab import write_scenario
 from tests.support.waiting import wait_until
@@ -125,6 +126,20 @@ async def test_connection_without_a_token_is_not_kept_alive(lab):
     with open_connections(lab, "proxy", request) as [connection]:
         connection.settimeout(5)
         assert b"".join(iter(lambda: connection.recv(4096), b"")).startswith(b"HTTP/1.1 401")
+
+
+async def test_proxy_refuses_http2(lab):
+    preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+    with open_connections(lab, "proxy", preface) as [connection]:
+        assert connection.recv(4096)[:10] in (b"", b"HTTP/1.1 4")
+
+
+async def test_proxy_has_no_privileges_and_sees_no_secret(lab):
+    node = lab.get_node("control-0")
+    [pid] = [item.pid for item in list_node_processes(node) if item.component == "haproxy"]
+    directory = node.proc_directory / str(pid)
+    assert "\nCapEff:\t0000000000000000\n" in (directory / "status").read_text()
+    assert not (directory / "root/etc").exists()
 
 
 async def test_proxy_passes_the_largest_body_and_names_the_limit(lab):

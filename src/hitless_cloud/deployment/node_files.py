@@ -94,7 +94,10 @@ class NodeFiles:
             **{f"{_CONFIG_DIRECTORY}/{k}": v for k, v in proxy.list_error_files().items()},
             f"{_CONFIG_DIRECTORY}/haproxy.pem": credential.certificate + credential.key,
             "/etc/haproxy/haproxy.cfg": proxy_config.encode(),
-            f"{_UNIT_DIRECTORY}/haproxy.service.d/haproxy.conf": self._units["haproxy.conf"],
+            **{
+                f"{_UNIT_DIRECTORY}/haproxy.service.d/{name}": self._units[name]
+                for name in ("haproxy.conf", "haproxy-restart.conf")
+            },
             f"/usr/local/lib/hitless/{LIBRARY_FILE}": LIBRARY_FILE,
         }
 

@@ -43,10 +43,16 @@ global
     tune.bufsize {buffer_bytes}
     # The node agent loads renewed certificates through it.
     stats socket {admin_socket} mode 600 level admin
+    # As root, the public listener could read this node's database passwords.
+    user haproxy
+    group haproxy
+    chroot /var/lib/haproxy
 
 listen api
     mode http
-    bind {api_endpoint} ssl crt {directory}/haproxy.pem
+    bind {api_endpoint} ssl crt {directory}/haproxy.pem alpn http/1.1
+    # With HTTP/2, one connection could hold a hundred buffers.
+    option disable-h2-upgrade
     # HAProxy cannot evict a client, so its last 1,000 connections are for sources that have few.
     maxconn 8000
     stick-table type ipv6 size 100k expire 10s store conn_cur
@@ -57,6 +63,8 @@ listen api
     option httpchk GET /health
     # Clients leave a node whose API is drained, so that its reboot resets no connection.
     http-after-response set-header Connection close if {is_drained}
+    # A node that reaches no other may be the one that is cut off, so a retry should go elsewhere.
+    http-after-response set-header Connection close if {{ status 503 }} {is_alone}
     # Outlasts a planned move of the database primary.
     timeout queue 2300ms
     # After a stall, requests queue here instead of each starting a TLS handshake with an API. Each
@@ -86,14 +94,28 @@ backend refusals
     server database_agent 127.0.0.1:{refusal_port} no-check
 {refusal_errors}
 
+# These two take no requests. They tell a node that is cut off from the last one that is left.
+backend own_database
+    mode http
+    option httpchk GET /health/database
+    server api {own_server} fall 3
+
+backend other_proxies
+    mode http
+    option httpchk GET /health/database
+{proxies}
+
 # For the load balancer in front of the control nodes. On 404 it must stop opening connections, and
 # keep the open ones.
 frontend health
     mode http
     bind {health_endpoint}
+    option disable-h2-upgrade
     timeout client 5s
     timeout http-request 5s
     http-request return status 404 if {is_drained}
+    http-request return status 404 if {is_alone} {{ nbsrv(own_database) eq 0 }} \
+{{ nbsrv(other_proxies) gt 0 }}
     http-request return status 200
 """
 
@@ -102,9 +124,19 @@ def format_proxy_config(
     site: Site, node: Node, directory: Path, min_api_connections: int = MIN_API_CONNECTIONS
 ) -> str:
     """`directory` has haproxy.pem, authority.crt and the files of `list_error_files`."""
+
+    def format_server(peer: Node, port: int, network: str = "management") -> str:
+        return (
+            f"{peer.format_endpoint(port, network)} ssl verify required"
+            f" verifyhost {peer.name} ca-file {directory}/authority.crt"
+        )
+
+    others = [peer for peer in site.control_nodes if peer.name != node.name]
+    proxies = [
+        f"server {peer.name} {format_server(peer, PROXY_PORT, 'public')} fall 1" for peer in others
+    ]
     servers = [
-        f"server {peer.name} {peer.format_endpoint(API_PORT)} ssl verify required"
-        f" verifyhost {peer.name} ca-file {directory}/authority.crt"
+        f"server {peer.name} {format_server(peer, API_PORT)}"
         f" pool-purge-delay 1s maxconn 32 minconn {min_api_connections}"
         for peer in site.control_nodes
     ]
@@ -119,6 +151,9 @@ def format_proxy_config(
         header_bytes=_MAX_HEADER_BYTES,
         too_large=_format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes"),
         is_drained=f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}",
+        is_alone=" ".join(f"!{{ srv_is_up(api/{peer.name}) }}" for peer in others),
+        own_server=format_server(node, API_PORT),
+        proxies=_indent_lines(proxies),
         servers=_indent_lines(servers),
         api_errors=_indent_lines([f"errorfile {key} {directory}/{key}.http" for key in _ERRORS]),
         refusal_errors=_indent_lines([f"errorfile {key} {directory}/503.http" for key in _ERRORS]),
