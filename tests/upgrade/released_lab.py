@@ -25,6 +25,7 @@ from tests.deployment.machines import REPOSITORY
 from tests.support.lab import SCENARIO_DIRECTORY
 
 COMMIT = load_scenario(SCENARIO_DIRECTORY / "released-upgrade.toml").upgrade.released_commit
+SECOND_COMMIT = "5fda0d7"  # hitless 0.2.0.
 DATA_DIRECTORY = f"{NODE_MOUNT}/disk/postgres/data"
 _SUBNETS = {"control": 0, "network": 1, "host": 2}  # In the released guide's addresses.
 # Gives a node the paths of docs/deployment.md, in its own mount namespace.
@@ -68,9 +69,9 @@ def adapt_example(example, role, index, repository=REPOSITORY):
     return "".join(map(adapt_line, text.splitlines(keepends=True)))
 
 
-def extract_released_commit(directory):
+def extract_released_commit(directory, commit=COMMIT):
     directory.mkdir()
-    archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", COMMIT])
+    archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", commit])
     subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
     return directory
 

@@ -110,7 +110,7 @@ async def leave_patroni(lab, after_step):
 async def move_to_this_checkout(lab, after_database_step):
     nodes = [n for role in ("control", "network", "host") for n in lab.description.get_nodes(role)]
     for node in nodes:
-        await asyncio.to_thread(install_version, node, "0.2.0")
+        await asyncio.to_thread(install_version, node, "0.2.1")
     lab.python_path = ""
     assert "agent unknown" in await lab.run_command("node", "status", "host-3")
     await leave_patroni(lab, after_database_step)
@@ -118,11 +118,11 @@ async def move_to_this_checkout(lab, after_database_step):
     for node in nodes:
         cap = (await lab.client.get_status()).version.cap  # Idle successors may end.
         services = {item for item in list_node_processes(node) if item.release == cap}
-        await run_script(node, f"{MOUNTED_ROOT}/0.2.0/bin/hitless self replace")
+        await run_script(node, f"{MOUNTED_ROOT}/0.2.1/bin/hitless self replace")
         assert services <= set(list_node_processes(node))
-    assert "agent 0.2.0" in await lab.run_command("node", "status", "host-3")
+    assert "agent 0.2.1" in await lab.run_command("node", "status", "host-3")
     versions = list_daemon_versions(lab.description)
-    assert set(versions.values()) == {"0.2.0"} and len(versions) == len(nodes) + 6
+    assert set(versions.values()) == {"0.2.1"} and len(versions) == len(nodes) + 6
 
 
 @pytest.mark.lab

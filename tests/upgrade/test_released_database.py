@@ -79,7 +79,7 @@ def kill_primary(machines):
 def leave_patroni(machines):
     configure, switch, clean_up = list_blocks(REPOSITORY / "docs/leaving-patroni.md")
     for index, name in enumerate(NAMES):
-        machines[name].install_hitless("0.2.0", is_current=False)
+        machines[name].install_hitless("0.2.1", is_current=False)
         (directory := machines[name].root / "etc/hitless/database").mkdir()
         (directory / "database.toml").write_text(adapt_example("database.toml", "control", index))
         machines[name].run_script(configure)
