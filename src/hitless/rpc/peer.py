@@ -266,6 +266,12 @@ def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdecimal():
         raise ValueError(f"address {address!r} is not of the form HOST:PORT")
+    if int(port) > 65535:
+        raise ValueError(f"address {address!r} has a port above 65535")
+    try:
+        host.encode("idna")  # As the resolver does.
+    except UnicodeError:
+        raise ValueError(f"address {address!r} has an invalid host name") from None
     return host, int(port)
 
 
@@ -273,7 +279,10 @@ async def connect_tls(
     address: str, node: str, context: ssl.SSLContext, timeout_s: float = HANDSHAKE_TIMEOUT_S
 ) -> Peer:
     """Connect to `address` (HOST:PORT), which must present the certificate of `node`."""
-    host, port = split_address(address)
+    try:
+        host, port = split_address(address)
+    except ValueError as error:  # It may have been stored before it was validated.
+        raise ConnectionError(str(error)) from None
     try:
         async with asyncio.timeout(timeout_s):
             _, peer = await asyncio.get_running_loop().create_connection(
