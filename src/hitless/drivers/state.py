@@ -61,8 +61,11 @@ class DocumentStore(Generic[T]):
     async def _save(self, state: T) -> None:
         self._is_save_unconfirmed = True
         sql = _SAVE_SQL.format(table=self._table)
-        if not await self._database.execute(sql, self._epoch, _encode(state)):
-            raise StaleEpochError(f"epoch {self._epoch} is superseded")
+        # An autocommitted statement could arrive after a later save, and overwrite it. A COMMIT is
+        # sent only once the row is locked, so every later save waits for its outcome.
+        async with self._database.transaction() as connection:
+            if not await connection.fetch(sql, self._epoch, _encode(state)):
+                raise StaleEpochError(f"epoch {self._epoch} is superseded")
         self.state, self._is_save_unconfirmed = state, False
 
     def _decode(self, document: str) -> T:
