@@ -149,12 +149,21 @@ class OpenStackDriver:
         if not nodes:
             detail = f"needs a command and a node of its role, not {step.role!r}"
             raise BlockedError(Blocker("step_failed", step.name, detail))
-        await self._run_command(nodes[0], bundle.manifest.release, step.name)
+        key = await self._get_step_key(bundle, step)
+        await self._run_command(nodes[0], bundle.manifest.release, step.name, key)
+        if step.phase == "migrate":  # The next pass repeats it, after any late node's switch.
+            await self._count_attempt(key)
         return SchemaProgress(done=True)
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Nova has no downgrade, and runs on the newer schema. The next upgrade repeats `step`."""
-        await self._count_attempt(f"{bundle.manifest.release}/{step.name}")
+        await self._count_attempt(await self._get_step_key(bundle, step))
+
+    async def _get_step_key(self, bundle: Bundle, step: SchemaStep) -> str:
+        """Before the contract, a step belongs to the upgrade, whichever release is its target."""
+        if step.phase == "contract":
+            return f"{bundle.manifest.release}/{step.name}"
+        return f"from/{(await self.get_version()).contracted}/{step.name}"
 
     async def cordon(self, node: str, owner: str) -> None:
         if self._hosts.is_host(node):
@@ -313,7 +322,7 @@ class OpenStackDriver:
             self._unpin_baselines[node] = await self.record_baseline(node)
         self._unpinning_nodes.add(node)
         try:
-            await self._run_command(node, release, UNPIN_COMMAND)
+            await self._run_command(node, release, UNPIN_COMMAND, f"{release}/{UNPIN_COMMAND}")
             blockers = await self.check_node(node, self._unpin_baselines[node])
             del self._unpin_baselines[node]  # A resume accepts the guests as they are now.
             if blockers:
@@ -333,8 +342,7 @@ class OpenStackDriver:
                 return services
             await asyncio.sleep(_CHANGE_INTERVAL_S)
 
-    async def _run_command(self, node: str, release: str, name: str) -> None:
-        key = f"{release}/{name}"
+    async def _run_command(self, node: str, release: str, name: str, key: str) -> None:
         step_id = f"{key}/{self._store.state.attempts.get(key, 0)}"
         outcome = await self._nodes.run_command(node, step_id, release, name)
         if outcome.state != "succeeded":

@@ -52,3 +52,22 @@ async def start_orchestrator(fleet, database_config):
 
     async with contextlib.AsyncExitStack() as stack:
         yield start
+
+
+@pytest.fixture
+async def elect_leader(fleet):
+    drivers = []
+
+    async def create_fenced_driver():
+        drivers.append(await fleet.create_driver(len(drivers) + 1))
+        await drivers[-1].fence(len(drivers))
+        return drivers[-1]
+
+    yield create_fenced_driver
+    for driver in drivers:
+        await driver.close()
+
+
+@pytest.fixture
+async def orchestrator(fleet, start_orchestrator):
+    return await start_orchestrator(await fleet.create_driver(1))

@@ -1,5 +1,6 @@
 """The conformance suite's harnesses for the built-in, OpenStack and simulated clouds."""
 
+import dataclasses
 import json
 import types
 
@@ -20,11 +21,20 @@ from hitless_lab.simulator.world import World
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from tests.control.test_releases import retire_old_release
-from tests.support.control_plane import report_guest
+from tests.support.control_plane import ADMIN_TOKEN, report_guest
 from tests.support.releases import create_bundle
 from tests.support.simulation import build_scenario
 
 HOSTS = ("host-0", "host-1")
+
+
+def change_manifest(bundle, **fields):
+    return dataclasses.replace(bundle, manifest=msgspec.structs.replace(bundle.manifest, **fields))
+
+
+def remove_undo_files(bundle):
+    steps = (msgspec.structs.replace(step, undo_file="") for step in bundle.manifest.schema_steps)
+    return change_manifest(bundle, schema_steps=tuple(steps))
 
 
 class BuiltinHarness:
@@ -37,6 +47,7 @@ class BuiltinHarness:
         self._cloud = cloud
         self._database_config = database_config
         self._links = {}
+        self._old_api = None
 
     async def start(self):
         await self._cloud.start(1)
@@ -57,6 +68,9 @@ class BuiltinHarness:
         raise NodeUnreachableError(f"{node} has no node agent")
 
     async def upgrade_nodes(self):
+        if self._old_api:
+            await self._cloud.stop_service(self._old_api)
+            return
         self._api = await self._cloud.start_api(2)
         conductor = await self._cloud.start_conductor(2)
         for name, link in self._links.items():
@@ -70,6 +84,21 @@ class BuiltinHarness:
 
     async def count_expansions(self):
         sql = "SELECT count(*) FROM information_schema.columns WHERE column_name = 'label_key'"
+        return await self._cloud.database.fetch_value(sql)
+
+    def create_corrected_bundle(self):
+        return create_bundle(2, release="2.0.1")
+
+    def create_bundle_without_undo(self):
+        return remove_undo_files(self.bundle)
+
+    async def write_old_row(self):
+        self._old_api = await self._cloud.start_api(1)
+        self._cloud.admin = self._cloud.create_client(self._old_api, ADMIN_TOKEN)
+        await self._cloud.create_server(label="key=value")
+
+    async def count_old_rows(self):
+        sql = "SELECT count(*) FROM servers WHERE label_key IS NULL"
         return await self._cloud.database.fetch_value(sql)
 
     async def is_cordoned(self):
@@ -95,9 +124,12 @@ class OpenStackHarness:
     node = HOSTS[0]
 
     def __init__(self, nova, clouds_entry, directory, database_config):
-        step = SchemaStep("sync", "expand", command=("true",), role="compute")
+        steps = (
+            SchemaStep("sync", "expand", command=("true",), role="compute"),
+            SchemaStep("convert", "migrate", command=("true",), role="compute"),
+        )
         roles = (Role("compute", runs_guests=True),)
-        self.bundle = Bundle(Manifest(1, "33", roles, (), ("32",), (step,)), "digest")
+        self.bundle = Bundle(Manifest(1, "33", roles, (), ("32",), steps), "digest")
         path = directory / "clouds.yaml"
         path.write_text(json.dumps({"clouds": {"mock": clouds_entry}}))
         nodes = tuple(OpenStackNode(name, "compute", "") for name in HOSTS)
@@ -106,6 +138,7 @@ class OpenStackHarness:
         self._database_config = database_config
         self._releases = dict.fromkeys(HOSTS, "32")
         self._commands = {}  # By node and step ID.
+        self._old_row_count = 0
 
     async def create_driver(self, epoch):
         return OpenStackDriver(self._config, self, self._database_config)
@@ -116,6 +149,8 @@ class OpenStackHarness:
         return types.SimpleNamespace(selected={"nova-compute": self._releases[node]})
 
     async def run_command(self, node, step_id, release, name):
+        if name == "convert" and (node, step_id) not in self._commands:
+            self._old_row_count = 0
         self._commands[node, step_id] = name
         return StepOutcome("succeeded")
 
@@ -128,6 +163,19 @@ class OpenStackHarness:
 
     async def count_expansions(self):
         return list(self._commands.values()).count("sync")
+
+    def create_corrected_bundle(self):
+        return change_manifest(self.bundle, release="33.1")
+
+    def create_bundle_without_undo(self):
+        """`db sync` applies only what is missing, and `upgrade check` has to run again."""
+
+    async def write_old_row(self):
+        self._releases[self.node] = "32"
+        self._old_row_count += 1
+
+    async def count_old_rows(self):
+        return self._old_row_count
 
     async def is_cordoned(self):
         return self._nova.services[self.node]["status"] == "disabled"
@@ -169,7 +217,22 @@ class SimulatorHarness:
         self._world.update_members(self._world.nodes[self.node])
 
     async def count_expansions(self):
-        return int(("2", "expand_servers") in self._world.converted_row_counts)
+        return sum(name == "expand_servers" for _, name in self._world.converted_row_counts)
+
+    def create_corrected_bundle(self):
+        for step in self.bundle.manifest.schema_steps:
+            self._world.order_checker.add_schema_step("2.0.1", step.phase, step.name)
+        return change_manifest(self.bundle, release="2.0.1")
+
+    def create_bundle_without_undo(self):
+        return remove_undo_files(self.bundle)
+
+    async def write_old_row(self):
+        """The simulated cloud has triggers, so only the initial rows need the backfill."""
+
+    async def count_old_rows(self):
+        converted_count = self._world.converted_row_counts.get(("2", "migrate_servers"), 0)
+        return max(len(self._world.layout.guests) - converted_count, 0)
 
     async def is_cordoned(self):
         return bool(self._world.ledger.hosts[self.node].cordons)

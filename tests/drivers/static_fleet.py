@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+import uuid
 from pathlib import Path
 
 import msgspec
@@ -42,6 +43,7 @@ class StaticFleet:
         self.bundles = {}
         self._database_config = database_config
         self._stopped_names = set()
+        self._migrate_count_at_write = None
         keys, authority = create_release_keys(), create_authority()
         for name in NAMES:
             (directory / name).mkdir()
@@ -51,15 +53,18 @@ class StaticFleet:
         self.add_bundle("1", **first_manifest_keys)
         self.bundle = self.add_bundle("2", upgrades_from=["1"])
 
-    def add_bundle(self, release, scripts=(), **manifest_keys):
+    def add_bundle(self, release, scripts=(), omitted=(), has_migrate=False, **manifest_keys):
         """A command logs its name, and runs its entry in `scripts` or fails on `failing-NAME`."""
 
         def build_command(name):
             script = dict(scripts).get(name, f"[ ! -e failing-{name} ]")
-            log = f"echo {release} {name} >>{{node}}/events"
+            # A corrected release, such as "2.1", must keep the commands of its schema steps.
+            label = release if "." in name else release.partition(".")[0]
+            log = f"echo {label} {name} >>{{node}}/events"
             return ["sh", "-c", f"cd {self.directory}; {log}; {script}"]
 
         names = ["host.cordon", "host.drain", "host.uncordon", "host.check", "expand.undo"]
+        names = [name for name in names if name not in omitted]
         component = {"command": ["sleep", "600"], "readiness_command": ["true"]}
         step = {"phase": "expand", "role": "host", "command": build_command("expand")}
         defaults = {
@@ -68,6 +73,9 @@ class StaticFleet:
             "commands": [{"name": name, "command": build_command(name)} for name in names],
             "schema_steps": [step | {"name": "expand"}],
         }
+        if has_migrate:
+            migrate = {"phase": "migrate", "name": "migrate", "command": build_command("migrate")}
+            defaults["schema_steps"].append(step | migrate)
         agent = self.agents[self.node]
         self.bundles[release] = agent.build_bundle(release, **defaults | manifest_keys)
         return self.bundles[release]
@@ -99,7 +107,7 @@ class StaticFleet:
     async def switch_node(self, name, release):
         agent = self.agents[name]
         agent.client = agent.create_client(max(client.epoch for client in agent.clients))
-        assert (await agent.switch_to(self.bundles[release], release)).state == "succeeded"
+        assert (await agent.switch_to(self.bundles[release], uuid.uuid4().hex)).state == "succeeded"
 
     async def upgrade_nodes(self):
         for name in self.agents.keys() - self._stopped_names:
@@ -110,8 +118,23 @@ class StaticFleet:
         self._stopped_names.add(self.node)
 
     async def count_expansions(self):
-        names = [event.split()[-1] for name in NAMES for event in self.list_events(name)]
-        return names.count("expand") - names.count("expand.undo")
+        return self.count_runs("expand") - self.count_runs("expand.undo")
+
+    def create_corrected_bundle(self):
+        return self.add_bundle("2.1", has_migrate=True, upgrades_from=["1", "2"])
+
+    def create_bundle_without_undo(self):
+        return self.add_bundle("2", omitted=["expand.undo"], upgrades_from=["1"])
+
+    def count_runs(self, step):
+        return sum(event.split()[-1] == step for name in NAMES for event in self.list_events(name))
+
+    async def write_old_row(self):
+        await self.switch_node(self.node, "1")
+        self._migrate_count_at_write = self.count_runs("migrate")
+
+    async def count_old_rows(self):
+        return int(self.count_runs("migrate") == self._migrate_count_at_write)
 
     async def is_cordoned(self):
         events = [event for event in self.list_events(self.node) if event.endswith("cordon")]

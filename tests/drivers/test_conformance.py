@@ -10,7 +10,13 @@ from hitless_cloud.driver import driver as builtin
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.loop import run_virtual
 from hitless_openstack import driver as openstack
-from tests.drivers.harnesses import HOSTS, BuiltinHarness, OpenStackHarness, SimulatorHarness
+from tests.drivers.harnesses import (
+    HOSTS,
+    BuiltinHarness,
+    OpenStackHarness,
+    SimulatorHarness,
+    change_manifest,
+)
 from tests.drivers.nova_mock import NovaMock
 from tests.support.control_plane import ControlPlane
 
@@ -43,6 +49,7 @@ async def test_openstack_driver(name, database_config, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("name", conformance.list_checks(StaticDriver))
 async def test_static_driver(name, fleet):
+    fleet.bundle = fleet.add_bundle("2", has_migrate=True, upgrades_from=["1"])
     await conformance.run_check(name, fleet)
 
 
@@ -104,6 +111,21 @@ async def remember_done_steps(original, driver, bundle, step):
     return SchemaProgress(done=True)
 
 
+async def key_by_release(original, driver, bundle, step):
+    cloud_format = len(bundle.manifest.release) + 1  # 2 only for the release "2".
+    return await original(driver, change_manifest(bundle, cloud_format_version=cloud_format), step)
+
+
+async def forget_retained_step(original, driver, bundle, step):
+    counts = driver._world.converted_row_counts
+    if ("2", step.name) in counts:
+        counts["forgotten", step.name] = counts.pop(("2", step.name))
+
+
+async def skip_backfill(original, driver, bundle, step):
+    return SchemaProgress(True) if step.phase == "migrate" else await original(driver, bundle, step)
+
+
 async def apply_instead_of_undo(original, driver, bundle, step):
     await driver.advance_schema_step(bundle, step)
 
@@ -153,6 +175,11 @@ DEFECTS = {
     "schema.step_is_applied_once": ("advance_schema_step", return_constant(SchemaProgress(True))),
     "schema.undo_accepts_step_that_never_ran": ("undo_schema_step", apply_instead_of_undo),
     "schema.undone_step_is_applied_again": ("advance_schema_step", remember_done_steps),
+    "schema.corrected_release_does_not_repeat_step": ("advance_schema_step", key_by_release),
+    "schema.corrected_release_undoes_step": ("undo_schema_step", key_by_release),
+    "schema.step_is_applied_after_undone_correction": ("advance_schema_step", remember_done_steps),
+    "schema.step_without_undo_is_not_repeated": ("undo_schema_step", forget_retained_step),
+    "schema.migrate_follows_last_old_writer": ("advance_schema_step", skip_backfill),
     "cordon.cordon_is_idempotent": ("uncordon", return_constant(None)),
     "cordon.each_owner_keeps_its_cordon": ("uncordon", remove_every_cordon),
     "cordon.deposed_leader_cannot_cordon": ("cordon", ignore_epoch),

@@ -17,25 +17,6 @@ POLICY = Policy(soak_s=0)
 TRUE = {"command": ["true"]}
 
 
-@pytest.fixture
-async def elect_leader(fleet):
-    drivers = []
-
-    async def create_fenced_driver():
-        drivers.append(await fleet.create_driver(len(drivers) + 1))
-        await drivers[-1].fence(len(drivers))
-        return drivers[-1]
-
-    yield create_fenced_driver
-    for driver in drivers:
-        await driver.close()
-
-
-@pytest.fixture
-async def orchestrator(fleet, start_orchestrator):
-    return await start_orchestrator(await fleet.create_driver(1))
-
-
 async def wait_for_state(orchestrator, state):
     await wait_until(lambda: orchestrator.get_status().state == state, timeout_s=60)
 

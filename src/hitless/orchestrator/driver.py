@@ -212,10 +212,18 @@ class MembersCapability(Protocol):
 
 
 class SchemaCapability(Protocol):
-    """The driver runs a manifest's `schema_steps`."""
+    """The driver runs a manifest's `schema_steps`.
+
+    A step runs once in an upgrade, also if a corrected release replaces the target. An expansion
+    that a rollback has left is not applied again.
+    """
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
-        """Do a bounded part of `step`, yielding to tenants. Call again until `done`."""
+        """Do a bounded part of `step`, yielding to tenants. Call again until `done`.
+
+        A migrate step that is done is advanced again after each later survey of the members. It
+        must then convert the rows that a node of the old release has written since.
+        """
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Undo a step that was applied wholly, partly or not at all."""

@@ -110,7 +110,9 @@ class SimulatedDriver:
         def commit() -> None:
             if self._world.version.cap != release:
                 raise BlockedError(Blocker("step_failed", "cap", f"{release} is not activated"))
-            has_steps = (release, "expand_servers") in self._world.converted_row_counts
+            contracted = self._world.bundles[self._world.version.contracted]
+            cloud_format = bundle.manifest.get_cloud_format()
+            has_steps = cloud_format != contracted.manifest.get_cloud_format()
             if has_steps and self._world.schema_lock_count:
                 raise BlockedError(
                     Blocker("schema_lock_timeout", "commit_contract", "it is locked")
@@ -121,7 +123,7 @@ class SimulatedDriver:
         await self._write("commit_contract", commit)
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
-        world, key = self._world, (bundle.manifest.release, step.name)
+        world, key = self._world, (bundle.manifest.get_cloud_format(), step.name)
         row_count = len(world.layout.guests) + world.scenario.api.soft_deleted_row_count
         total = row_count if step.phase == "migrate" else 0
 
@@ -131,7 +133,9 @@ class SimulatedDriver:
             count = world.converted_row_counts.get(key, 0) + timings.BACKFILL_BATCH_ROW_COUNT
             count = world.converted_row_counts[key] = min(count, total)
             if count == total:
-                world.order_checker.observe_schema_step(key[0], step.phase, step.name)
+                world.order_checker.observe_schema_step(
+                    bundle.manifest.release, step.phase, step.name
+                )
             return SchemaProgress(count == total, count, total)
 
         duration_s = timings.BACKFILL_BATCH_S if total else timings.SCHEMA_STATEMENT_S
@@ -141,10 +145,14 @@ class SimulatedDriver:
         release, checker = bundle.manifest.release, self._world.order_checker
 
         def undo() -> None:
+            if step.phase == "expand" and not step.undo_file:
+                return
             # Dropping the new columns drops the backfill too.
             for other in bundle.manifest.schema_steps:
                 if other is step or other.phase == "migrate":
-                    self._world.converted_row_counts.pop((release, other.name), None)
+                    self._world.converted_row_counts.pop(
+                        (bundle.manifest.get_cloud_format(), other.name), None
+                    )
                     checker.observe_schema_undo(release, other.phase, other.name)
 
         await self._write(f"undo {step.name}", undo, timings.SCHEMA_STATEMENT_S)

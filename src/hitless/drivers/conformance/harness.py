@@ -13,7 +13,7 @@ class Harness(Protocol):
     names a capability is called only for a driver with that capability.
     """
 
-    bundle: Bundle  # With `schema`, it has an expand step.
+    bundle: Bundle  # With `schema`, it has an expand step and a migrate step.
     node: str  # With `hosts`, a host.
 
     async def create_driver(self, epoch: int) -> CoreDriver:
@@ -27,6 +27,18 @@ class Harness(Protocol):
 
     async def count_expansions(self) -> int:
         """`schema`: how often the first expand step has had an effect that is not undone."""
+
+    def create_corrected_bundle(self) -> Bundle:
+        """`schema`: return a release of another name that has the schema steps of `bundle`."""
+
+    def create_bundle_without_undo(self) -> Bundle | None:
+        """`schema`: return `bundle` without any undo. None if every step is idempotent."""
+
+    async def write_old_row(self) -> None:
+        """`schema`: have a node run the old release again, and write a row in its format."""
+
+    async def count_old_rows(self) -> int:
+        """`schema`: how many rows the contract would lose, because they are not converted."""
 
     async def is_cordoned(self) -> bool:
         """`cordon`: whether the cloud keeps new work off `node`."""

@@ -9,6 +9,7 @@ from hitless.drivers.discovery import (
     DriverTable,
     convert_driver_config,
 )
+from hitless.drivers.static.attempts import discard_attempts, list_outdated_steps
 from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
@@ -50,7 +51,7 @@ class StaticDriver:
         initial_state = State(1, CloudVersion(release, release, release))
         self._database = Database(context.journal)
         self._store = StateStore(self._database, "static_driver_state", initial_state)
-        self._fleet = Fleet(config.inventory, self._store, context.nodes)
+        self._fleet = Fleet(config.inventory, self._store, context.nodes, context.get_bundle)
         self._commands = RoleCommands(context.nodes, context.get_bundle)
         self._cordons = Cordons(self._store, self._fleet, self._commands)
         self._schema = SchemaRunner(self._store, self._fleet, context.nodes)
@@ -88,12 +89,18 @@ class StaticDriver:
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
+        await self._fleet.list_members()  # It outdates the migrate steps if a node has reverted.
         async with self._store.edit() as state:
             if state.version.cap != release:
                 detail = f"release {release} is not activated; the cap is {state.version.cap}"
                 raise BlockedError(Blocker("step_failed", "cap", detail))
+            if names := list_outdated_steps(state, bundle):
+                detail = (
+                    f"has to run again, since a node has run release {state.version.contracted}"
+                )
+                raise BlockedError(Blocker("step_failed", names[0], detail))
+            discard_attempts(state, bundle)
             state.version = CloudVersion(release, release, release)
-            state.schema_attempts = {release: state.schema_attempts.get(release, {})}
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         return list(find_command_problems(bundle.manifest))
@@ -127,8 +134,7 @@ class StaticDriver:
         return []
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
-        await self._schema.apply_step(bundle, step)
-        return SchemaProgress(done=True)
+        return SchemaProgress(done=await self._schema.apply_step(bundle, step))
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         await self._schema.undo_step(bundle, step)

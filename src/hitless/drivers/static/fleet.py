@@ -5,11 +5,14 @@ outdated file cannot overlook a node that still runs the old release.
 """
 
 import os
+from collections.abc import Callable
 
+from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
 from hitless.drivers.static.state import State, StateStore
 from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
 
@@ -17,7 +20,14 @@ _UNKNOWN_COMPONENT = "node_agent"  # The only member of a node that has never an
 
 
 class Fleet:
-    def __init__(self, inventory_path: str, store: StateStore, nodes: NodeApi) -> None:
+    def __init__(
+        self,
+        inventory_path: str,
+        store: StateStore,
+        nodes: NodeApi,
+        get_bundle: Callable[[str], Bundle],
+    ) -> None:
+        self._get_bundle = get_bundle
         self._path = inventory_path
         self._store = store
         self._nodes = nodes
@@ -69,7 +79,9 @@ class Fleet:
             detail = self._inventory_error or f"delete it from {self._path} on every server first"
             raise BlockedError(Blocker("precondition_failed", name, detail))
         async with self._store.edit() as state:
-            state.nodes.pop(name, None)
+            if name in state.nodes:
+                self._set_releases(state, name, {})
+                del state.nodes[name]
 
     async def find_inventory_blockers(self) -> list[Blocker]:
         blockers = [
@@ -105,7 +117,15 @@ class Fleet:
         if self._find_changed_releases(self._store.state):
             async with self._store.edit() as state:
                 for name, releases in self._find_changed_releases(state).items():
-                    state.nodes[name].releases = releases
+                    self._set_releases(state, name, releases)
+
+    def _set_releases(self, state: State, name: str, releases: dict[str, str]) -> None:
+        """The migrate steps must follow each component that starts or ends the old release."""
+        record = state.nodes[name]
+        changes = record.releases.items() ^ releases.items()
+        if components := {item for item, release in changes if release == state.version.contracted}:
+            outdate_migrate_steps(state, self._get_bundle, record.node.role, components)
+        record.releases = releases
 
     def _find_changed_releases(self, state: State) -> dict[str, dict[str, str]]:
         return {

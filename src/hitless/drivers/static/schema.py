@@ -3,14 +3,12 @@
 The node and the step ID are saved before the command is sent, so a new leader joins the same run.
 """
 
+from typing import Literal
+
 from msgspec.structs import replace
 
-from hitless.drivers.static.commands import (
-    create_step_id,
-    describe_failure,
-    get_undo_name,
-    has_command,
-)
+from hitless.drivers.static import attempts
+from hitless.drivers.static.commands import describe_failure, get_undo_name, has_command
 from hitless.drivers.static.fleet import Fleet
 from hitless.drivers.static.state import SchemaAttempt, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
@@ -25,44 +23,70 @@ class SchemaRunner:
         self._fleet = fleet
         self._nodes = nodes
 
-    async def apply_step(self, bundle: Bundle, step: SchemaStep) -> None:
-        await self._run_once(bundle, step, step.name)
+    async def apply_step(self, bundle: Bundle, step: SchemaStep) -> bool:
+        """Return False if a node's old release has outdated the migrate `step` while it ran."""
+        if step.phase == "expand" and not await self._get_attempt(bundle, step):
+            async with self._store.edit() as state:
+                if attempt := attempts.pop_retained_attempt(state, bundle, step):
+                    attempts.set_attempt(state, bundle, step, attempt)
+        return await self._run_once(bundle, step, step.name)
 
     async def undo_step(self, bundle: Bundle, step: SchemaStep) -> None:
-        """Without STEP.undo the change stays, and the next upgrade runs `step` again."""
-        if (attempt := await self._get_attempt(bundle, step)) is None:
+        """Without STEP.undo an expansion stays, and no later upgrade repeats it."""
+        if not attempts.list_attempts(await self._store.get_confirmed_state(), bundle, step):
             return
+        retained = None
         if has_command(bundle.manifest, name := get_undo_name(step.name)):
             await self._run_once(bundle, step, name)
-        else:
-            await self._cancel(attempt)
+        elif attempt := await self._get_attempt(bundle, step):
+            has_succeeded = await self._cancel(attempt)
+            if has_succeeded and (step.phase, attempt.command) == ("expand", step.name):
+                retained = replace(attempt, state="succeeded")
         async with self._store.edit() as state:
-            del state.schema_attempts[bundle.manifest.release][step.name]
+            attempts.set_attempt(state, bundle, step, None)
+            if retained:
+                attempts.retain_attempt(state, bundle, step, retained)
 
-    async def _run_once(self, bundle: Bundle, step: SchemaStep, name: str) -> None:
+    async def _run_once(self, bundle: Bundle, step: SchemaStep, name: str) -> bool:
         """Join the saved attempt of the command `name`, unless it has failed; or start one."""
         release = bundle.manifest.release
         attempt = await self._get_attempt(bundle, step)
         if attempt and (attempt.command, attempt.state) == (name, "succeeded"):
-            return
+            return await self._finish_attempt(bundle, step, attempt, "succeeded")
         if not (attempt and attempt.command == name and self._is_pending(attempt)):
             if attempt:
                 await self._cancel(attempt)
-            attempt = SchemaAttempt(name, await self._choose_node(step), create_step_id(), "sent")
-            await self._save_attempt(bundle, step, attempt)
+            attempt = attempts.create_attempt(name, await self._choose_node(step))
+            async with self._store.edit() as state:
+                attempts.set_attempt(state, bundle, step, attempt)
         await self._nodes.stage(attempt.node, bundle)
         outcome = await self._nodes.run_command(attempt.node, attempt.step_id, release, name)
         if outcome.state != "succeeded":
-            await self._save_attempt(bundle, step, replace(attempt, state="failed"))
+            await self._finish_attempt(bundle, step, attempt, "failed")
             raise BlockedError(describe_failure(attempt.node, name, release, outcome))
-        await self._save_attempt(bundle, step, replace(attempt, state="succeeded"))
+        return await self._finish_attempt(bundle, step, attempt, "succeeded")
+
+    async def _finish_attempt(
+        self,
+        bundle: Bundle,
+        step: SchemaStep,
+        attempt: SchemaAttempt,
+        result: Literal["succeeded", "failed"],
+    ) -> bool:
+        """Return whether `attempt` is still the saved one, and so is not outdated."""
+        async with self._store.edit() as state:
+            if is_current := attempts.find_attempt(state, bundle, step) == attempt:
+                attempts.set_attempt(state, bundle, step, replace(attempt, state=result))
+        return is_current
 
     def _is_pending(self, attempt: SchemaAttempt) -> bool:
         return attempt.state == "sent" and attempt.node in self._store.state.nodes
 
-    async def _cancel(self, attempt: SchemaAttempt) -> None:
+    async def _cancel(self, attempt: SchemaAttempt) -> bool:
+        """Wait for a running `attempt`, and return whether it has succeeded."""
         if self._is_pending(attempt):
-            await self._nodes.cancel(attempt.node, attempt.step_id)
+            return (await self._nodes.cancel(attempt.node, attempt.step_id)).state == "succeeded"
+        return attempt.state == "succeeded"
 
     async def _choose_node(self, step: SchemaStep) -> str:
         for node in await self._fleet.list_nodes():
@@ -75,9 +99,4 @@ class SchemaRunner:
         raise BlockedError(Blocker("step_failed", step.name, detail))
 
     async def _get_attempt(self, bundle: Bundle, step: SchemaStep) -> SchemaAttempt | None:
-        state = await self._store.get_confirmed_state()
-        return state.schema_attempts.get(bundle.manifest.release, {}).get(step.name)
-
-    async def _save_attempt(self, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> None:
-        async with self._store.edit() as state:
-            state.schema_attempts.setdefault(bundle.manifest.release, {})[step.name] = attempt
+        return attempts.find_attempt(await self._store.get_confirmed_state(), bundle, step)

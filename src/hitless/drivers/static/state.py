@@ -28,7 +28,7 @@ class State(msgspec.Struct, forbid_unknown_fields=True):
     version: CloudVersion
     revision: int = 0  # The greatest of any node, also of a removed one.
     nodes: dict[str, NodeRecord] = {}
-    schema_attempts: dict[str, dict[str, SchemaAttempt]] = {}  # By release and step, until undone.
+    schema_attempts: dict[str, dict[str, SchemaAttempt]] = {}  # See `attempts`.
 
     def set_node(self, node: InventoryNode) -> None:
         self.revision += 1

@@ -17,7 +17,8 @@ from hitless.orchestrator.plan import PlanStep, StepKind
 # None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
 _Progress = tuple[Blocker, ...] | None
 # Every pass repeats these steps: they compare the fleet with the target, and change what differs.
-_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node")
+# The driver repeats a backfill only if a node of the old release may have written behind it.
+_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node", "migrate")
 _KINDS_THAT_NEED_CONVERGENCE = ("activate", "commit_contract", "verify")
 _PRECONDITION_INTERVAL_S = 5.0
 _PREFLIGHT = actions.RunPreflight("preflight")

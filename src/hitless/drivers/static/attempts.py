@@ -1,0 +1,125 @@
+"""Which run of a schema command counts for the current upgrade.
+
+`State.schema_attempts` stores an attempt under the release that used it last. It counts for the
+whole upgrade, so a corrected release neither repeats a step nor omits its undo.
+"""
+
+import contextlib
+import hashlib
+import re
+import uuid
+from collections.abc import Callable, Collection
+
+import msgspec
+
+from hitless.drivers.static.state import SchemaAttempt, State
+from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.replacement import _describe_step
+from hitless.orchestrator.service_order import order_service_steps
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.manifest import Manifest, SchemaStep
+
+# In the place of a release: the expansions that a rollback has left, by name and definition.
+_RETAINED_KEY = "(retained)"
+_STEP_ID_PREFIX = "schema-"
+_OUTDATED_COMMAND = "(outdated)"  # Of a migrate step that has to run again.
+_WHOLE_BUNDLE = re.compile(r"\{bundle\}(?!/[\w.-])")
+
+
+def create_attempt(command: str, node: str) -> SchemaAttempt:
+    return SchemaAttempt(command, node, f"{_STEP_ID_PREFIX}{uuid.uuid4().hex}", "sent")
+
+
+def list_attempts(state: State, bundle: Bundle, step: SchemaStep) -> list[SchemaAttempt]:
+    groups = (state.schema_attempts[release] for release in _list_releases(state, bundle))
+    return [attempts[step.name] for attempts in groups if step.name in attempts]
+
+
+def find_attempt(state: State, bundle: Bundle, step: SchemaStep) -> SchemaAttempt | None:
+    if own := state.schema_attempts.get(bundle.manifest.release, {}).get(step.name):
+        return own
+    # Under another release, one without the prefix may have outlived its undo.
+    attempts = list_attempts(state, bundle, step)
+    return next((item for item in attempts if item.step_id.startswith(_STEP_ID_PREFIX)), None)
+
+
+def set_attempt(
+    state: State, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt | None
+) -> None:
+    for release in _list_releases(state, bundle):
+        state.schema_attempts[release].pop(step.name, None)
+    if attempt:
+        state.schema_attempts.setdefault(bundle.manifest.release, {})[step.name] = attempt
+
+
+def retain_attempt(state: State, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> None:
+    """The effect of `attempt` outlives the rollback, so a later upgrade must not repeat it."""
+    retained = state.schema_attempts.setdefault(_RETAINED_KEY, {})
+    retained[_compute_retained_key(bundle, step)] = attempt
+
+
+def pop_retained_attempt(state: State, bundle: Bundle, step: SchemaStep) -> SchemaAttempt | None:
+    retained = state.schema_attempts.get(_RETAINED_KEY, {})
+    return retained.pop(_compute_retained_key(bundle, step), None)
+
+
+def discard_attempts(state: State, bundle: Bundle) -> None:
+    """Call it before the contract of `bundle` commits. A later step may reuse any name."""
+    steps = bundle.manifest.schema_steps
+    own = {step.name: item for step in steps if (item := find_attempt(state, bundle, step))}
+    retained = state.schema_attempts.get(_RETAINED_KEY, {})
+    state.schema_attempts = {bundle.manifest.release: own, _RETAINED_KEY: retained}
+
+
+def list_outdated_steps(state: State, bundle: Bundle) -> list[str]:
+    return [
+        step.name
+        for step in bundle.manifest.schema_steps
+        if (item := find_attempt(state, bundle, step)) and item.command == _OUTDATED_COMMAND
+    ]
+
+
+def outdate_migrate_steps(
+    state: State, get_bundle: Callable[[str], Bundle], role: str, components: Collection[str]
+) -> None:
+    """`components` of a node of `role` may have written old rows behind the backfill."""
+    for release in state.schema_attempts.keys() - {state.version.contracted, _RETAINED_KEY}:
+        attempts = state.schema_attempts[release]
+        with contextlib.suppress(RefusedError):  # A server has every bundle of its upgrade.
+            manifest = get_bundle(release).manifest
+            for step in manifest.schema_steps:
+                attempt = attempts.get(step.name)
+                if step.phase != "migrate" or attempt is None or attempt.command != step.name:
+                    continue
+                if set(components) - _list_later_components(manifest, step, role):
+                    attempts[step.name] = msgspec.structs.replace(
+                        attempt, command=_OUTDATED_COMMAND
+                    )
+
+
+def _list_later_components(manifest: Manifest, step: SchemaStep, role: str) -> set[str]:
+    """Return those that `services` switch after `step`, and so declare not to write its rows."""
+    if not manifest.services:
+        return set()
+    names = [item.name for item in order_service_steps(manifest)]
+    later = names[names.index(f"{step.phase}:{step.name}") :]
+    parts = manifest.build_component_parts(role)
+    return {component for component, part in parts.items() if f"role:{part}" in later}
+
+
+def _list_releases(state: State, bundle: Bundle) -> list[str]:
+    """The contracted release has the attempts of the upgrade that led to it."""
+    contracted = state.version.contracted
+    return [
+        release
+        for release in state.schema_attempts
+        if release != _RETAINED_KEY
+        and (release == contracted) == (bundle.manifest.release == contracted)
+    ]
+
+
+def _compute_retained_key(bundle: Bundle, step: SchemaStep) -> str:
+    reads_any_file = any(_WHOLE_BUNDLE.search(argument) for argument in step.command)
+    content = (_describe_step(bundle, step), bundle.digest if reads_any_file else "")
+    definition = msgspec.json.encode(content, order="sorted")
+    return f"{step.name}/{hashlib.sha256(definition).hexdigest()}"

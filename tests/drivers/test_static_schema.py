@@ -1,0 +1,119 @@
+"""Schema steps of the static driver across corrected releases, rollbacks and late nodes."""
+
+import asyncio
+
+import pytest
+
+from hitless.drivers.static.state import SchemaAttempt
+from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.policy import Policy
+from tests.drivers.test_static import POLICY, wait_for_state
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture(autouse=True)
+def add_migrate_step(fleet):
+    fleet.bundle = fleet.add_bundle("2", has_migrate=True, upgrades_from=["1"])
+
+
+async def advance_step(driver, bundle, name):
+    step = next(step for step in bundle.manifest.schema_steps if step.name == name)
+    return (await driver.advance_schema_step(bundle, step)).done
+
+
+@pytest.mark.parametrize(("is_late", "expected_count"), [(False, 1), (True, 2)])
+async def test_migrate_is_repeated_only_for_a_late_node(
+    fleet, orchestrator, is_late, expected_count
+):
+    await orchestrator.apply("2", POLICY, actor="test")
+    await wait_for_state(orchestrator, "ready_to_finalize")
+    if is_late:
+        await fleet.write_old_row()
+    await orchestrator.finalize(actor="test")
+    await wait_for_state(orchestrator, "finalized")
+    assert (fleet.count_runs("migrate"), fleet.count_runs("expand")) == (expected_count, 1)
+    assert fleet.list_events(fleet.node)[-1] == "2 migrate"
+
+
+async def test_upgrade_that_replaces_a_rollback_repeats_migrate(fleet, orchestrator):
+    await orchestrator.apply("2", POLICY, actor="test")
+    await wait_for_state(orchestrator, "ready_to_finalize")
+    await orchestrator.roll_back(Policy(soak_s=600), actor="test")
+    await wait_until(lambda: orchestrator.get_status().completed_host_count, timeout_s=60)
+    await orchestrator.pause(actor="test")
+    await orchestrator.apply("2", POLICY, actor="test")
+    await wait_for_state(orchestrator, "ready_to_finalize")
+    assert (fleet.count_runs("migrate"), fleet.count_runs("expand")) == (2, 1)
+
+
+async def test_node_that_reverts_during_migrate_outdates_it(fleet, elect_leader):
+    gate = fleet.directory / "gate"
+    scripts = {"migrate": f"until [ -e {gate} ]; do sleep 0.05; done"}
+    bundle, driver = fleet.add_bundle("2", scripts, has_migrate=True), await elect_leader()
+    await fleet.upgrade_nodes()
+    await driver.list_members()
+    task = asyncio.create_task(advance_step(driver, bundle, "migrate"))
+    await wait_until(lambda: fleet.count_runs("migrate"))
+    await fleet.switch_node("node-1", "1")
+    await driver.list_members()
+    gate.touch()
+    assert not await task
+
+
+async def test_contract_is_refused_while_migrate_is_outdated(fleet, elect_leader):
+    driver = await elect_leader()
+    await fleet.upgrade_nodes()
+    await driver.set_cap("2")
+    await advance_step(driver, fleet.bundle, "migrate")
+    await fleet.write_old_row()
+    with pytest.raises(BlockedError, match="migrate: has to run again"):
+        await driver.commit_contract(fleet.bundle)
+
+
+async def test_later_service_does_not_outdate_migrate(fleet, elect_leader):
+    services = [{"name": "all", "steps": ["expand:expand", "migrate:migrate", "role:host"]}]
+    bundle = fleet.add_bundle("2", has_migrate=True, format_version=2, services=services)
+    driver = await elect_leader()
+    for _ in range(2):
+        await driver.list_members()
+        await advance_step(driver, bundle, "migrate")
+        await fleet.upgrade_nodes()
+    assert fleet.count_runs("migrate") == 1
+
+
+@pytest.mark.parametrize(("scripts", "expected_count"), [({}, 1), ({"expand": "true"}, 2)])
+async def test_retained_expansion_counts_only_for_the_same_command(
+    fleet, elect_leader, scripts, expected_count
+):
+    driver, first = await elect_leader(), fleet.create_bundle_without_undo()
+    second = fleet.add_bundle("2.1", scripts, omitted=["expand.undo"])
+    for bundle in (first, second, first):
+        await advance_step(driver, bundle, "expand")
+        await driver.undo_schema_step(bundle, bundle.manifest.schema_steps[0])
+    assert fleet.count_runs("expand") == expected_count
+
+
+async def test_next_upgrade_may_reuse_the_name_of_a_step(fleet, elect_leader):
+    driver = await elect_leader()
+    await advance_step(driver, fleet.bundle, "expand")
+    await fleet.upgrade_nodes()
+    await driver.set_cap("2")
+    await driver.commit_contract(fleet.bundle)
+    await advance_step(driver, fleet.add_bundle("3"), "expand")
+    assert fleet.count_runs("expand") == 2
+
+
+@pytest.mark.parametrize(("release", "expected_count"), [("2", 0), ("3", 1)])
+async def test_attempt_of_an_earlier_version_counts_for_its_own_release(
+    fleet, elect_leader, release, expected_count
+):
+    driver, attempt = (
+        await elect_leader(),
+        SchemaAttempt("expand", "node-0", "static-0", "succeeded"),
+    )
+    async with driver._store.edit() as state:
+        state.schema_attempts = {"2": {"expand": attempt}}
+    await advance_step(driver, fleet.add_bundle(release), "expand")
+    assert fleet.count_runs("expand") == expected_count
