@@ -192,6 +192,7 @@ async def test_commands_that_would_not_run_are_refused(fleet, elect_leader):
     [
         ("nodes = []", {"inventory": "/nonexistent.toml"}, "No such file"),
         ("nodes = []", {"health_url": "localhost"}, "health_url"),
+        ("nodes = []", {"health_url": "http://user:pass/word@host/"}, "invalid host or port"),
         ("nodes = []", {"health_authority": "/nonexistent.pem"}, "nonexistent.pem"),
         ("nodes = [{name = 'a', role = 'b', agent_address = 'c'}]", {}, "HOST:PORT"),
     ],

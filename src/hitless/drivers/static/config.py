@@ -3,6 +3,7 @@
 import collections
 from typing import Annotated, Literal
 
+import httpx
 from msgspec import Meta
 
 from hitless.protocol.configuration import Name, Strict
@@ -16,6 +17,14 @@ class StaticConfig(Strict, frozen=True):
     health_url: Annotated[str, Meta(pattern=r"\A(https?://\S+)?\Z")] = ""
     health_authority: str = ""  # PEM file that verifies `health_url`; by default, the system's.
 
+    def __post_init__(self) -> None:
+        if self.health_url:
+            try:
+                url = httpx.URL(self.health_url)
+                split_address(f"{url.host}:{url.port or 80}")
+            except (httpx.InvalidURL, ValueError):  # Their messages can quote a password.
+                raise ValueError("health_url has an invalid host or port") from None
+
 
 class InventoryNode(Strict, frozen=True):
     name: Name
@@ -23,14 +32,14 @@ class InventoryNode(Strict, frozen=True):
     agent_address: str
     rack: str = ""
 
-    def __post_init__(self) -> None:
-        split_address(self.agent_address)
-
 
 class Inventory(Strict, frozen=True):
     nodes: tuple[InventoryNode, ...]
 
     def __post_init__(self) -> None:
+        # Not in InventoryNode: the driver's state may hold an address that was once accepted.
+        for node in self.nodes:
+            split_address(node.agent_address)
         for key in ("name", "agent_address"):
             counts = collections.Counter(getattr(node, key) for node in self.nodes)
             if repeated := sorted(value for value, count in counts.items() if count > 1):

@@ -7,10 +7,15 @@ either call completes it.
 import asyncio
 import collections
 
-from hitless.drivers.static.commands import RoleCommands
-from hitless.drivers.static.fleet import Fleet
-from hitless.drivers.static.state import State, StateStore
+from hitless.drivers.static.commands import RoleAction, RoleCommands
+from hitless.drivers.static.fleet import Fleet, is_serving
+from hitless.drivers.static.state import NodeRecord, State, StateStore
+from hitless.orchestrator import maintenance
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.jobs import runner
+from hitless.protocol.node_api import NodeStatus
+
+_MAINTENANCE_OWNERS = frozenset((maintenance.CORDON_OWNER, runner.CORDON_OWNER))
 
 
 class Cordons:
@@ -24,22 +29,46 @@ class Cordons:
         async with self._locks[node]:
             status = await self._fleet.get_status(node)
             releases = self._commands.list_releases(status, "cordon")
+            is_needed = bool(releases) and is_serving(status)
+            serving_peers = await self._list_serving_peers(node) if is_needed else set()
             async with self._store.edit() as state:
-                if releases:
-                    _require_other_node(state, node)
+                if is_needed:
+                    _require_other_node(state, node, serving_peers)
                 state.set_cordons(node, _get_owners(state, node) | {owner})
-            # A defective command must block neither its release's rollback nor its correction.
-            blockers: list[Blocker] = []
-            for release in releases:
-                try:
-                    await self._commands.change_traffic(status, release, "cordon")
-                    if self._commands.declares(status, release, "drain"):
-                        await self._commands.change_traffic(status, release, "drain")
-                    return
-                except BlockedError as error:
-                    blockers += error.blockers
-            if blockers:
-                raise BlockedError(*blockers)
+            release = await self._run_until_success(status, releases, "cordon")
+            drains = self._commands.list_releases(status, "drain") if release else []
+            await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
+
+    async def _run_until_success(
+        self, status: NodeStatus, releases: list[str], action: RoleAction
+    ) -> str:
+        """Return the first of `releases` whose command succeeds, or "" without any release.
+
+        A defective command must block neither its release's rollback nor its correction.
+        """
+        blockers: list[Blocker] = []
+        for release in releases:
+            try:
+                await self._commands.change_traffic(status, release, action)
+                return release
+            except BlockedError as error:
+                blockers += error.blockers
+        if blockers:
+            raise BlockedError(*blockers)
+        return ""
+
+    async def _list_serving_peers(self, node: str) -> set[str]:
+        peers = _list_peers(self._store.state, node)
+        statuses = await self._fleet.request_statuses([item.node.name for item in peers])
+        return {name for name, status in statuses.items() if is_serving(status)}
+
+    def is_interrupting_role(self) -> bool:
+        """Whether a maintenance has cordoned the only node of a role."""
+        state = self._store.state
+        return any(
+            _MAINTENANCE_OWNERS.intersection(record.cordons) and not _list_peers(state, name)
+            for name, record in state.nodes.items()
+        )
 
     async def uncordon(self, node: str, owner: str) -> None:
         async with self._locks[node]:
@@ -58,12 +87,19 @@ def _get_owners(state: State, node: str) -> set[str]:
     return set(state.nodes[node].cordons) if node in state.nodes else set()
 
 
-def _require_other_node(state: State, name: str) -> None:
-    """A role's only node has to be interrupted; the last of several does not."""
-    if (record := state.nodes.get(name)) is None or record.cordons:
-        return
+def _list_peers(state: State, name: str) -> list[NodeRecord]:
+    """Return the other nodes of the role of `name`."""
+    if (record := state.nodes.get(name)) is None:
+        return []
     role = record.node.role
-    others = [item for item in state.nodes.values() if item.node.role == role and item != record]
-    if others and all(item.cordons for item in others):
-        detail = f"is the last node of role {role} that is not cordoned"
+    return [item for item in state.nodes.values() if item.node.role == role and item is not record]
+
+
+def _require_other_node(state: State, name: str, serving_peers: set[str]) -> None:
+    """A role's only node has to be interrupted; the last of several does not."""
+    peers = _list_peers(state, name)
+    if not peers or state.nodes[name].cordons:
+        return
+    if not any(item.node.name in serving_peers and not item.cordons for item in peers):
+        detail = f"is the last node of role {peers[0].node.role} that serves and is not cordoned"
         raise BlockedError(Blocker("insufficient_capacity", name, detail))

@@ -115,7 +115,11 @@ class StaticDriver:
 
     async def check_cloud(self) -> list[Blocker]:
         blockers = await self._fleet.find_inventory_blockers()
-        return blockers + (await self._probe.find_blockers() if self._probe else [])
+        # `health_url` may lead to a role's only node, whose uncordon must not wait for that URL.
+        if self._probe is None or self._cordons.is_interrupting_role():
+            return blockers
+        failures = await self._probe.find_blockers()
+        return blockers if self._cordons.is_interrupting_role() else blockers + failures
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         members = await self._fleet.list_members()

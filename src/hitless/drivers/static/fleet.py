@@ -5,7 +5,7 @@ outdated file cannot overlook a node that still runs the old release.
 """
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
@@ -51,16 +51,22 @@ class Fleet:
         await self._save_releases()
         return status
 
-    async def list_members(self) -> list[Member]:
+    async def request_statuses(self, names: Collection[str]) -> dict[str, NodeStatus]:
+        """Omit the nodes that do not answer."""
+
         async def get_status(node: str) -> NodeStatus | None:
             try:
                 return await self._request_status(node)
             except (NodeUnreachableError, NodeRefusedError):
                 return None
 
-        names = [node.name for node in await self.list_nodes()]
         statuses, _ = await map_concurrently(get_status, names)
         await self._save_releases()
+        return {name: status for name, status in statuses.items() if status}
+
+    async def list_members(self) -> list[Member]:
+        names = [node.name for node in await self.list_nodes()]
+        statuses = await self.request_statuses(names)
         state, members = self._store.state, []
         for name in filter(state.nodes.__contains__, names):
             if status := statuses.get(name):
@@ -142,3 +148,7 @@ def describe_members(status: NodeStatus) -> list[Member]:
         Member(status.name, name, serving.get(name, ""), release, name in serving, True)
         for name, release in sorted(status.selected.items())
     ]
+
+
+def is_serving(status: NodeStatus) -> bool:
+    return all(member.reachable for member in describe_members(status))

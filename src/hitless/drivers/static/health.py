@@ -28,7 +28,7 @@ def create_health_context(config: StaticConfig) -> ssl.SSLContext:
 class HealthProbe:
     def __init__(self, config: StaticConfig) -> None:
         context = create_health_context(config)
-        self._http = httpx.AsyncClient(verify=context, timeout=_REQUEST_TIMEOUT_S, trust_env=False)
+        self._http = httpx.AsyncClient(verify=context, timeout=None, trust_env=False)
         self._url = config.health_url
 
     async def close(self) -> None:
@@ -39,7 +39,8 @@ class HealthProbe:
             if not (failure := await self._send_request()):
                 return []
             await asyncio.sleep(_RETRY_INTERVAL_S)
-        return [Blocker("api_unhealthy", "health_url", f"{self._url} failed: {failure}")]
+        # Without the URL, which may hold a password or a token: every viewer sees a blocker.
+        return [Blocker("api_unhealthy", "health_url", f"its request failed: {failure}")]
 
     async def measure_latency(self) -> float | None:
         started_at = time.monotonic()
@@ -48,7 +49,10 @@ class HealthProbe:
     async def _send_request(self) -> str:
         """Return the cause of a failure, or "" after a success."""
         try:
-            response = await self._http.get(self._url)
-        except (httpx.HTTPError, httpx.InvalidURL, ssl.SSLError) as error:
+            async with asyncio.timeout(_REQUEST_TIMEOUT_S):  # httpx would limit only each read.
+                response = await self._http.get(self._url)
+        except TimeoutError:
+            return f"no complete response in {_REQUEST_TIMEOUT_S:g} s"
+        except (httpx.HTTPError, ssl.SSLError) as error:
             return repr(error)
         return "" if response.is_success else f"HTTP {response.status_code}"
