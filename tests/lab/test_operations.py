@@ -185,8 +185,9 @@ def test_backup_that_is_older_than_the_fleet(cloud, tmp_path):
     cloud.run_hitless("finalize", "--yes")
 
     restore_journal(cloud, hold_path)  # It describes an upgrade that can still be rolled back.
+    cloud.run_hitless("wait", "--state", "finalized", "--timeout", "60s")  # Without a pause.
     status = cloud.get_status()
-    assert (status["state"], status["version"]["contracted"]) == ("idle", "2")
+    assert (status["state"], status["version"]["contracted"]) == ("finalized", "2")
     assert not status["can_roll_back"]
     assert [item for item in cloud.list_processes() if item["release"]] == services
     cloud.run_hitless("check", "--to", "3")

@@ -145,7 +145,7 @@ def test_restored_journal_offers_both_directions(cloud, tmp_path):
     assert cloud.kernel_path.read_text() == "1\n"
 
     cloud.restore_journal(tmp_path / "hold.dump")  # It describes an upgrade that is undone.
-    assert cloud.get_status()["state"] == "idle"
+    cloud.run_hitless("wait", "--state", "rolled_back", "--timeout", "60s")  # Without a pause.
     assert cloud.list_releases() == {"1"}
 
 

@@ -97,8 +97,6 @@ async def test_remedies_finish_the_operation(seed):
         status = cloud.get_status()
         assert status.state in ("finalized", "rolled_back"), status.blockers
         assert (status.blockers, status.pending_reboots) == ((), ())
-        for host in cloud.hosts:  # One that was silent in a rollback keeps its idle successors.
-            await cloud.orchestrator.environment.nodes.discard_successors(host)
         cloud.assert_settled(status.target_release)
         assert cloud.world.removed_nodes == {}
         assert build_reports(cloud.world.journal)[-1][-1].state == status.state

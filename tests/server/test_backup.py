@@ -22,13 +22,14 @@ from tests.server.test_bundle_store import KEYS, NEW, OLD, REBUILT
 
 
 class Journal:
-    def __init__(self, config, directory):
+    def __init__(self, config, directory, driver=None):
         directory.mkdir()
         self.database = Database(config)
         self.store = JournalStore(self.database)
         (directory / "release.pub").write_bytes(KEYS.public)
         self.bundles = PostgresBundleStore(self.database, directory / "release.pub")
-        server = ServerConfig("a", "", "https://a", TlsConfig("", "", ""), config, "", "", (), {})
+        tls = TlsConfig("", "", "")
+        server = ServerConfig("a", "", "https://a", tls, config, "", "", (), driver or {})
         self._config_path = directory / "server.toml"
         self._config_path.write_bytes(msgspec.toml.encode({"server": server}))
 
@@ -102,6 +103,19 @@ async def test_older_backup_fences_the_leader_and_loses_nothing(journal, tmp_pat
     assert journal.bundles.bundles == {"1": OLD, "2": REBUILT["2"]}
     [replaced_path] = tmp_path.glob("backup.replaced-*")
     assert "3 entries" in await journal.run_command("verify", replaced_path)
+
+
+async def test_upload_that_a_later_upgrade_has_superseded_is_not_revived(journal, tmp_path):
+    uploads = journal.bundles.uploads
+    for bundle in (OLD, NEW):
+        await uploads.save_bundle(bundle, journal.epoch, replace=False)
+    await journal.run_command("backup", path := tmp_path / "backup")
+    await journal.bundles.save([REBUILT["2"]], journal.epoch)
+    for release in ("1", "2"):
+        await uploads.remove_bundle(release, journal.epoch)
+    await journal.run_command("restore", path, "--yes")
+    await journal.bundles.refresh()
+    assert (journal.bundles.bundles, uploads.bundles) == ({"2": REBUILT["2"]}, {"1": OLD})
 
 
 async def test_lease_that_changes_after_the_check_stops_the_restore(journal):

@@ -113,3 +113,12 @@ def test_file_that_differs_from_the_upload_makes_the_release_ambiguous(tmp_path)
     (tmp_path / "other.bundle").write_bytes(REBUILT["2"].content)
     with pytest.raises(RefusedError, match="another bundle of release 2 than the uploaded"):
         bundles["2"]
+
+
+async def test_bundles_of_the_transition_and_of_pending_reboots_are_not_pruned(servers):
+    catalog = await servers.load_catalog({})
+    await catalog.save_transition(Transition("upgrade", build_bundle("0"), OLD))
+    servers.recorder.submit(records.RebootPending("host-0", "0"))
+    replaced = tuple(build_bundle(f"2.{index}") for index in range(RETAINED_BUNDLE_COUNT))
+    await catalog.save_transition(Transition("upgrade", OLD, NEW, replaced))
+    assert {"0", "1", "2", "2.0"} <= set(await servers.load_catalog({}))

@@ -17,18 +17,22 @@ from hitless.orchestrator.state import JournalError
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.server import backup as backups
 from hitless.server.backup import Backup, BackupError
-from hitless.server.config import OperatorConfig
+from hitless.server.config import OperatorConfig, ServerConfig
 from hitless.server.store import JournalStore
 
 _ERRORS = (BackupError, ConfigurationError, JournalError, asyncpg.PostgresError)
 
 
-@contextlib.asynccontextmanager
-async def _open_database() -> AsyncIterator[Database]:
+def _load_server_config() -> ServerConfig:
     path = get_config_path()
     if (config := load_toml(path, OperatorConfig).server) is None:
         raise ConfigurationError(f"{path} has no [server] table; pass a server's configuration")
-    database = Database(config.journal)
+    return config
+
+
+@contextlib.asynccontextmanager
+async def _open_database() -> AsyncIterator[Database]:
+    database = Database(_load_server_config().journal)
     try:
         await JournalStore(database).create_tables()
         yield database
@@ -57,7 +61,9 @@ def journal() -> None:
 @click.option("--overwrite", is_flag=True, help="Replace FILE if it exists.")
 @config_option
 def back_up_journal(path: Path, overwrite: bool) -> None:
-    """Write the journal and its bundles to FILE. The servers may be running."""
+    """Write the journal, its bundles and the driver's state to FILE.
+
+    The servers may be running."""
     if path.exists() and not overwrite:
         raise click.ClickException(f"{path} exists; pass --overwrite to replace it")
     with report_errors(*_ERRORS):
@@ -86,12 +92,17 @@ def restore_journal(path: Path, yes: bool) -> None:
         async with _open_database() as database:
             lease = await backups.wait_for_idle_lease(JournalStore(database))
             current = await backups.fetch_backup(database)
-            if missing_count := backup.count_missing_entries(current):
+            documents = backup.select_documents(current, _load_server_config().driver)
+            missing_count = backup.count_missing_entries(current)
+            if missing_count or (documents and current.documents):
                 time = datetime.datetime.fromtimestamp(current.time, datetime.UTC)
                 copy_path = path.with_name(f"{path.name}.replaced-{time:%Y%m%dT%H%M%SZ}")
                 backups.write_backup(copy_path, current)
-                print_lines([f"The backup lacks {missing_count} entries; {copy_path} has them."])
-            await backups.restore_backup(database, backup, lease)
+                lost = (
+                    f"{missing_count} entries" if missing_count else "changes of the driver's state"
+                )
+                print_lines([f"The backup lacks {lost}; {copy_path} has them."])
+            await backups.restore_backup(database, backup, lease, documents)
 
     with report_errors(*_ERRORS):
         backup = backups.read_backup(path)

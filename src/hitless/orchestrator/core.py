@@ -173,6 +173,7 @@ class Orchestrator:
         self, release: str, policy: Policy, *, actor: str, fingerprint: str = ""
     ) -> None:
         async with self._run_command():
+            self._recovery.require_examined()
             operation = self.state.get_unfinished_operation()
             if operation and not operation.is_rollback and operation.newer_release == release:
                 await self._get_upgrade(release)
@@ -199,8 +200,9 @@ class Orchestrator:
                 plan = await self._build_plan(transition, policy)
                 if plan.blockers:
                     raise BlockedError(*plan.blockers)
+                self._check_current(plan, fingerprint)  # A recovery takes a save for a start.
                 await self._bundles.save_transition(transition)
-                self._start_operation(plan, fingerprint, actor)
+                self._start_operation(plan, actor)
 
     async def roll_back(
         self,
@@ -225,7 +227,8 @@ class Orchestrator:
                 except _IrreversibleError:
                     self._recorder.submit(records.ManualCommand("rollback refused", actor))
                     raise
-                self._start_operation(plan, fingerprint, actor)
+                self._check_current(plan, fingerprint)
+                self._start_operation(plan, actor)
 
     async def pause(
         self, *, actor: str, comment: str = "", precondition: Precondition = None
@@ -296,7 +299,7 @@ class Orchestrator:
             window_end = self.environment.clock.get_time() + policy.window_s
         self._recorder.submit(records.PolicyChanged(policy, window_end), actor)
 
-    def _start_operation(self, plan: Plan, fingerprint: str, actor: str) -> None:
+    def _check_current(self, plan: Plan, fingerprint: str) -> None:
         if fingerprint not in ("", plan.fingerprint):
             raise RefusedError(
                 "the plan is stale: the bundle, the policy or the set of nodes has changed;"
@@ -305,6 +308,9 @@ class Orchestrator:
         now = self.environment.clock.get_time()
         if (window_end := plan.policy.get_window_end(now)) < now:
             raise RefusedError(f"the plan's window ended {now - window_end:.0f} s ago")
+
+    def _start_operation(self, plan: Plan, actor: str) -> None:
+        window_end = plan.policy.get_window_end(self.environment.clock.get_time())
         if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
             version = str(records.JOURNAL_FORMAT_VERSION)
             self._recorder.submit(records.ManualCommand(records.LIMIT_FORMAT, version), actor)

@@ -12,6 +12,7 @@ from hitless.orchestrator.manifest_checks import (
     find_unmatched_reboot_patterns,
 )
 from hitless.orchestrator.replacement import has_same_platform
+from hitless.orchestrator.state import JournalState
 from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
 from hitless.protocol.bundle import Bundle, open_bundle
 from hitless.protocol.node_api import NodeApi
@@ -40,6 +41,7 @@ async def find_unmet_preconditions(
         ),
         *find_unmatched_reboot_patterns(new.manifest, names),
         *_find_replaced_bundles(transition, survey),
+        *_find_name_conflicts(environment.recorder.state, new, survey),
         *(await servers.check_certificates(valid_for_s) if servers else ()),
         *await check_nodes(environment.nodes, survey.statuses, (old, new), valid_for_s),
     ]
@@ -113,19 +115,36 @@ async def verify_platforms(environment: Environment, transition: Transition) -> 
         raise BlockedError(*blockers)
 
 
+def _find_name_conflicts(state: JournalState, bundle: Bundle, survey: Survey) -> list[Blocker]:
+    """No switch could repair a node that returns with another bundle of the same name."""
+    if state.bundle_digests.get(release := bundle.manifest.release) == bundle.digest:
+        return []  # Its upgrade has started already.
+    return [
+        Blocker(
+            "precondition_failed",
+            f"release {release}",
+            f"names a rolled-back bundle (digest {digest[:12]}) that the removed node {node} may"
+            " still run; give the corrected bundle another name, or let that node return first",
+        )
+        for node, bundles in sorted(state.unrestored_nodes.items())
+        for name, digest in sorted(bundles)
+        if name == release and digest != bundle.digest and node not in survey.statuses
+    ]
+
+
 def _find_replaced_bundles(transition: Transition, survey: Survey) -> list[Blocker]:
     """A node refuses to stage another bundle of a release that it runs."""
     blockers = []
     for bundle in transition.list_bundles():
         release = bundle.manifest.release
-        if nodes := sorted(
-            name
-            for name, status in survey.statuses.items()
-            if release in status.selected.values() and status.staged.get(release) != bundle.digest
-        ):
+        statuses = [s for s in survey.statuses.values() if release in s.selected.values()]
+        if nodes := sorted(s.name for s in statuses if s.staged.get(release) != bundle.digest):
+            remedy = f"copy releases/{release}.bundle from the state_directory of {nodes[0]}"
+            if 2 * len(nodes) < len(statuses):
+                remedy = f"drain each of them, such as {nodes[0]}, and deploy it anew"
             detail = (
                 f"has digest {bundle.digest[:12]} on this server, but {len(nodes)} nodes run"
-                f" another; copy releases/{release}.bundle from the state_directory of {nodes[0]}"
+                f" another; {remedy}"
             )
             blockers.append(Blocker("precondition_failed", f"release {release}", detail))
     return blockers

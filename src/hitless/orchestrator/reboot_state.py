@@ -82,4 +82,7 @@ def clear_pending_reboot(state: JournalState, maintenance: Maintenance, *, is_un
 
 
 def _is_of_latest_operation(state: JournalState, reboot: records.RebootPending | None) -> bool:
-    return bool(reboot and state.operation and reboot.release == state.operation.newer_release)
+    """A job's reboot keeps its release when a corrected one replaces that."""
+    if reboot is None or (operation := state.operation) is None:
+        return False
+    return reboot.release in (*operation.plan.replaced_releases, operation.newer_release)

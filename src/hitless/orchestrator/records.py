@@ -22,6 +22,11 @@ JOURNAL_FORMAT_VERSION = 2
 # A ManualCommand whose subject is a format version. No entry of the operation may exceed it, so
 # a new kind of record must wait while `JournalState.max_format_version` is below its own version.
 LIMIT_FORMAT = "limit journal format"
+# The ManualCommands of a recovery. An older server replays a command that it does not know.
+RESTORE_DRIVER_STATE = "restore driver state"  # The driver's state is a backup's too.
+DROP_REBOOT = "drop pending reboot"  # Of the node in `subject`.
+END_ROLLBACK = "end rollback"  # The contract may have committed without any record.
+END_RECOVERY = "end recovery"  # The cloud is in no operation. It has this release and digest.
 
 # "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
 NodeAction = Literal[

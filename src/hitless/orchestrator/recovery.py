@@ -1,33 +1,41 @@
 """Rebuilds an upgrade from the cloud's state when the journal lacks it, as after a restore.
 
-Every step compares the cloud with its target, so the adopted upgrade needs no history. It starts
+Every step compares the cloud with its target, so the adopted upgrade needs no progress. It starts
 paused, because only the operator knows whether the cloud was on its way up or back.
 """
 
 import asyncio
+import dataclasses
+import logging
 from collections.abc import Collection
 
-from hitless.orchestrator import records
-from hitless.orchestrator.bundles import BundleCatalog
+from msgspec.structs import replace
+
+from hitless.orchestrator import lost_upgrade, records
+from hitless.orchestrator.bundles import BundleCatalog, build_local_bundle
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.jobs import runner
-from hitless.orchestrator.jobs.rules import find_older_releases
+from hitless.orchestrator.jobs.restored_reboots import reconcile_reboots
+from hitless.orchestrator.jobs.rules import find_outdated_releases
+from hitless.orchestrator.lost_upgrade import LostUpgrade
 from hitless.orchestrator.maintenance import CORDON_OWNER
-from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import Plan, PlanStep
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.reporting import find_rollback_boundary
 from hitless.orchestrator.status import Status, describe_blockers
-from hitless.orchestrator.survey import (
-    Survey,
-    find_remaining_nodes,
-    list_hosts,
-    select_part,
-    survey_nodes,
-)
+from hitless.orchestrator.survey import Survey, find_remaining_nodes, list_hosts, survey_nodes
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import COMPONENT, LOCAL_DIGEST, is_hitless_release
+from hitless.protocol.node_api import StaleEpochError
 
 _RETRY_INTERVAL_S = 5.0
+_STALE_DRIVER_DETAIL = (
+    "; the driver's state is from the backup too, so a schema step that has run since then is"
+    " unknown: `resume` or `finalize` runs it again, and `rollback` does not undo it"
+)
+_log = logging.getLogger(__name__)
 
 
 class UpgradeRecovery:
@@ -47,22 +55,34 @@ class UpgradeRecovery:
         while not self._state.get_unfinished_operation():
             finding = None
             try:
-                old, new = await self._find_unrecorded_upgrade()
-                if new is None:
-                    if self._state.is_restored:
-                        await self._remove_lost_cordons()
-                    break
-                detail = f"has no record of the unfinished upgrade from release {old} to {new}"
-                finding = Blocker("journal_restored", "journal", detail)
-                self._blocker = self._blocker or finding
-                await self._adopt_upgrade(old, new, finding)
+                if upgrade := await self._find_upgrade():
+                    finding = Blocker("journal_restored", "journal", upgrade.describe())
+                    self._blocker = self._blocker or finding
+                async with self._command_lock:
+                    if not self._state.get_unfinished_operation():
+                        await self._recover(upgrade)
                 break
-            except (ConnectionError, BlockedError, RefusedError) as error:
+            except StaleEpochError:
+                raise
+            except Exception as error:  # It must not end a leader, whose successor would fail too.
+                if not isinstance(error, ConnectionError | BlockedError | RefusedError):
+                    _log.exception("the comparison of the cloud with the journal failed")
                 if finding:
                     detail = f"{finding.detail}; it cannot be adopted yet: {error}"
-                    self._blocker = Blocker(finding.reason, finding.subject, detail)
+                    self._blocker = replace(finding, detail=detail)
+                elif self._state.is_restored:
+                    detail = f"is restored, and cannot be compared with the cloud yet: {error}"
+                    self._blocker = Blocker("journal_restored", "journal", detail)
             await asyncio.sleep(_RETRY_INTERVAL_S)
         self._blocker = None
+
+    def require_examined(self) -> None:
+        """A new upgrade would bypass the checks against one that the restore has discarded."""
+        if not self._state.is_restored:
+            return
+        if self._blocker:
+            raise BlockedError(self._blocker)
+        raise ConnectionError("the leader is comparing the cloud with the restored journal")
 
     def add_to_status(self, status: Status) -> Status:
         if self._blocker is None or self._state.get_unfinished_operation():
@@ -78,48 +98,130 @@ class UpgradeRecovery:
             next_command="hitless release list",
         )
 
-    async def _find_unrecorded_upgrade(self) -> tuple[str, str | None]:
-        """Return the cloud's release, and the later one that is activated or runs somewhere."""
+    async def _find_upgrade(self) -> LostUpgrade | None:
+        state, discarded = self._state, self._state.discarded_operation
+        is_self = discarded is not None and is_hitless_release(discarded.newer_release)
         version = await self._driver.get_version()
-        old = version.contracted
-        releases = {version.cap, version.floor} - {old} or {
+        running = {
             member.release
             for member in await self._driver.list_members()
-            if member.release != old and member.node not in self._state.manually_switched_nodes
-        }
-        if releases:
-            releases -= find_older_releases(self._state, self._bundles, old)
-        return old, min(releases, default=None)
+            if member.node not in state.manually_switched_nodes
+        } - {version.contracted}
+        if running:
+            running -= find_outdated_releases(state, self._bundles, version.contracted)
+        stored = self._bundles.list_stored()
+        unjournaled = [
+            bundle.manifest.release
+            for bundle in (stored if state.is_restored else ())
+            if version.contracted in bundle.manifest.upgrades_from
+            and state.bundle_digests.get(bundle.manifest.release) != bundle.digest
+        ]
+        releases = [bundle.manifest.release for bundle in stored]
+        upgrade = lost_upgrade.infer_cloud_upgrade(
+            version, None if is_self else discarded, running, unjournaled, releases
+        )
+        environment = self._environment.self_environment
+        if upgrade or not (state.is_restored and environment):
+            return upgrade
+        statuses = (await survey_nodes(environment, node_retry_s=0)).statuses.values()
+        installed = {status.selected[COMPONENT] for status in statuses}
+        upgrade = lost_upgrade.infer_self_upgrade(installed, discarded if is_self else None)
+        if upgrade and upgrade.operation is None:  # Versions also differ after a manual install.
+            has_bundle = upgrade.new in self._bundles
+            sources = self._bundles[upgrade.new].manifest.upgrades_from if has_bundle else ()
+            return upgrade if upgrade.old in sources else None
+        return upgrade
 
-    async def _adopt_upgrade(self, old: str, new: str, finding: Blocker) -> None:
-        environment = self._environment
-        transition = Transition("upgrade", environment.get_bundle(old), environment.get_bundle(new))
-        if old not in transition.new.manifest.upgrades_from:
-            raise RefusedError(f"release {new} does not upgrade from release {old}")
-        async with self._command_lock:
-            if self._state.get_unfinished_operation():
-                return
-            survey = await survey_nodes(environment, node_retry_s=0)
-            hosts = await list_hosts(environment)
-            # A node boots a release and its platform together. `finalize` verifies that.
-            nodes = find_remaining_nodes(transition, survey, {}, hosts, {})
-            plan = build_plan(transition, nodes, Policy(), self._driver.guarantees)
-            rebooting = [
-                name
-                for name, host in hosts.items()
-                if CORDON_OWNER in host.cordons and transition.new.manifest.requires_reboot(name)
-            ]
-            await self._remove_lost_cordons(excluded=rebooting)
-            await self._bundles.save_transition(transition)
-            self._submit_operation(transition, plan, survey, rebooting)
-            self._recorder.submit(records.Paused((finding,), needs_resume=True))
-            await self._recorder.commit()
+    async def _recover(self, upgrade: LostUpgrade | None) -> None:
+        state, submit = self._state, self._recorder.submit
+        if state.is_restored:
+            contracted = (await self._driver.get_version()).contracted
+            releases = (*upgrade.replaced, upgrade.new) if upgrade else ()
+            await reconcile_reboots(self._environment, contracted, releases)
+        if upgrade:
+            await self._adopt_upgrade(upgrade)
+        elif state.is_restored:
+            await self._remove_lost_cordons()
+            await self._driver.stop_evidence()
+            survey = await survey_nodes(self._environment, node_retry_s=0)
+            digest = lost_upgrade.find_running_digest(survey, contracted) or ""
+            if state.discarded_operation:  # Its end has cleared these.
+                for node in sorted(state.deferred_hosts):
+                    submit(records.HostDeferred(node, False))
+            submit(records.ManualCommand(records.END_RECOVERY, contracted, digest))
+        await self._recorder.commit()
+
+    async def _adopt_upgrade(self, upgrade: LostUpgrade) -> None:
+        environment = self._environment.select_for_release(upgrade.new)
+        survey = await survey_nodes(environment, node_retry_s=0)
+        transition = self._find_transition(upgrade, survey)
+        hosts = await list_hosts(environment)
+        # A node boots a release and its platform together. `finalize` verifies that.
+        nodes = find_remaining_nodes(transition, survey, {}, hosts, {})
+        policy = Policy()
+        if upgrade.operation:
+            policy = replace(
+                upgrade.operation.policy, finalize=False, canary_hosts=(), window_end=None
+            )
+        if upgrade.is_decided:
+            nodes, policy = [], replace(policy, soak_s=0, finalize=upgrade.is_committed)
+        guarantees = environment.driver.guarantees
+        plan = build_plan(transition, nodes, policy, guarantees)
+        rebooting = [
+            name
+            for name, host in hosts.items()
+            if CORDON_OWNER in host.cordons and transition.new.manifest.requires_reboot(name)
+        ]
+        await self._remove_lost_cordons(excluded=rebooting)
+        await self._bundles.save_transition(transition)
+        is_stale = self._state.has_stale_driver_state and not is_hitless_release(upgrade.new)
+        self._submit_operation(transition, plan, survey, rebooting)
+        detail = upgrade.describe() + (_STALE_DRIVER_DETAIL if is_stale else "")
+        if upgrade.is_committed:
+            self._submit_finished([step for step in plan.steps if step.kind != "contract"])
+        elif is_stale:
+            self._submit_finished(lost_upgrade.list_passed_expansions(transition, plan, survey))
+            if not nodes:
+                self._recorder.submit(records.ManualCommand(records.END_ROLLBACK, upgrade.new))
+                detail += "; every node runs it, so its contract may have committed"
+        pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
+        # The driver applies and undoes each schema step once, unless its state is stale.
+        needs_pause = is_stale or not upgrade.is_decided
+        operation = self._state.operation
+        assert operation is not None
+        if upgrade.is_rollback and find_rollback_boundary(operation) is None:
+            # So that `resume` does not install the release that the operator has rejected.
+            transition = dataclasses.replace(transition, direction="rollback")
+            nodes = find_remaining_nodes(transition, survey, self._state.platforms, hosts, {})
+            plan = build_plan(transition, nodes, replace(policy, soak_s=0), guarantees)
+            if needs_pause:  # It marks the upgrade's steps as attempted.
+                self._recorder.submit(pause)
+            self._recorder.submit(records.OperationStarted(plan, operation.window_end))
+        if needs_pause:
+            self._recorder.submit(pause)
+
+    def _find_transition(self, upgrade: LostUpgrade, survey: Survey) -> Transition:
+        """Take the bundles that the nodes run, since a file or an upload may reuse their names."""
+
+        def find_bundle(release: str) -> Bundle:
+            digest = lost_upgrade.find_running_digest(survey, release)
+            return self._bundles.find_bundle(release, None if digest == LOCAL_DIGEST else digest)
+
+        is_self = is_hitless_release(upgrade.new)
+        old = build_local_bundle(upgrade.old) if is_self else find_bundle(upgrade.old)
+        new = find_bundle(upgrade.new)
+        if upgrade.old not in new.manifest.upgrades_from:
+            raise RefusedError(f"release {upgrade.new} does not upgrade from release {upgrade.old}")
+        return Transition("upgrade", old, new, tuple(map(find_bundle, upgrade.replaced)))
 
     def _submit_operation(
         self, transition: Transition, plan: Plan, survey: Survey, rebooting: list[str]
     ) -> None:
         submit = self._recorder.submit
-        submit(records.OperationStarted(plan, self._environment.clock.get_time()))
+        if is_hitless_release(plan.target_release):
+            submit(records.ManualCommand(records.LIMIT_FORMAT, str(records.JOURNAL_FORMAT_VERSION)))
+        window_end = plan.policy.get_window_end(self._environment.clock.get_time())
+        submit(records.OperationStarted(plan, window_end))
         # No cordon shows which node without guests was in maintenance, but they go in plan order.
         next_nodes = {node.role: node for node in reversed(plan.nodes) if not node.runs_guests}
         doubtful = [node.name for node in next_nodes.values() if node.strategy == "reboot"]
@@ -130,8 +232,13 @@ class UpgradeRecovery:
             if name not in self._state.maintenances:
                 submit(records.MaintenanceStarted(name, node.role, "reboot", b"", True, node.rack))
         for step in plan.steps:
-            if step.ends_rollback and _may_have_started(transition, plan, survey, step):
+            if step.ends_rollback and lost_upgrade.may_have_started(transition, plan, survey, step):
                 submit(records.StepStarted(step.name))  # Rollback has ended.
+
+    def _submit_finished(self, steps: Collection[PlanStep]) -> None:
+        for step in steps:
+            self._recorder.submit(records.StepStarted(step.name))
+            self._recorder.submit(records.StepFinished(step.name))
 
     async def _remove_lost_cordons(self, excluded: Collection[str] = ()) -> None:
         """Remove those of maintenances that the journal no longer has."""
@@ -141,21 +248,3 @@ class UpgradeRecovery:
                 may_be_cordoned = node.name not in hosts or owner in hosts[node.name].cordons
                 if may_be_cordoned and node.name not in {*excluded, *self._state.maintenances}:
                     await self._driver.uncordon(node.name, owner)
-
-
-def _may_have_started(transition: Transition, plan: Plan, survey: Survey, step: PlanStep) -> bool:
-    def count_remaining(part: str) -> int:
-        return len(select_part(transition, survey, list(plan.nodes), part))
-
-    match step.kind:
-        case "last_node":
-            return count_remaining(step.subject) == 0
-        case "role":
-            roles = [node.role for node in survey.nodes.values()]
-            return count_remaining(step.subject) < roles.count(get_role_name(step.subject))
-        case "expand" | "migrate":  # No node shows it, so only an unfinished earlier step does.
-            earlier = plan.steps[: plan.steps.index(step)]
-            split_parts = {item.subject for item in plan.steps if item.kind == "last_node"}
-            parts = (item.subject for item in earlier if item.kind == "role")
-            return all(count_remaining(part) <= (part in split_parts) for part in parts)
-    return False

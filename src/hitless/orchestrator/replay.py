@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.orchestrator import reboot_state, records
+from hitless.orchestrator import reboot_state, records, release_history
 from hitless.orchestrator.state import JournalError, JournalState, Maintenance, Operation
 
 _REPLAN_RECORDS = (
@@ -34,6 +34,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
                 operation.migrated_mib += start.memory_mib
         case records.ManualCommand("host remove", node):
             state.removed_nodes.add(node)
+            if operation:
+                state.recently_removed_nodes.add(node)
             state.job_failures.pop(node, None)
             if node in state.maintenances:
                 state.maintenances[node].is_removed = True
@@ -46,6 +48,14 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             state.manually_switched_nodes.add(node)
         case records.ManualCommand(records.LIMIT_FORMAT, version):
             state.max_format_version = int(version)
+        case records.ManualCommand(records.RESTORE_DRIVER_STATE):
+            state.has_stale_driver_state = True
+        case records.ManualCommand(records.DROP_REBOOT, node):
+            state.pending_reboots.pop(node, None)
+        case records.ManualCommand(records.END_ROLLBACK) if operation:
+            operation.is_irreversible = True
+        case records.ManualCommand(records.END_RECOVERY, release, digest):
+            release_history.end_recovery(state, release, digest)
         case records.ManualCommand():
             pass
         case records.JournalRestored():
@@ -83,11 +93,11 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
 
 
 def _discard_progress(state: JournalState) -> None:
+    state.discarded_operation = state.get_unfinished_operation() or state.discarded_operation
     state.operation, state.is_restored, state.max_format_version = None, True, None
     state.maintenances.clear()
     state.migrations.clear()
     state.platforms.clear()
-    state.unrestored_nodes.clear()
     state.manually_switched_nodes.clear()
 
 
@@ -115,6 +125,7 @@ def _start_operation(
         state.installed_releases.clear()
         state.attempted_steps.clear()
         state.completed_releases.clear()
+        state.unchanged_nodes = {node.name for node in plan.nodes}
     elif is_replacement:
         reboot_state.replace_target(state, plan)
     else:  # A node whose reboot was postponed has the platform of the new target already.
@@ -124,8 +135,7 @@ def _start_operation(
             if reboot.release != previous.newer_release
         }
     if is_upgrade:
-        state.source_releases[plan.target_release] = plan.source_release
-        state.replaced_releases[plan.target_release] = plan.replaced_releases
+        release_history.start_upgrade(state, plan)
     for maintenance in state.maintenances.values():
         maintenance.is_suspended = is_replacement and not (
             maintenance.job or maintenance.is_removed
@@ -139,7 +149,7 @@ def _start_operation(
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
             maintenance.succeeded, maintenance.failure, maintenance.harm = set(reboots), (), ()
     state.manually_switched_nodes.clear()
-    state.is_restored = False
+    state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
     state.operation.soaks.hardware_classes = {n.name: n.hardware_class for n in plan.nodes}
     state.operation.initial_releases = dict(state.completed_releases)
@@ -189,6 +199,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             if any(item.reason == "journal_restored" for item in record.blockers):
                 steps = operation.plan.steps  # Any of those before the hold may have run.
                 state.attempted_steps.update(s.name for s in steps if s.kind != "contract")
+                state.unchanged_nodes.clear()
         case records.Resumed(window_end):
             operation.automatic_resume_count += 1
             if entry.actor:
@@ -217,8 +228,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             state.max_format_version = None
             state.deferred_hosts.clear()
             reboot_state.settle_reboots(state, operation)
-            if operation.is_rollback:
-                state.unrestored_nodes = set(state.removed_nodes)
+            release_history.finish_operation(state, operation)
         case records.MaintenanceStarted():
             _start_maintenance(state, record, entry, operation.operation_id)
             if record.node in operation.soaks.harmed_nodes:
@@ -286,6 +296,7 @@ def _apply_to_maintenance(
             if action in ("install", "undo"):
                 reboot_state.set_platform(state, maintenance, "changing")
             _record_attempt(state, maintenance, record)
+            state.unchanged_nodes.discard(node)
         case records.ActionFinished(_, action, step_id, outcome):
             if maintenance.pending is None or maintenance.pending.step_id != step_id:
                 raise JournalError(f"entry {entry.sequence}: step {step_id} was not started")
@@ -293,8 +304,8 @@ def _apply_to_maintenance(
                 maintenance.succeeded.add((action, maintenance.pending.release))
                 if action == "verify_undo":
                     state.installed_releases.pop(node, None)
-                if action in ("verify", "verify_undo") and not _is_replaced(
-                    state, maintenance.pending.release
+                if action in ("verify", "verify_undo") and not _is_superseded(
+                    state, maintenance, maintenance.pending.release
                 ):
                     reboot_state.set_platform(
                         state, maintenance, "new" if action == "verify" else "old"
@@ -311,6 +322,10 @@ def _apply_to_maintenance(
             del state.maintenances[node]
             if maintenance.job or maintenance.harm:
                 state.replan_sequence = entry.sequence
+            operation = state.get_unfinished_operation()
+            is_rolled_back = result == "completed" and operation and operation.is_rollback
+            if (result == "restored" or is_rolled_back) and not maintenance.job:
+                state.unchanged_nodes.add(node)
             if result == "completed":
                 _complete_maintenance(state, maintenance)
             elif maintenance.job and maintenance.failure and not maintenance.is_removed:
@@ -332,14 +347,22 @@ def _record_attempt(
         }
 
 
-def _is_replaced(state: JournalState, release: str) -> bool:
-    return state.operation is not None and release in state.operation.plan.replaced_releases
+def _is_superseded(state: JournalState, maintenance: Maintenance, release: str) -> bool:
+    """Whether a verify for `release` says nothing about the platform of the operation's target."""
+    if state.operation is None:
+        return False
+    plan, reboot = state.operation.plan, maintenance.job and maintenance.job.reboot
+    if not reboot:
+        return release in plan.replaced_releases
+    is_kept = plan.keeps_platform and plan.replaced_releases[-1:] == (reboot.release,)
+    return reboot.release in plan.replaced_releases and not is_kept
 
 
 def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None:
     start, operation = maintenance.start, state.operation
     state.job_failures.pop(start.node, None)
-    state.unrestored_nodes.discard(start.node)
+    state.unrestored_nodes.pop(start.node, None)
+    state.recently_removed_nodes.discard(start.node)
     if maintenance.job or operation is None:
         return
     state.completed_releases[start.node, start.role] = operation.plan.target_release

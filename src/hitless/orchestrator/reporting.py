@@ -40,12 +40,12 @@ class LiveProgress:
 
 
 def find_rollback_boundary(operation: Operation) -> str | None:
-    """Return the step that has certainly ended the ability to roll back."""
+    """Return the step that has ended the ability to roll back, or may have done so unrecorded."""
     for step in operation.plan.steps:
         # The driver refuses a rollback if one of these has taken effect unrecorded.
         is_atomic = step.kind in ("activate", "commit_contract")
         passed = operation.finished_steps if is_atomic else operation.started_steps
-        if step.ends_rollback and step.name in passed:
+        if step.ends_rollback and (step.name in passed or operation.is_irreversible):
             return step.name
     return None
 

@@ -68,6 +68,7 @@ class Operation:
     is_finalize_requested: bool = False
     migrated_mib: float = 0
     rollback_requested_by: str | None = None  # The command has yet to replace this upgrade.
+    is_irreversible: bool = False  # Although no recorded step has ended its rollback.
     # The following belong to a rollback.
     is_reordered: bool = False
     # By completed host: the checks that failed before its turn.
@@ -77,6 +78,10 @@ class Operation:
     @property
     def newer_release(self) -> str:
         return self.plan.source_release if self.is_rollback else self.plan.target_release
+
+    @property
+    def older_release(self) -> str:
+        return self.plan.target_release if self.is_rollback else self.plan.source_release
 
     @property
     def is_rollback(self) -> bool:
@@ -140,6 +145,9 @@ class JournalState:
     attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
     removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
+    recently_removed_nodes: set[str] = dataclasses.field(default_factory=set)  # In this upgrade.
+    # They lacked the target when the upgrade started, and are untouched or rolled back.
+    unchanged_nodes: set[str] = dataclasses.field(default_factory=set)
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
@@ -148,11 +156,17 @@ class JournalState:
     # An upgrade's reboot supersedes these, and its rollback makes them pending again.
     earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
     job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
-    # Removed nodes that a rollback could not restore.
-    unrestored_nodes: set[str] = dataclasses.field(default_factory=set)
+    cloud_release: str = ""  # That the cloud is fully on.
+    bundle_digests: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
+    reused_releases: set[str] = dataclasses.field(default_factory=set)  # With several digests.
+    rolled_back_releases: set[str] = dataclasses.field(default_factory=set)
+    # Removed nodes that a rollback could not restore: the releases and digests that they may run.
+    unrestored_nodes: dict[str, set[tuple[str, str]]] = dataclasses.field(default_factory=dict)
     # The following last until the next operation starts.
     manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
-    is_restored: bool = False
+    is_restored: bool = False  # Until a recovery has compared the cloud with the journal.
+    discarded_operation: Operation | None = None  # That was unfinished at the restore's backup.
+    has_stale_driver_state: bool = False
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
 

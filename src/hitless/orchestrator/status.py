@@ -37,7 +37,7 @@ REMEDIES: dict[PauseReason, str] = {
     "signal_failed": "Correct the cause. If the signal failed in a soak, run `hitless resume`.",
     "operator_hold": "Run `hitless resume`.",
     "precondition_failed": "Correct what the detail names. A renewed certificate needs no restart.",
-    "journal_restored": "Run `hitless resume` to finish the upgrade. It needs the bundles of both"
+    "journal_restored": "Run `hitless resume` to finish the operation. It needs the bundles of both"
     " releases.",
 }
 _ROLLBACK_REMEDIES = dict.fromkeys(

@@ -172,6 +172,15 @@ def find_survey_blockers(transition: Transition, survey: Survey) -> list[Blocker
     return blockers
 
 
+def has_other_successors(status: NodeStatus, release: str) -> bool:
+    """Whether the node has an idle successor of a release other than `release` and its own."""
+    return any(
+        process.phase in ("starting", "idle")
+        and process.release not in (release, status.selected.get(process.component))
+        for process in status.processes
+    )
+
+
 async def stage_bundle(
     environment: Environment, bundle: Bundle, statuses: Collection[NodeStatus]
 ) -> list[Blocker]:
@@ -185,15 +194,7 @@ async def stage_bundle(
         await call_with_retry(lambda: nodes.discard_successors(node), node)
 
     unstaged = [status.name for status in statuses if status.staged.get(release) != bundle.digest]
-    with_successors = [
-        status.name
-        for status in statuses
-        if any(
-            process.phase in ("starting", "idle")
-            and process.release not in (release, status.selected.get(process.component))
-            for process in status.processes
-        )
-    ]
+    with_successors = [status.name for status in statuses if has_other_successors(status, release)]
     results = await run_concurrently(
         map_concurrently(stage_node, unstaged),
         map_concurrently(discard_successors, with_successors),

@@ -1,4 +1,4 @@
-"""Copies the journal and its bundles between their database and a file.
+"""Copies the journal, its bundles and the driver's state between their database and a file.
 
 The file is `MAGIC`, a SHA-256 digest, and the `Backup` that it covers, as compressed MessagePack.
 """
@@ -8,7 +8,9 @@ import hashlib
 import itertools
 import time
 import zlib
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -16,6 +18,8 @@ from hitless.database.client import Database
 from hitless.linux.files import write_file
 from hitless.orchestrator.replay import apply_entry
 from hitless.orchestrator.state import JournalError, JournalState
+from hitless.server import driver_documents
+from hitless.server.driver_documents import DocumentRow
 from hitless.server.election import LEASE_S
 from hitless.server.store import JournalStore, Lease, check_format_version, decode_entry
 
@@ -30,7 +34,9 @@ UPDATE leader_lease SET epoch = greatest(epoch, $3) + 1, name = ''
 WHERE epoch = $1 AND renewal_count = $2 RETURNING epoch"""
 # The database's own bundles are more recent, and the cloud may run them.
 _RESTORE_BUNDLE_SQL = "INSERT INTO bundles VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING"
-_RESTORE_UPLOAD_SQL = "INSERT INTO uploaded_bundles VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"
+_RESTORE_UPLOAD_SQL = """
+INSERT INTO uploaded_bundles SELECT $1, $2, $3
+WHERE NOT EXISTS (SELECT FROM bundles WHERE release = $1 AND digest <> $2) ON CONFLICT DO NOTHING"""
 _FINISH_RESTORE_SQL = """
 UPDATE webhook_cursors SET sequence = (SELECT coalesce(max(sequence), 0) FROM journal);
 UPDATE restore_marker SET transaction_id = '0'"""
@@ -46,17 +52,34 @@ class Backup(msgspec.Struct, frozen=True):
     entries: list[EntryRow]
     bundles: list[BundleRow]  # Oldest first.
     uploads: list[BundleRow]
+    documents: list[DocumentRow] | None = None  # None in a file that predates this field.
 
-    def verify_entries(self) -> None:
+    def verify_entries(self) -> JournalState:
         """Replay them as a server would. Raises JournalError."""
         state = JournalState()
         for sequence, format_version, text in self.entries:
             check_format_version(sequence, format_version)
             apply_entry(state, decode_entry(sequence, text))
+        return state
 
     def count_missing_entries(self, other: "Backup") -> int:
         """Return how many entries of `other` this backup lacks."""
         return len(set(other.entries).difference(self.entries))
+
+    def select_documents(
+        self, current: "Backup", driver_table: Mapping[str, Any]
+    ) -> list[DocumentRow]:
+        """Return the documents to restore into the database whose content is `current`.
+
+        Its own are more recent, unless a server has created them after the journal was lost.
+        """
+        documents = self.documents
+        if documents is None:
+            documents = driver_documents.derive_documents(self.verify_entries(), driver_table)
+        if self.entries and set(self.entries).isdisjoint(current.entries):
+            return documents
+        tables = {table for table, _, _ in current.documents or ()}
+        return [row for row in documents if row[0] not in tables]
 
 
 def write_backup(path: Path, backup: Backup) -> None:
@@ -95,8 +118,9 @@ async def fetch_backup(database: Database) -> Backup:
             )
         ]
         epoch = await connection.fetchval("SELECT epoch FROM leader_lease")
+        documents = await driver_documents.fetch_documents(connection)
     entries, bundles, uploads = ([(a, b, c) for a, b, c in rows] for rows in tables)
-    return Backup(time.time(), epoch, entries, bundles, uploads)
+    return Backup(time.time(), epoch, entries, bundles, uploads, documents)
 
 
 async def wait_for_idle_lease(store: JournalStore) -> Lease:
@@ -109,7 +133,9 @@ async def wait_for_idle_lease(store: JournalStore) -> Lease:
     return lease
 
 
-async def restore_backup(database: Database, backup: Backup, lease: Lease) -> None:
+async def restore_backup(
+    database: Database, backup: Backup, lease: Lease, documents: Iterable[DocumentRow] = ()
+) -> None:
     """Replace the journal in one transaction, unless `lease` has changed.
 
     The new epoch fences a leader that was only paused or partitioned. The next leader finds the
@@ -124,6 +150,9 @@ async def restore_backup(database: Database, backup: Backup, lease: Lease) -> No
         await connection.copy_records_to_table("journal", records=backup.entries)
         save_orders = itertools.count(-len(backup.bundles))
         rows = [(*row, next(save_orders)) for row in backup.bundles]
-        await connection.executemany(_RESTORE_BUNDLE_SQL, rows)
+        # The uploads go first, so that only the database's own bundles supersede one.
         await connection.executemany(_RESTORE_UPLOAD_SQL, backup.uploads)
+        await connection.executemany(_RESTORE_BUNDLE_SQL, rows)
+        for table, _, document in documents:
+            await driver_documents.restore_document(connection, table, document)
         await connection.execute(_FINISH_RESTORE_SQL)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 
 from hitless.database.client import Connection, Database
@@ -21,7 +21,7 @@ ON CONFLICT (release) DO UPDATE SET digest = $2, content = $3, save_order = DEFA
 """
 _PRUNE_SQL = """
 DELETE FROM bundles
-WHERE release IN (
+WHERE release <> ALL($4) AND release IN (
     SELECT release FROM bundles WHERE starts_with(release, $2) = starts_with($3, $2)
     ORDER BY save_order DESC OFFSET $1
 )
@@ -34,11 +34,12 @@ _log = logging.getLogger(__name__)
 
 
 class _BundleTable:
-    def __init__(self, database: Database, release_key: str, table: str) -> None:
+    def __init__(self, database: Database, release_key: str, table: str, order: str) -> None:
         self.bundles: dict[str, Bundle] = {}
         self._database = database
         self._release_key = Path(release_key)
         self._table = table
+        self._order = order
         self._invalid_digests: set[str] = set()
         self._lock = asyncio.Lock()  # A slow refresh must not undo a later write in `bundles`.
 
@@ -54,7 +55,7 @@ class _BundleTable:
         known = {bundle.digest: bundle for bundle in self.bundles.values()}
         rows = await self._database.fetch(
             "SELECT release, digest, CASE WHEN digest <> ALL($1) THEN content END"
-            f" FROM {self._table}",
+            f" FROM {self._table} ORDER BY {self._order}",
             [*known, *self._invalid_digests],
             timeout_s=_TRANSFER_TIMEOUT_S,
         )
@@ -81,7 +82,7 @@ class UploadStore(_BundleTable):
     """The bundles of `hitless release upload`. They count as files of every server."""
 
     def __init__(self, database: Database, release_key: str) -> None:
-        super().__init__(database, release_key, "uploaded_bundles")
+        super().__init__(database, release_key, "uploaded_bundles", "release")
 
     async def save_bundle(self, bundle: Bundle, epoch: int, *, replace: bool) -> None:
         """Raises RefusedError, StaleEpochError or ConnectionError."""
@@ -118,20 +119,23 @@ class PostgresBundleStore(_BundleTable):
     """The bundles of recent upgrades."""
 
     def __init__(self, database: Database, release_key: str) -> None:
-        super().__init__(database, release_key, "bundles")
+        super().__init__(database, release_key, "bundles", "save_order")
         self.uploads = UploadStore(database, release_key)
 
     async def refresh(self) -> None:
         await super().refresh()  # In sequence, so that a takeover needs no further connection.
         await self.uploads.refresh()
 
-    async def save(self, bundles: Sequence[Bundle], epoch: int) -> None:
+    async def save(
+        self, bundles: Sequence[Bundle], epoch: int, retained_releases: Collection[str] = ()
+    ) -> None:
         rows = [(bundle.manifest.release, bundle.digest, bundle.content) for bundle in bundles]
+        retained = [*retained_releases, *(row[0] for row in rows)]
         async with self._lock:
             async with self._begin_as_leader(epoch) as connection:
                 await connection.executemany(_SAVE_SQL, rows)
                 # The cloud's releases and those of hitless are counted separately.
                 await connection.execute(
-                    _PRUNE_SQL, RETAINED_BUNDLE_COUNT, RELEASE_PREFIX, rows[0][0]
+                    _PRUNE_SQL, RETAINED_BUNDLE_COUNT, RELEASE_PREFIX, rows[0][0], retained
                 )
             self.bundles |= {bundle.manifest.release: bundle for bundle in bundles}

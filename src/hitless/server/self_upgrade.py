@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hitless.node.installations import get_running_version
 from hitless.node.replacement import MAX_DURATION_S
+from hitless.orchestrator.bundles import build_local_bundle
 from hitless.orchestrator.driver import CloudVersion, Driver, Guarantees, Member, Node
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.state import JournalState, Operation
@@ -26,7 +27,6 @@ from hitless.protocol.installation import (
     LOCAL_DIGEST,
     RELEASE_PREFIX,
     InstallationApi,
-    build_manifest,
     is_hitless_release,
 )
 from hitless.protocol.node_api import (
@@ -64,7 +64,7 @@ def _get_older_release(state: JournalState) -> str:
     """Return the release that an operation leaves or returns to; without one, the leader's."""
     if (operation := _get_operation(state)) is None:
         return RELEASE_PREFIX + get_running_version()
-    return operation.plan.target_release if operation.is_rollback else operation.plan.source_release
+    return operation.older_release
 
 
 def _get_role(cloud: Environment, node: str) -> str:
@@ -87,7 +87,7 @@ class _Bundles(Mapping[str, Bundle]):
 
     def __getitem__(self, release: str) -> Bundle:
         if release == _get_older_release(self._cloud.recorder.state):
-            return Bundle(build_manifest(release.removeprefix(RELEASE_PREFIX)), LOCAL_DIGEST)
+            return build_local_bundle(release)
         return self._cloud.bundles[release]
 
     def __iter__(self) -> Iterator[str]:
@@ -113,11 +113,12 @@ class _Driver:
         return [replace(node, role=_get_role(self._cloud, node.name)) for node in nodes]
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
-        """A node whose agent does not answer thus counts as not switched."""
-        operation = _get_operation(self._state)
-        release = operation.plan.source_release if operation else _get_older_release(self._state)
+        """A node whose agent does not answer has yet to change, unless the journal knows better."""
         members = await self._cloud.driver.list_members(unreachable_only=unreachable_only)
-        return [replace(member, release=release) for member in members]
+        operation, older = _get_operation(self._state), _get_older_release(self._state)
+        source = operation.plan.source_release if operation else older
+        unchanged = self._state.unchanged_nodes
+        return [replace(m, release=older if m.node in unchanged else source) for m in members]
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         hosts = await self._cloud.driver.list_hosts(known_revisions)
@@ -174,6 +175,10 @@ class _Nodes:
         if (older_release := _get_older_release(self._cloud.recorder.state)) in staged:
             staged[older_release] = LOCAL_DIGEST
         selected_version = installation.selected_version or installation.agent_version
+        release = RELEASE_PREFIX + selected_version
+        # The operator has installed it on this node, which therefore accepts no bundle of it.
+        if staged.get(release) == LOCAL_DIGEST and release in self._cloud.bundles:
+            staged[release] = self._bundles[release].digest
         processes = tuple(
             ProcessStatus(COMPONENT, RELEASE_PREFIX + item.version, item.name, item.pid, "serving")
             for item in installation.daemons
@@ -182,7 +187,7 @@ class _Nodes:
             status,
             role=_get_role(self._cloud, node),
             staged=staged,
-            selected={COMPONENT: RELEASE_PREFIX + selected_version},
+            selected={COMPONENT: release},
             processes=processes,
         )
 

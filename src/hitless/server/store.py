@@ -8,12 +8,16 @@ import msgspec
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.orchestrator.records import (
     JOURNAL_FORMAT_VERSION,
+    RESTORE_DRIVER_STATE,
     Entry,
     JournalRestored,
+    ManualCommand,
+    Record,
     get_format_version,
 )
 from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
+from hitless.server.driver_documents import RESTORED_EPOCH, fetch_documents
 
 PAGE_SIZE = 2000
 NO_EPOCH = -1  # Of a standby. No lease has it, so every append is refused.
@@ -54,6 +58,8 @@ CREATE TABLE IF NOT EXISTS restore_marker (
 INSERT INTO restore_marker DEFAULT VALUES ON CONFLICT DO NOTHING;
 """
 _IS_RESTORED_SQL = "SELECT xmin <> transaction_id AS is_restored FROM restore_marker"
+# `hitless journal restore` writes 0, and a dump has the ID of a real transaction.
+_IS_DUMP_SQL = "SELECT transaction_id <> '0' FROM restore_marker"
 _APPEND_SQL = f"""
 WITH lease AS (
     SELECT FROM leader_lease
@@ -153,9 +159,16 @@ class JournalStore:
         if not await self._database.fetch_value(_IS_RESTORED_SQL):
             return
         async with self._database.transaction() as connection:
-            sql = "SELECT coalesce(max(sequence), 0) + 1 FROM journal"
-            entry = Entry(await connection.fetchval(sql), time, epoch, JournalRestored())
-            if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns([entry])):
+            is_dump = await connection.fetchval(_IS_DUMP_SQL)
+            records: list[Record] = [JournalRestored()]
+            records += (
+                ManualCommand(RESTORE_DRIVER_STATE, table)
+                for table, document_epoch, _ in await fetch_documents(connection)
+                if is_dump or document_epoch == RESTORED_EPOCH
+            )
+            start = await connection.fetchval("SELECT coalesce(max(sequence), 0) + 1 FROM journal")
+            entries = [Entry(n, time, epoch, record) for n, record in enumerate(records, start)]
+            if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns(entries)):
                 raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
             await connection.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
 

@@ -1,12 +1,10 @@
 """Observes which job a node needs, and performs it. `decisions.jobs` decides when."""
 
 import asyncio
-import functools
 import logging
-from collections.abc import Collection
 
 from hitless.orchestrator import records
-from hitless.orchestrator.calls import call_with_retry, map_concurrently
+from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.decisions.actions import DrainTarget, JobRequest
 from hitless.orchestrator.driver import BlockedError, Blocker, Node
 from hitless.orchestrator.environment import Environment, NotFoundError, RefusedError
@@ -35,24 +33,6 @@ async def get_node_status(environment: Environment, name: str) -> NodeStatus:
     return await call_with_retry(lambda: environment.nodes.get_status(name), name, node_retry_s=0)
 
 
-async def find_outdated_nodes(environment: Environment, removed_nodes: frozenset[str]) -> list[str]:
-    state, bundles = environment.recorder.state, environment.bundles
-    floor = (await environment.driver.get_version()).floor
-    if not (state.unrestored_nodes or rules.find_older_releases(state, bundles, floor)):
-        return []
-    names = await _list_unconfirmed_nodes(environment, floor) | removed_nodes
-    names -= state.deferred_hosts | state.maintenances.keys() | state.job_failures.keys()
-    get_status = functools.partial(get_node_status, environment)
-    statuses, _ = await map_concurrently(get_status, sorted(names))
-    return sorted(
-        name
-        for name, status in statuses.items()
-        if rules.needs_update(
-            state, bundles, floor, status, is_registered=name not in removed_nodes
-        )
-    )
-
-
 async def plan_job(
     environment: Environment, request: JobRequest
 ) -> records.JobStarted | DrainTarget | None:
@@ -70,7 +50,7 @@ async def plan_job(
         return None
     if not is_registered:
         raise RefusedError(f"{name} is not registered; run `hitless node update {name}`")
-    release = _choose_boot_release(environment, await get_node_status(environment, name), reboot)
+    release, reboot = _choose_boot(environment, await get_node_status(environment, name), reboot)
     return await _build_job(environment, node, "reboot", release, reboot)
 
 
@@ -98,19 +78,6 @@ async def drain_host(environment: Environment, host: str) -> None:
     await empty_host(environment, host, OPERATOR_CORDON_OWNER)
 
 
-async def _list_unconfirmed_nodes(environment: Environment, floor: str) -> set[str]:
-    """Return the registered nodes whose members do not confirm a current release."""
-    releases: Collection[str] = (floor,)
-    if operation := environment.recorder.state.get_unfinished_operation():
-        if not (operation.pause or operation.is_holding):
-            return set()  # Such a node pauses the operation.
-        releases = operation.plan.list_releases()
-    members = await environment.driver.list_members()
-    names = {node.name for node in await environment.driver.list_nodes()}
-    unconfirmed = {m.node for m in members if not m.reachable or m.release not in releases}
-    return unconfirmed | (names - {member.node for member in members})
-
-
 async def _plan_update(
     environment: Environment, node: Node, is_registered: bool, *, is_manual: bool
 ) -> records.JobStarted | None:
@@ -127,6 +94,8 @@ async def _plan_update(
         if blockers := rules.find_handoff_blockers(node.name, guests):
             raise BlockedError(*blockers)  # Here, so that a scan journals nothing.
         return await _plan_switch(environment, node, "update", floor, status)
+    if blocker := rules.find_digest_mismatch(state, status):
+        raise BlockedError(blocker)
     if is_manual and rules.can_rejoin(bundles, status, await driver.list_members()):
         return await _build_job(environment, node, "rejoin", releases.pop(), None)
     if is_manual and node.name in state.job_failures and len(releases) == 1:
@@ -143,15 +112,17 @@ async def _plan_switch(
     return await _build_job(environment, node, kind, release, reboot)
 
 
-def _choose_boot_release(
+def _choose_boot(
     environment: Environment, status: NodeStatus, reboot: records.RebootPending
-) -> str:
+) -> tuple[str, records.RebootPending]:
     """The node must already run the release that its reboot belongs to, or a later one."""
     releases = set(status.selected.values())
     if len(releases) == 1:
-        lineage = rules.list_lineage(environment.recorder.state, environment.bundles, *releases)
+        state, bundles = environment.recorder.state, environment.bundles
+        lineage = rules.list_lineage(state, bundles, *releases)
+        reboot = rules.supersede_reboot(state, bundles, reboot, lineage[0])
         if (reboot.release in lineage) != reboot.is_undo:
-            return lineage[0]
+            return lineage[0], reboot
     raise RefusedError(
         f"{status.name} runs {sorted(releases)}, and has to be switched before its reboot"
         f" for release {reboot.release}"

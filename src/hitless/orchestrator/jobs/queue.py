@@ -15,6 +15,7 @@ from hitless.orchestrator.decisions.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, RefusedError
 from hitless.orchestrator.jobs import drain, effects, rules
+from hitless.orchestrator.jobs.scan import NodeScanner
 from hitless.orchestrator.status import BlockerStatus, describe_blockers
 from hitless.protocol.node_api import StaleEpochError
 
@@ -32,6 +33,7 @@ class JobQueue:
         self._recorder = environment.recorder
         self._state = environment.recorder.state
         self._observed = observed
+        self._scanner = NodeScanner(environment)
         self._invalidate_pass = invalidate_pass
         self._replies: dict[JobRequest, asyncio.Future[None]] = {}
         self._command_ids = itertools.count(1)
@@ -127,7 +129,7 @@ class JobQueue:
                 self._may_have_orphans = False
             removed_nodes = await self._environment.driver.list_removed_nodes()
             observed.removed_nodes = frozenset(node.name for node in removed_nodes)
-            names = await effects.find_outdated_nodes(self._environment, observed.removed_nodes)
+            names = await self._scanner.find_outdated_nodes(observed.removed_nodes)
         finally:
             observed.last_scan_s = asyncio.get_running_loop().time()
         reboots = rules.list_due_reboots(self._state, observed.removed_nodes)

@@ -28,6 +28,14 @@ def find_older_releases(state: JournalState, bundles: Mapping[str, Bundle], floo
     return set(lineage).union(*replaced, *(item.upgrades_from for item in manifests)) - {floor}
 
 
+def find_outdated_releases(
+    state: JournalState, bundles: Mapping[str, Bundle], floor: str
+) -> set[str]:
+    """A release that a restored journal has rolled back may have been applied again since."""
+    rolled_back = () if state.is_restored else state.rolled_back_releases
+    return find_older_releases(state, bundles, floor).union(rolled_back) - {floor}
+
+
 def needs_update(
     state: JournalState,
     bundles: Mapping[str, Bundle],
@@ -44,9 +52,22 @@ def needs_update(
             return False
         if operation.is_rollback and floor != plan.target_release:
             return False
-    if status.name in state.unrestored_nodes:
-        return releases != {floor}
-    return bool(releases & find_older_releases(state, bundles, floor))
+    if is_registered and status.name in state.manually_switched_nodes:
+        return bool(releases & find_older_releases(state, bundles, floor))
+    return bool(releases & find_outdated_releases(state, bundles, floor))
+
+
+def find_digest_mismatch(state: JournalState, status: NodeStatus) -> Blocker | None:
+    """Report a node that runs a rejected bundle whose name a corrected bundle has reused."""
+    for release in sorted(state.reused_releases.intersection(status.selected.values())):
+        expected, digest = state.bundle_digests.get(release), status.staged.get(release, "")
+        if expected and digest != expected:
+            detail = (
+                f"runs release {release} with digest {digest[:12]}, expected {expected[:12]};"
+                " no switch changes only the digest, so drain the node and deploy it anew"
+            )
+            return Blocker("member_version_mismatch", status.name, detail)
+    return None
 
 
 def can_rejoin(
@@ -65,24 +86,47 @@ def find_missed_reboot(
     state: JournalState, bundles: Mapping[str, Bundle], floor: str, status: NodeStatus
 ) -> RebootPending | None:
     """Return the latest reboot between the node's release and `floor`; it supersedes the others."""
-    node, releases = status.name, set(status.selected.values())
-    if not (
-        node in state.unrestored_nodes or releases & find_older_releases(state, bundles, floor)
-    ):
+    node, selected = status.name, set(status.selected.values())
+    if not selected & find_outdated_releases(state, bundles, floor):
         return None
-    for release in list_lineage(state, bundles, floor):
+    lineage = list_lineage(state, bundles, floor)
+    rejected = selected.intersection(state.rolled_back_releases).difference(lineage)
+    releases = {state.source_releases.get(r, r) if r in rejected else r for r in selected}
+    for release in lineage:
         releases.discard(release)
         if releases and release in bundles and bundles[release].manifest.requires_reboot(node):
             pending = state.pending_reboots.get(node)
             if pending and (pending.release, pending.is_undo) == (release, False):
                 return pending  # The operator may have postponed it.
             return RebootPending(node, release, is_automatic=True)
+    if node in state.unrestored_nodes or node in state.pending_reboots:
+        return None  # The rollback has recorded what its platform needs.
+    for release in sorted(rejected):  # An old disk has the rejected platform too.
+        if release in bundles and bundles[release].manifest.requires_reboot(node):
+            return RebootPending(node, release, is_undo=True, is_automatic=True)
     return None
+
+
+def supersede_reboot(
+    state: JournalState, bundles: Mapping[str, Bundle], reboot: RebootPending, release: str
+) -> RebootPending:
+    """Return the reboot of the latest release up to `release` that is later than `reboot`'s."""
+    lineage = list_lineage(state, bundles, release)
+    source = state.source_releases.get(reboot.release)
+    bases = [
+        item for item in (None if reboot.is_undo else reboot.release, source) if item in lineage
+    ]
+    for later in lineage[: lineage.index(bases[0])] if bases else ():
+        if later in bundles and bundles[later].manifest.requires_reboot(reboot.node):
+            return RebootPending(reboot.node, later, is_automatic=reboot.is_automatic)
+    return reboot
 
 
 def list_due_reboots(state: JournalState, removed_nodes: Iterable[str]) -> list[RebootPending]:
     """A drain waits for the operation's own drains, and does not override a pause."""
     if (operation := state.get_unfinished_operation()) and operation.state != "ready_to_finalize":
+        return []
+    if state.is_restored:  # The node may have had that reboot, or a later one.
         return []
     skipped = state.deferred_hosts.union(removed_nodes, state.job_failures, state.maintenances)
     reboots = state.pending_reboots.values()

@@ -1,0 +1,142 @@
+"""Pure functions that infer an unrecorded upgrade from the cloud and from a restored journal."""
+
+import collections
+import dataclasses
+import re
+from collections.abc import Collection, Sequence
+
+from hitless.orchestrator.driver import CloudVersion
+from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.parts import get_role_name
+from hitless.orchestrator.plan import Plan, PlanStep
+from hitless.orchestrator.state import Operation
+from hitless.orchestrator.survey import Survey, select_part
+
+
+@dataclasses.dataclass(frozen=True)
+class LostUpgrade:
+    old: str
+    new: str
+    replaced: tuple[str, ...] = ()  # Oldest first.
+    operation: Operation | None = (
+        None  # The restored journal's record of it, which may be outdated.
+    )
+    is_rollback: bool = False
+    # Only schema steps can remain: the contract has committed, or every node is rolled back.
+    is_decided: bool = False
+
+    @property
+    def is_committed(self) -> bool:
+        return self.is_decided and not self.is_rollback
+
+    def describe(self) -> str:
+        text = f"the unfinished upgrade from release {self.old} to {self.new}"
+        if self.replaced:
+            text += f", which replaces {', '.join(self.replaced)}"
+        if self.operation is None:
+            return f"has no record of {text}"
+        kind = "the rollback of " if self.is_rollback else ""
+        return f"is restored, and has lost the progress of {kind}{text}"
+
+
+def describe_operation(operation: Operation) -> LostUpgrade:
+    old, new = operation.older_release, operation.newer_release
+    return LostUpgrade(old, new, operation.plan.replaced_releases, operation, operation.is_rollback)
+
+
+def infer_cloud_upgrade(
+    version: CloudVersion,
+    discarded: Operation | None,
+    running: Collection[str],
+    unjournaled: Collection[str],
+    stored: Sequence[str],
+) -> LostUpgrade | None:
+    """Return the upgrade that the cloud is in, or may be in.
+
+    `running` are the later releases that members run, and `unjournaled` those whose upgrade has
+    started without a record. `stored` are all releases, in the order of their latest start.
+    """
+    old = version.contracted
+    running = {*running, version.cap, version.floor} - {old}
+    recorded: tuple[str, ...] = ()
+    if discarded and discarded.older_release == old:
+        recorded = (*discarded.plan.replaced_releases, discarded.newer_release)
+
+    known = [*(release for release in recorded if release not in stored), *stored]
+
+    def get_rank(release: str) -> tuple[int, bool, list[str | int]]:
+        index = known.index(release) if release in known else len(known)
+        return index, release != version.cap, split_version(release)
+
+    if releases := sorted({*recorded, *running, *unjournaled}, key=get_rank):
+        *earlier, new = releases
+        if not (discarded and recorded[-1:] == (new,)):
+            return LostUpgrade(old, new, tuple(filter(running.__contains__, earlier)))
+        upgrade = describe_operation(discarded)
+        if discarded.is_activated and version.cap == old:  # Only a rollback lowers the cap.
+            return dataclasses.replace(upgrade, is_rollback=True, is_decided=not running)
+        return upgrade
+    if discarded and discarded.plan.target_release == old and not discarded.is_rollback:
+        names = {step.name for step in discarded.plan.steps if step.kind == "contract"}
+        if names - discarded.finished_steps.keys():
+            return dataclasses.replace(describe_operation(discarded), is_decided=True)
+    return None
+
+
+def infer_self_upgrade(
+    installed: Collection[str], discarded: Operation | None
+) -> LostUpgrade | None:
+    """`installed` are the releases of hitless that the nodes run."""
+    if discarded and set(installed) <= set(discarded.plan.list_releases()):
+        return describe_operation(discarded)
+    if len(installed) > 1:
+        *_, old, new = sorted(installed, key=split_version)
+        return LostUpgrade(old, new)
+    return None
+
+
+def split_version(release: str) -> list[str | int]:
+    """Return a sort key under which 2.9 precedes 2.10."""
+    parts = re.split(r"([0-9]+)", release)
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)]
+
+
+def find_running_digest(survey: Survey, release: str) -> str | None:
+    """Return the digest of the bundle of `release` that most of its nodes run."""
+    counts = collections.Counter(
+        status.staged[release]
+        for status in survey.statuses.values()
+        if release in status.selected.values() and release in status.staged
+    )
+    return max(counts, key=counts.__getitem__, default=None)
+
+
+def may_have_started(transition: Transition, plan: Plan, survey: Survey, step: PlanStep) -> bool:
+    def count_remaining(part: str) -> int:
+        return len(select_part(transition, survey, list(plan.nodes), part))
+
+    match step.kind:
+        case "last_node":
+            return count_remaining(step.subject) == 0
+        case "role":
+            roles = [node.role for node in survey.nodes.values()]
+            return count_remaining(step.subject) < roles.count(get_role_name(step.subject))
+        case "expand" | "migrate":  # No node shows it, so only an unfinished earlier step does.
+            earlier = plan.steps[: plan.steps.index(step)]
+            split_parts = {item.subject for item in plan.steps if item.kind == "last_node"}
+            parts = (item.subject for item in earlier if item.kind == "role")
+            return all(count_remaining(part) <= (part in split_parts) for part in parts)
+    return False
+
+
+def list_passed_expansions(transition: Transition, plan: Plan, survey: Survey) -> list[PlanStep]:
+    """Return the expand steps that have finished, since a later step has switched a node."""
+    return [
+        step
+        for index, step in enumerate(plan.steps)
+        if step.kind == "expand"
+        and any(
+            later.kind == "role" and may_have_started(transition, plan, survey, later)
+            for later in plan.steps[index:]
+        )
+    ]
