@@ -1,8 +1,11 @@
+from unittest.mock import AsyncMock
+
 import pytest
 
 from hitless.node.certificates import create_release_keys
 from hitless.orchestrator.environment import RefusedError
 from hitless.protocol.bundle import pack_bundle
+from hitless.protocol.node_api import StaleEpochError
 from hitless.server.bundles import BundleDirectory
 from hitless.server.config import Hook
 from hitless.server.hooks import CommandHooks
@@ -37,10 +40,19 @@ async def test_hook_gets_the_host_as_text_and_its_failure_is_a_blocker():
             Hook("raid", "check_host", command),
             Hook("slow", "before_host", ("sleep", "60"), timeout_s=0.05),
             Hook("notify", "after_host", ("true",)),
-        ]
+        ],
+        AsyncMock(return_value=1),
     )
     [blocker] = await hooks.run("check_host", "$(id)", "2")
     assert (blocker.reason, blocker.subject) == ("step_failed", "$(id)/raid")
     assert "$(id) 2" in blocker.detail
     assert [item.subject for item in await hooks.run("before_host", "a", "2")] == ["a/slow"]
     assert await hooks.run("after_host", "a", "2") == []
+
+
+async def test_each_hook_needs_a_confirmed_epoch(tmp_path):
+    hook = Hook("log", "before_host", ("sh", "-c", f"echo $HITLESS_EPOCH >>{tmp_path}/epochs"))
+    confirm_epoch = AsyncMock(side_effect=[ConnectionError(), 7, StaleEpochError()])
+    with pytest.raises(StaleEpochError):
+        await CommandHooks([hook, hook], confirm_epoch).run("before_host", "a", "2")
+    assert (tmp_path / "epochs").read_text() == "7\n"

@@ -69,7 +69,7 @@ class Term:
             nodes=self.nodes,
             bundles=leadership.bundles,
             create_drain_planner=create_planner,
-            hooks=CommandHooks(config.hooks) if config.hooks else None,
+            hooks=CommandHooks(config.hooks, journal.confirm_epoch) if config.hooks else None,
             signals=ConfiguredSignals(config.signals, config.prometheus)
             if config.signals
             else None,
