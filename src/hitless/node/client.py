@@ -4,6 +4,7 @@ import asyncio
 import collections
 import logging
 import ssl
+import weakref
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -28,6 +29,7 @@ REPLY_TIMEOUT_S = 4.0
 # A longer call lasts for as long as the node keeps answering pings; the manifest bounds its work.
 _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
+_READ_METHODS = ("get_status", "check_readiness", "get_installation")
 _log = logging.getLogger(__name__)
 
 
@@ -43,6 +45,7 @@ class NodeClient:
         self._tls_context = tls_context
         self._confirm_epoch = confirm_epoch
         self._peers: dict[str, Peer] = {}
+        self._silent_peers = weakref.WeakSet[Peer]()  # A retry would only double their timeout.
         self._authorities: dict[str, tuple[str, int]] = {}
         self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
 
@@ -149,6 +152,17 @@ class NodeClient:
 
     async def _call(self, node: str, method: str, request: NodeRequest) -> bytes:
         try:
+            cached_peer, peer = self._peers.get(node), await self.connect(node)
+            try:
+                return await self._call_while_alive(peer, method, request)
+            except ConnectionError:
+                # A connection looks open after its node's power cycle, until a request resets it.
+                if (
+                    peer is not cached_peer
+                    or peer in self._silent_peers
+                    or method not in _READ_METHODS
+                ):
+                    raise
             return await self._call_while_alive(await self.connect(node), method, request)
         except RemoteError as error:
             if error.code == node_messages.STALE_SESSION:
@@ -174,7 +188,9 @@ class NodeClient:
             while True:
                 await asyncio.sleep(_PING_INTERVAL_S)
                 await peer.call("ping", body, version=NODE_API_VERSION, timeout_s=REPLY_TIMEOUT_S)
-        except (OSError, RemoteError):
+        except (OSError, RemoteError) as error:
+            if isinstance(error, TimeoutError):
+                self._silent_peers.add(peer)
             peer.close()
 
     async def connect(self, node: str) -> Peer:
@@ -182,9 +198,14 @@ class NodeClient:
         async with self._connect_locks[node]:
             if node not in self._peers or self._peers[node].closed.is_set():
                 address = await self._resolve_address(node)
-                self._peers[node] = await connect_tls(
-                    address, node, self._tls_context, REPLY_TIMEOUT_S
-                )
+                try:
+                    self._peers[node] = await connect_tls(
+                        address, node, self._tls_context, REPLY_TIMEOUT_S
+                    )
+                except OSError:  # A failed verification is a ValueError too.
+                    raise
+                except (ValueError, OverflowError) as error:
+                    raise ConnectionError(f"the address {address!r} is invalid: {error}") from None
             return self._peers[node]
 
 

@@ -27,6 +27,7 @@ from hitless.server.monitor import Monitor
 from hitless.server.notifications import WebhookSender
 from hitless.server.openapi import build_document
 from hitless.server.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_route
+from hitless.server.side_tasks import run_side_task
 
 
 def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
@@ -70,7 +71,7 @@ async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:
         asyncio.create_task(leadership.run()),
         asyncio.create_task(monitor.run()),
         asyncio.create_task(notify_ready()),
-        *(asyncio.create_task(sender.run()) for sender in senders),
+        *(asyncio.create_task(run_side_task(sender.run)) for sender in senders),
     ]
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:

@@ -53,6 +53,9 @@ class ServerConfig(Strict, frozen=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         check_signals(self.signals, self.prometheus)
+        names = [webhook.name for webhook in self.webhooks]  # Each names a durable cursor.
+        if duplicates := sorted({name for name in names if names.count(name) > 1}):
+            raise ValueError(f"webhooks repeats the names {duplicates}; give each its own")
 
 
 class ClientConfig(Strict, frozen=True):

@@ -37,6 +37,7 @@ from hitless.server.election import Candidate, LeaseKeeper
 from hitless.server.forecasts import Forecaster
 from hitless.server.hooks import CommandHooks
 from hitless.server.server_checks import DirectoryServerChecks
+from hitless.server.side_tasks import run_side_task
 from hitless.server.signals import ConfiguredSignals
 from hitless.server.store import JournalStore, PostgresJournal
 
@@ -96,7 +97,7 @@ class Term:
                 self._run_orchestrator(),
                 self._keep_warm(),
                 self._mark_ready(),
-                self._preconnect_nodes(),
+                run_side_task(self._preconnect_nodes),
             )
         finally:
             self.has_ended = True

@@ -8,6 +8,7 @@ from hitless.server.dashboard.fleet import FleetObserver
 from hitless.server.dashboard.history import JournalFollower
 from hitless.server.dashboard.peers import Peers
 from hitless.server.leadership import Leadership
+from hitless.server.side_tasks import run_side_task
 
 
 class Monitor:
@@ -19,4 +20,8 @@ class Monitor:
         self.peers = Peers(leadership)
 
     async def run(self) -> None:
-        await run_concurrently(self.journal.run(), self.prober.run(), self.peers.run())
+        tasks = (self.journal.run, self.prober.run, self.peers.run)
+        try:
+            await run_concurrently(*map(run_side_task, tasks))
+        finally:
+            await self.peers.close()

@@ -25,6 +25,7 @@ from hitless.server.leadership import Leadership
 MAX_AGE_S = 3600.0  # An older event is dropped, so that one failure cannot hold the queue forever.
 _POLL_INTERVAL_S = 0.5
 _MAX_RETRY_DELAY_S = 30.0
+_DELIVERY_TIMEOUT_S = 30.0  # The timeouts of httpx apply to each read.
 _CURSOR_SQL = """
 INSERT INTO webhook_cursors SELECT $1, coalesce(max(sequence), 0) FROM journal
 ON CONFLICT (name) DO UPDATE SET name = $1 RETURNING sequence"""
@@ -97,19 +98,22 @@ class WebhookSender:
         signature = hmac.new(self._secret, body, hashlib.sha256).hexdigest()
         headers = {"Content-Type": "application/json", "X-Hitless-Signature": f"sha256={signature}"}
         backoff = Backoff(_POLL_INTERVAL_S, _MAX_RETRY_DELAY_S)
-        while time.time() - notification.time < MAX_AGE_S:
+        while True:  # An event that has expired behind another still gets one attempt.
             # The URL often holds a secret, so only the webhook's name is logged.
             try:
                 async with (
+                    asyncio.timeout(_DELIVERY_TIMEOUT_S),
                     httpx.AsyncClient(verify=self._tls_context) as client,
                     client.stream("POST", self._url, content=body, headers=headers) as reply,
                 ):
                     if reply.is_success:
                         return
                     cause = f"status {reply.status_code}"
-            except (httpx.HTTPError, httpx.InvalidURL) as error:
+            except Exception as error:  # httpx lets those of TLS and of a malformed URL escape.
                 cause = type(error).__name__ + _describe_tls_cause(error)
             _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
+            if time.time() - notification.time >= MAX_AGE_S:
+                break
             await asyncio.sleep(backoff.take_delay_s())
         _log.error("dropped an expired notification", name=self._name, id=notification.id)
 

@@ -29,14 +29,14 @@ class Peers:
 
     async def run(self) -> NoReturn:
         await self._leadership.has_tables.wait()
-        try:
-            while True:
-                with contextlib.suppress(ConnectionError):
-                    urls = await list_urls(self._leadership.database)
-                    self.origins = {name: get_origin(url) for name, url in sorted(urls.items())}
-                await asyncio.sleep(_POLL_INTERVAL_S)
-        finally:
-            await self._http.aclose()
+        while True:
+            with contextlib.suppress(ConnectionError):
+                urls = await list_urls(self._leadership.database)
+                self.origins = {name: get_origin(url) for name, url in sorted(urls.items())}
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def close(self) -> None:
+        await self._http.aclose()
 
     async def forward_request(self, request: Request, body: object) -> Response:
         """A browser may reach or trust only one of the servers."""
