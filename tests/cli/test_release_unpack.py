@@ -10,7 +10,7 @@ import pytest
 from click.testing import CliRunner
 
 from hitless.cli.main import main
-from hitless.protocol.bundle import MANIFEST_PATH, pack_bundle
+from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
 from tests.protocol.test_bundle import CONTENT, KEYS, MANIFEST, sign_archive
 
 
@@ -89,3 +89,21 @@ def test_existing_files_are_not_overwritten(unpack_bundle, tmp_path):
     (tmp_path / "output" / MANIFEST_PATH).write_text("edited")
     assert "is not empty" in unpack_bundle(CONTENT).output
     assert (tmp_path / "output" / MANIFEST_PATH).read_text() == "edited"
+
+
+@pytest.mark.parametrize(
+    ("target", "message"),
+    [("../migrations", ""), ("../missing", "neither a file"), (".", "which contains it")],
+)
+def test_pack_omits_no_link(tmp_path, target, message):
+    for name in ("release", "migrations"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "release" / MANIFEST_PATH).write_bytes(MANIFEST)
+    (tmp_path / "migrations/1.sql").write_text("1")
+    (tmp_path / "release/link").symlink_to(target)
+    (tmp_path / "key").write_bytes(KEYS.private)
+    arguments = (tmp_path / "release", "--key", tmp_path / "key", "--output", tmp_path / "bundle")
+    result = CliRunner().invoke(main, ["release", "pack", *map(str, arguments)])
+    assert (result.exit_code, message in result.output) == (bool(message), True)
+    if not message:
+        assert "link/1.sql" in open_bundle((tmp_path / "bundle").read_bytes(), KEYS.public).files

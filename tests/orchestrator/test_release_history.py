@@ -12,12 +12,19 @@ from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError, CloudVersion
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.policy import Policy
+from hitless.protocol.manifest import Role, SchemaStep
 from hitless_lab.simulator import leaders
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_remedies import get_manual, wait_until_settled
-from tests.orchestrator.test_replacement import FIX, create_cloud, pause_upgrade, upgrade_some_hosts
+from tests.orchestrator.test_replacement import (
+    FIX,
+    change_bundle,
+    create_cloud,
+    pause_upgrade,
+    upgrade_some_hosts,
+)
 
 FLEET = {"reboot_required_ranges": [[0, 1]], "reboot_duration_s": 10}
 
@@ -387,3 +394,27 @@ async def test_refused_apply_stores_no_bundle(bundle_store):
         with pytest.raises(RefusedError, match="window ended"):
             await cloud.orchestrator.apply("2", replace(Policy(), window_end=1e-9), actor=ACTOR)
         assert bundle_store.bundles == {}
+
+
+@on_virtual_loop
+async def test_saved_plan_is_stale_after_the_source_release_has_changed():
+    async with Cloud(upgrade={"releases": [1, 2, 3]}) as cloud:
+        bundles = cloud.world.bundles
+        bundles["3"] = change_bundle(bundles["3"], upgrades_from=("1", "2"))
+        plan = await cloud.orchestrator.create_plan("3", Policy())
+        await run_upgrade(cloud, finalize=True)
+        with pytest.raises(RefusedError, match="stale"):
+            await cloud.orchestrator.apply("3", Policy(), actor=ACTOR, fingerprint=plan.fingerprint)
+
+
+@on_virtual_loop
+async def test_preflight_finds_a_schema_step_whose_role_has_no_node():
+    async with Cloud() as cloud:
+        manifest = cloud.world.bundles["2"].manifest
+        cloud.world.bundles["2"] = change_bundle(
+            cloud.world.bundles["2"],
+            roles=(*manifest.roles, Role("database")),
+            schema_steps=(SchemaStep("drop", "contract", command=("true",), role="database"),),
+        )
+        with pytest.raises(BlockedError, match="drop: runs on role='database', which has no node"):
+            await cloud.apply()

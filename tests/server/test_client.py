@@ -9,7 +9,7 @@ import ssl
 import pytest
 
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
-from hitless.server.client import OperatorClient
+from hitless.server.client import ApiError, OperatorClient
 from hitless.server.config import ClientConfig
 from tests.support.waiting import wait_until
 
@@ -19,7 +19,7 @@ class ScriptedServer:
         self.name = name
         self._generator = random.Random(name)
         self.is_leader = False
-        self.fails_commands = False
+        self.fails_commands = self.rejects_token = False
         self.command_count = 0
         self.command_result = asyncio.Future()  # Whether the running command succeeds.
 
@@ -34,6 +34,8 @@ class ScriptedServer:
                 reply = {"name": self.name, "url": "", "epoch": 1}
                 if not succeeds:
                     reply = {"code": "not_leader", "message": f"the state of {self.name}"}
+                if self.rejects_token:
+                    reply = {"code": "unauthenticated", "message": "the token is invalid"}
                 for _ in range(self._generator.randrange(8)):  # Varies the order of the replies.
                     await asyncio.sleep(0)
                 body = json.dumps(reply)
@@ -150,3 +152,21 @@ async def test_long_attempts_do_not_count_towards_the_total_timeout(servers, con
             server.command_result.set_result(succeeds)
         await command
     assert server.command_count == 3
+
+
+async def test_standby_that_rejects_the_token_fails_no_command(servers, client):
+    servers[0].rejects_token, servers[1].is_leader = True, True
+    for _ in range(20):
+        assert (await client._find_leader(is_unsent=True)).endswith(client._urls[1])
+    command = asyncio.create_task(client.run_host_action("host-0", "drain"))
+    await wait_until(lambda: servers[1].command_count or command.done())
+    await asyncio.sleep(1.2)  # The client looks for the leader once a second.
+    servers[1].command_result.set_result(True)
+    await command
+
+
+async def test_token_that_every_server_rejects_fails_at_once(servers, client):
+    for server in servers:
+        server.rejects_token = True
+    with pytest.raises(ApiError, match="the token is invalid"):
+        await client.get_leader()

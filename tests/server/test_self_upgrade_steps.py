@@ -64,3 +64,9 @@ async def test_refusal_of_a_working_agent_keeps_its_cause():
     nodes = create_nodes(0, StepOutcome("unknown"))
     with pytest.raises(NodeRefusedError, match="has no installation of"):
         await nodes.switch("control-0", "step", "hitless-2.0")
+
+
+@on_virtual_loop
+async def test_adoption_of_a_host_reports_the_outcome_of_the_restored_node():
+    """Before it repeats the switch of a host, a leader asks whether the step has started."""
+    assert await create_nodes(60, FAILURE).observe("host-0", "step") == FAILURE

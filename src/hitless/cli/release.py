@@ -1,5 +1,6 @@
 """`hitless release`."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -24,6 +25,19 @@ def release() -> None:
     """Build, upload and list signed bundles."""
 
 
+def _list_files(directory: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
+    """Follow symbolic links. Raises ValueError for an entry that a bundle would lack."""
+    if (resolved := directory.resolve()) in ancestors:
+        raise ValueError(f"{directory} is a link to {resolved}, which contains it")
+    for path in directory.iterdir():
+        if path.is_dir():
+            yield from _list_files(path, (*ancestors, resolved))
+        elif path.is_file():
+            yield path
+        else:
+            raise ValueError(f"{path} is neither a file nor a directory, nor a link to one")
+
+
 @release.command("pack")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
 @key_option
@@ -35,8 +49,8 @@ def pack_directory(directory: Path, key: Path, output: Path) -> None:
         excluded = {key.resolve(), output.resolve()}
         files = {
             path.relative_to(directory).as_posix(): path.read_bytes()
-            for path in directory.rglob("*")
-            if path.is_file() and path.resolve() not in excluded
+            for path in _list_files(directory)
+            if path.resolve() not in excluded
         }
         write_file(output.absolute(), pack_bundle(files, key.read_bytes()), mode=0o644)
     click.echo(output)

@@ -117,13 +117,16 @@ async def _build_policy(
         raise click.UsageError(str(error)) from None
 
 
-async def _build_change(client: OperatorClient, options: dict[str, Any]) -> PolicyChange:
+async def _build_change(
+    client: OperatorClient, options: dict[str, Any]
+) -> tuple[PolicyChange, float | None]:
+    """Also return the window's end time, if the operator has given one."""
     await _check_pools(client, options)
     fields = _select_given(options)
     if window := fields.pop("window", None):
         fields["window_s"] = window.duration_s
     try:
-        return msgspec.convert(fields, PolicyChange)
+        return msgspec.convert(fields, PolicyChange), window.end if window else None
     except msgspec.ValidationError as error:
         raise click.UsageError(str(error)) from None
 
@@ -148,10 +151,10 @@ async def _follow(client: OperatorClient, status: Status, detach: bool, wait: bo
 
 
 @click.command("check")
-@release_option
+@click.option("--to", "release", metavar="RELEASE", help="Without it, check only the fleet.")
 @json_option
 @pass_client
-async def check_release(client: OperatorClient, release: str, as_json: bool) -> None:
+async def check_release(client: OperatorClient, release: str | None, as_json: bool) -> None:
     """Run the preflight only."""
     reply = await client.check(release)
     if as_json:
@@ -159,7 +162,7 @@ async def check_release(client: OperatorClient, release: str, as_json: bool) -> 
     if reply.blockers:
         exit_blocked(reply.blockers)
     if not as_json:
-        click.echo(f"The cloud is ready for release {release}.")
+        click.echo(f"The cloud is ready{f' for release {release}' if release else ''}.")
 
 
 @click.command("stage")
@@ -241,18 +244,19 @@ async def apply_plan(
     """Upgrade to ready_to_finalize, or with --finalize to the end."""
     if plan_path:
         plan = _load_plan(plan_path, "upgrade", {**options, "to": release})
+        observed = await client.get_status()
     elif release is None:
         raise click.UsageError("pass --to RELEASE or --plan FILE")
     else:
-        plan = await client.plan(
-            ApplyRequest(release, await _build_policy(client, options, "upgrade"))
-        )
+        policy = await _build_policy(client, options, "upgrade")
+        observed = await client.get_status()
+        plan = await client.plan(ApplyRequest(release, policy))
         print_lines([*format_plan(plan, details=False), ""])
         if plan.blockers:
             raise click.exceptions.Exit(EXIT_BLOCKED)
         confirm("Start this upgrade?", yes=yes)
-    status = await client.apply(ApplyRequest(plan.target_release, plan.policy, plan.fingerprint))
-    await _follow(client, status, detach, wait_on_pause)
+    request = ApplyRequest(plan.target_release, plan.policy, plan.fingerprint)
+    await _follow(client, await client.apply(request, observed), detach, wait_on_pause)
 
 
 @click.command("rollback")
@@ -274,10 +278,11 @@ async def roll_back(
         request = RollbackRequest(plan.policy, plan.fingerprint)
     else:
         request = RollbackRequest(await _build_policy(client, options, "rollback"))
-        if not yes:
-            print_lines([*format_plan(await client.plan_rollback(request), details=False), ""])
-            confirm("Start this rollback?", yes=False)
-    await _follow(client, await client.roll_back(request), detach, wait_on_pause)
+    observed = await client.get_status()
+    if not (plan_path or yes):
+        print_lines([*format_plan(await client.plan_rollback(request), details=False), ""])
+        confirm("Start this rollback?", yes=False)
+    await _follow(client, await client.roll_back(request, observed), detach, wait_on_pause)
 
 
 @click.command("finalize")
@@ -297,7 +302,7 @@ async def finalize_upgrade(
         raise click.ClickException(
             f"cannot finalize in the state {status.state}, expected ready_to_finalize"
         )
-    await _follow(client, await client.finalize(), detach, wait_on_pause)
+    await _follow(client, await client.finalize(status), detach, wait_on_pause)
 
 
 @click.command("pause")
@@ -313,7 +318,8 @@ async def pause_operation(client: OperatorClient, comment: str) -> None:
 @pass_client
 async def resume_operation(client: OperatorClient, **options: Any) -> None:
     """Go on after a pause, in a new window."""
-    print_lines(format_status(await client.resume(await _build_change(client, options))))
+    change, window_end = await _build_change(client, options)
+    print_lines(format_status(await client.resume(change, await client.get_status(), window_end)))
 
 
 @click.command("set")
@@ -323,4 +329,6 @@ async def change_limits(client: OperatorClient, **options: Any) -> None:
     """Change the limits or the window of the running operation."""
     if not _select_given(options):
         raise click.UsageError("pass at least one limit to change")
-    print_lines(format_status(await client.change_policy(await _build_change(client, options))))
+    change, window_end = await _build_change(client, options)
+    observed = await client.get_status()
+    print_lines(format_status(await client.change_policy(change, observed, window_end)))

@@ -21,10 +21,16 @@ from hitless.orchestrator.executor import Executor
 from hitless.orchestrator.gates import describe_unreachable
 from hitless.orchestrator.hooks import Hooks
 from hitless.orchestrator.journal import Journal
+from hitless.orchestrator.observed import (
+    Observed,
+    get_successor,
+    is_pause_observed,
+    require_operation,
+)
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.planner import build_plan
 from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.preflight import find_unmet_preconditions
+from hitless.orchestrator.preflight import find_fleet_blockers, find_unmet_preconditions
 from hitless.orchestrator.reboot_state import carry_platforms, carry_reboots
 from hitless.orchestrator.recorder import Recorder, Subscriber
 from hitless.orchestrator.recovery import UpgradeRecovery
@@ -152,6 +158,10 @@ class Orchestrator:
         """Run the preflight and change nothing. During that upgrade, plan what remains of it."""
         return await self._build_plan(await self._get_upgrade(release), policy)
 
+    async def check_fleet(self) -> list[Blocker]:
+        """Run the part of the preflight that needs no release."""
+        return await find_fleet_blockers(self.environment)
+
     async def create_rollback_plan(self, policy: Policy) -> Plan:
         operation = self._get_operation("roll back")
         environment = self.environment.select_for_release(operation.newer_release)
@@ -170,9 +180,19 @@ class Orchestrator:
             raise BlockedError(*blockers)
 
     async def apply(
-        self, release: str, policy: Policy, *, actor: str, fingerprint: str = ""
+        self,
+        release: str,
+        policy: Policy,
+        *,
+        actor: str,
+        fingerprint: str = "",
+        observed: Observed | None = None,
     ) -> None:
         async with self._run_command():
+            started = get_successor(self.state, observed)
+            if started and (started.plan.target_release, started.plan.policy) == (release, policy):
+                return
+            require_operation(self.state, observed)
             self._recovery.require_examined()
             operation = self.state.get_unfinished_operation()
             if operation and not operation.is_rollback and operation.newer_release == release:
@@ -182,7 +202,7 @@ class Orchestrator:
                         f"the upgrade to release {release} is ready_to_finalize;"
                         " run `hitless finalize` or `hitless rollback`"
                     )
-                if policy != operation.plan.policy:
+                if not policy.has_same_limits(operation.plan.policy):
                     raise RefusedError(
                         f"the upgrade to release {release} is {operation.state} with another"
                         " policy; run `hitless set` or `hitless resume` to change its limits"
@@ -211,9 +231,19 @@ class Orchestrator:
         actor: str,
         fingerprint: str = "",
         precondition: Precondition = None,
+        observed: Observed | None = None,
     ) -> None:
         async with self._run_command(precondition):
-            if self.state.operation and self.state.operation.is_rollback:
+            latest = self.state.operation
+            if not (latest and latest.is_rollback and get_successor(self.state, observed)):
+                require_operation(self.state, observed)
+            if latest and latest.is_rollback:
+                known = (Policy(soak_s=0), latest.plan.policy, latest.policy)
+                if not (latest.result or any(map(policy.has_same_limits, known))):
+                    raise RefusedError(
+                        f"the rollback to release {latest.older_release} is {latest.state} with"
+                        " another policy; run `hitless set` to change its limits"
+                    )
                 return
             operation = self._get_operation("roll back")
             self._check_boundary(operation)
@@ -244,23 +274,34 @@ class Orchestrator:
         actor: str,
         changes: Mapping[str, object] | None = None,
         precondition: Precondition = None,
+        observed: Observed | None = None,
     ) -> None:
         """End the pause and open a new window. `changes` replaces fields of the policy."""
         async with self._run_command(precondition):
+            require_operation(self.state, observed)
+            latest = self.state.operation
+            is_repeated = latest is not None and not is_pause_observed(latest, observed)
+            if is_repeated and not self.state.get_unfinished_operation():
+                return
             operation = self._get_operation("resume")
             if changes:
                 self._submit_policy(operation, changes, actor)
-            if operation.pause:
-                has_window = changes and "window_s" in changes
+            if operation.pause and not is_repeated:
+                is_open = operation.window_end > self.environment.clock.get_time()
+                has_window = "window_s" in (changes or ()) or (operation.has_new_window and is_open)
                 window_end = operation.window_end if has_window else self._get_default_window_end()
                 self._recorder.submit(records.Resumed(window_end), actor)
 
-    async def change_policy(self, changes: Mapping[str, object], *, actor: str) -> None:
+    async def change_policy(
+        self, changes: Mapping[str, object], *, actor: str, observed: Observed | None = None
+    ) -> None:
         async with self._run_command():
+            require_operation(self.state, observed)
             self._submit_policy(self._get_operation("change"), changes, actor)
 
-    async def finalize(self, *, actor: str) -> None:
+    async def finalize(self, *, actor: str, observed: Observed | None = None) -> None:
         async with self._run_command():
+            require_operation(self.state, observed)
             if self.state.operation and self.state.operation.result == "finalized":
                 return
             operation = self._get_operation("finalize")
@@ -431,7 +472,11 @@ class Orchestrator:
             state, policy, nodes, blockers
         ):
             blockers = []
-        plan = build_plan(transition, nodes, policy, environment.driver.guarantees, blockers)
+        changed_hosts: set[str] = set()
+        if operation and operation.plan.target_release == transition.target.manifest.release:
+            changed_hosts = hosts.keys() - {node.name for node in nodes}
+        guarantees = environment.driver.guarantees
+        plan = build_plan(transition, nodes, policy, guarantees, blockers, changed_hosts)
         return msgspec.structs.replace(
             plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals
         )

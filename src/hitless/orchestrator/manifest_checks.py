@@ -47,6 +47,18 @@ def find_unmatched_reboot_patterns(manifest: Manifest, names: Collection[str]) -
     ]
 
 
+def find_steps_without_node(old: Manifest, new: Manifest, nodes: Collection[Node]) -> list[Blocker]:
+    """A contract step would otherwise fail only after the ability to roll back has ended."""
+    if new.get_cloud_format() == old.get_cloud_format():
+        return []  # The plan has no schema step.
+    roles = {node.role for node in nodes}
+    return [
+        Blocker("precondition_failed", step.name, f"runs on role={step.role!r}, which has no node")
+        for step in new.schema_steps
+        if step.command and step.role not in roles
+    ]
+
+
 def _list_component_problems(
     old: Manifest, new: Manifest, role: str, *, keeps_guests: bool
 ) -> Iterator[tuple[str, str]]:

@@ -1,6 +1,8 @@
 """The operator's commands on single hosts, members and nodes. Each is journaled first."""
 
 import collections
+import contextlib
+from collections.abc import AsyncIterator
 
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
@@ -53,12 +55,14 @@ class ManualOperations:
 
     async def cordon_host(self, host: str, *, actor: str) -> None:
         await self._record_host_command("host cordon", host, actor)
-        await self._driver.cordon(host, OPERATOR_CORDON_OWNER)
+        async with self._record_refusal("host cordon", host, actor):
+            await self._driver.cordon(host, OPERATOR_CORDON_OWNER)
 
     async def uncordon_host(self, host: str, *, actor: str) -> None:
         await self._record_host_command("host uncordon", host, actor)
-        for owner in (OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER):
-            await self._driver.uncordon(host, owner)
+        async with self._record_refusal("host uncordon", host, actor):
+            for owner in (OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER):
+                await self._driver.uncordon(host, owner)
 
     async def drain_host(self, host: str, *, actor: str) -> None:
         """Return once `host` is empty. It stays cordoned, also after a failure."""
@@ -118,11 +122,15 @@ class ManualOperations:
 
     async def remove_host(self, host: str, *, powered_off: bool, actor: str) -> list[str]:
         """Can be repeated for a removed host, to confirm that it is powered off."""
-        if host not in self._recorder.state.removed_nodes:
+        state, detail = self._recorder.state, f"powered_off={powered_off}"
+        if host not in state.removed_nodes | state.requested_removals:
             await find_node(self._environment, host)
-        record = records.ManualCommand("host remove", host, f"powered_off={powered_off}")
-        await self._recorder.record(record, actor)
-        guest_ids = await self._driver.remove_host(host, powered_off=powered_off)
+        await self._recorder.record(
+            records.ManualCommand("host remove requested", host, detail), actor
+        )
+        async with self._record_refusal("host remove", host, actor):
+            guest_ids = await self._driver.remove_host(host, powered_off=powered_off)
+        self._recorder.submit(records.ManualCommand("host remove", host, detail), actor)
         await self._set_deferred(host, False, actor)
         self._executor.invalidate_pass()
         return guest_ids
@@ -133,7 +141,8 @@ class ManualOperations:
             raise NotFoundError(f"no member {node}/{component} is registered")
         record = records.ManualCommand("member remove", f"{node}/{component}")
         await self._recorder.record(record, actor)
-        await self._driver.remove_member(node, component)
+        async with self._record_refusal(record.command, record.subject, actor):
+            await self._driver.remove_member(node, component)
 
     async def get_node_status(self, node: str) -> NodeStatus:
         await find_node(self._environment, node)
@@ -169,6 +178,15 @@ class ManualOperations:
         if not node_blockers:
             self._baselines.pop(node, None)
         return node_blockers + cloud_blockers
+
+    @contextlib.asynccontextmanager
+    async def _record_refusal(self, command: str, subject: str, actor: str) -> AsyncIterator[None]:
+        try:
+            yield
+        except BlockedError as error:
+            record = records.ManualCommand(f"{command} refused", subject, str(error))
+            await self._recorder.record(record, actor)
+            raise
 
     async def _require_components(self, name: str, old_release: str, new_release: str) -> None:
         """The preflight does not cover a switch in place that the operator asks for."""

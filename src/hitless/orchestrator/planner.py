@@ -24,20 +24,23 @@ def build_plan(
     policy: Policy,
     guarantees: Guarantees,
     blockers: Iterable[Blocker] = (),
+    changed_hosts: Collection[str] = (),
 ) -> Plan:
     manifest = transition.new.manifest
     if manifest.get_cloud_format() == transition.old.manifest.get_cloud_format():
         # The steps lead to that format, and the cloud has it already.
         manifest = remove_schema_steps(manifest)
     host_names = {node.name for node in nodes if node.runs_guests}
-    if unknown := sorted(set(policy.canary_hosts) - host_names):
+    canary_hosts = tuple(host for host in policy.canary_hosts if host not in changed_hosts)
+    if unknown := sorted(set(canary_hosts) - host_names):
         raise RefusedError(f"canary_hosts={unknown} are not among the hosts to change")
     if transition.direction == "upgrade":
         steps = build_upgrade_steps(manifest, guarantees)
     else:
         steps = build_rollback_steps(manifest)
     # Guest churn changes neither the names nor the bundle, so it never makes a plan stale.
-    inputs = (transition.direction, transition.new.digest, policy, sorted(n.name for n in nodes))
+    names, old_release = sorted((n.name, n.role) for n in nodes), transition.old.manifest.release
+    inputs = (transition.direction, old_release, transition.new.digest, policy, names)
     replaced = transition.replaced
     content = msgspec.json.encode((*inputs, *(item.digest for item in replaced)), order="sorted")
     return Plan(
@@ -49,7 +52,9 @@ def build_plan(
         policy=policy,
         steps=steps,
         nodes=tuple(order_nodes(nodes, policy.canary_hosts)),
-        wave_sizes=_plan_waves(len(host_names), nodes, policy),
+        wave_sizes=_plan_waves(
+            len(host_names), nodes, msgspec.structs.replace(policy, canary_hosts=canary_hosts)
+        ),
         components=tuple(
             ComponentPlan(item.name, item.roles, item.switch)
             for item in transition.target.manifest.components

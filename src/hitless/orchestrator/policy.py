@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from hitless.protocol.configuration import Strict
 
@@ -37,3 +38,7 @@ class Policy(Strict, frozen=True):
 
     def get_window_end(self, now: float) -> float:
         return self.window_end or now + self.window_s
+
+    def has_same_limits(self, other: "Policy") -> bool:
+        """Beside an end time, `window_s` only tells when the command was given."""
+        return other == (replace(self, window_s=other.window_s) if self.window_end else self)

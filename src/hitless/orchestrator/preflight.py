@@ -7,10 +7,13 @@ from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.gates import describe_unreachable
 from hitless.orchestrator.manifest_checks import (
     find_component_blockers,
+    find_steps_without_node,
     find_unmatched_reboot_patterns,
 )
+from hitless.orchestrator.policy import DEFAULT_WINDOW_S
 from hitless.orchestrator.replacement import has_same_platform
 from hitless.orchestrator.state import JournalState
 from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
@@ -40,10 +43,26 @@ async def find_unmet_preconditions(
             )
         ),
         *find_unmatched_reboot_patterns(new.manifest, names),
+        *find_steps_without_node(old.manifest, new.manifest, survey.nodes.values()),
         *_find_replaced_bundles(transition, survey),
         *_find_name_conflicts(environment.recorder.state, new, survey),
         *(await servers.check_certificates(valid_for_s) if servers else ()),
         *await check_nodes(environment.nodes, survey.statuses, (old, new), valid_for_s),
+    ]
+
+
+async def find_fleet_blockers(environment: Environment) -> list[Blocker]:
+    """Check the members, the API, the disks, and the certificates for a default window."""
+    servers, state = environment.server_checks, environment.recorder.state
+    survey = await survey_nodes(environment, node_retry_s=0)
+    skipped = state.deferred_hosts | state.maintenances.keys()
+    members = (m for node, items in survey.members.items() if node not in skipped for m in items)
+    return [
+        *flatten_blockers(survey.unreachable),
+        *describe_unreachable(members),
+        *await environment.driver.check_cloud(),
+        *(await servers.check_certificates(DEFAULT_WINDOW_S) if servers else ()),
+        *await check_nodes(environment.nodes, survey.statuses, (), DEFAULT_WINDOW_S),
     ]
 
 

@@ -27,7 +27,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
         releases = (*plan.replaced_releases, operation.newer_release)
         state.rolled_back_releases.update(releases)
         digests = {(r, state.bundle_digests[r]) for r in releases if r in state.bundle_digests}
-        for node in removed_nodes:
+        for node in removed_nodes | state.requested_removals:
             state.unrestored_nodes.setdefault(node, set()).update(digests)
 
 

@@ -32,7 +32,12 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             start = state.migrations.pop(move.migration_id, None)
             if operation and start and outcome == "completed":
                 operation.migrated_mib += start.memory_mib
+        case records.ManualCommand("host remove requested", node):
+            state.requested_removals.add(node)
+        case records.ManualCommand("host remove refused", node):
+            state.requested_removals.discard(node)
         case records.ManualCommand("host remove", node):
+            state.requested_removals.discard(node)
             state.removed_nodes.add(node)
             if operation:
                 state.recently_removed_nodes.add(node)
@@ -150,7 +155,9 @@ def _start_operation(
             maintenance.succeeded, maintenance.failure, maintenance.harm = set(reboots), (), ()
     state.manually_switched_nodes.clear()
     state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
+    previous_id = state.operation.operation_id if state.operation else 0
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
+    state.operation.previous_operation_id = previous_id
     state.operation.soaks.hardware_classes = {n.name: n.hardware_class for n in plan.nodes}
     state.operation.initial_releases = dict(state.completed_releases)
 
@@ -167,6 +174,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
     record, time = entry.record, entry.time
     match record:
         case records.PolicyChanged(policy, window_end):
+            operation.has_new_window |= bool(operation.pause and window_end != operation.window_end)
             operation.policy, operation.window_end = policy, window_end
         case records.StepStarted(step):
             operation.started_steps[step] = time
@@ -195,6 +203,8 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             _apply_to_soaks(operation, entry)
         case records.Paused():
             operation.paused_at = operation.paused_at if operation.pause else time
+            if _list_accepted(record) - _list_accepted(operation.pause):
+                operation.blocker_sequence = entry.sequence
             operation.pause = record
             if any(item.reason == "journal_restored" for item in record.blockers):
                 steps = operation.plan.steps  # Any of those before the hold may have run.
@@ -203,7 +213,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
         case records.Resumed(window_end):
             operation.automatic_resume_count += 1
             if entry.actor:
-                operation.automatic_resume_count = 0
+                operation.automatic_resume_count, operation.resume_sequence = 0, entry.sequence
                 operation.baselines.clear()  # The operator accepts the guests as they are.
                 if operation.pause and any(
                     b.reason == "signal_failed" for b in operation.pause.blockers
@@ -237,6 +247,12 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.baselines[node] = baseline
         case _:
             raise JournalError(f"entry {entry.sequence} needs its node in maintenance: {record}")
+
+
+def _list_accepted(pause: records.Paused | None) -> set[tuple[str, str]]:
+    """Return the blockers that only a resume would end."""
+    blockers = pause.blockers if pause and pause.needs_resume else ()
+    return {(item.reason, item.subject) for item in blockers}
 
 
 def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:

@@ -68,6 +68,10 @@ class Operation:
     is_finalize_requested: bool = False
     migrated_mib: float = 0
     rollback_requested_by: str | None = None  # The command has yet to replace this upgrade.
+    previous_operation_id: int = 0
+    resume_sequence: int = 0  # Of the operator's latest resume.
+    blocker_sequence: int = 0  # Of the latest entry that gave a resume more to accept.
+    has_new_window: bool = False  # The operator has set it during this pause.
     is_irreversible: bool = False  # Although no recorded step has ended its rollback.
     # The following belong to a rollback.
     is_reordered: bool = False
@@ -126,7 +130,7 @@ class Operation:
     def end_pause(self, time: float) -> None:
         if self.pause:
             self.paused_s += time - self.paused_at
-            self.pause = None
+            self.pause, self.has_new_window = None, False
 
 
 @dataclasses.dataclass
@@ -148,6 +152,7 @@ class JournalState:
     recently_removed_nodes: set[str] = dataclasses.field(default_factory=set)  # In this upgrade.
     # They lacked the target when the upgrade started, and are untouched or rolled back.
     unchanged_nodes: set[str] = dataclasses.field(default_factory=set)
+    requested_removals: set[str] = dataclasses.field(default_factory=set)  # With no known result.
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.

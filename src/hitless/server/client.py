@@ -1,10 +1,13 @@
 """The client of the operator API. It finds the leader, and follows it through a failover.
 
-Every command is idempotent, so a request whose outcome is unknown is sent again.
+A request whose outcome is unknown is sent again. With `observed`, the status that the operator has
+seen, neither that nor a delay lets a command act on a later operation or pause.
 """
 
 import asyncio
+import functools
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable
 from typing import Self, TypeVar
 from urllib.parse import quote
@@ -25,8 +28,11 @@ from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import name_files_in_errors
 from hitless.server.config import ClientConfig
 from hitless.server.messages import (
+    OBSERVED_HEADER,
     ApplyRequest,
     CheckReply,
+    CheckRequest,
+    ErrorCode,
     ErrorReply,
     HostAction,
     LeaderReply,
@@ -43,6 +49,7 @@ T = TypeVar("T")
 _FIRST_REPORT_S = 5.0  # Longer than a takeover or a failover, which need no explanation.
 _RETRY_INTERVAL_S = 0.2
 _RESPONSE_TIMEOUT_S = 3.0  # Of requests that a server answers from memory, and of an idle feed.
+_TRANSPORT_ERRORS = (httpx.TransportError, ssl.SSLError, ConnectionError)
 
 
 class ApiError(Exception):
@@ -115,8 +122,8 @@ class OperatorClient:
     async def get_recording(self) -> Recording:
         return await self.request("GET", "/v1/recording", Recording)
 
-    async def check(self, release: str) -> CheckReply:
-        return await self.request("POST", "/v1/check", CheckReply, ReleaseRequest(release))
+    async def check(self, release: str | None) -> CheckReply:
+        return await self.request("POST", "/v1/check", CheckReply, CheckRequest(release))
 
     async def stage(self, release: str) -> None:
         await self.request("POST", "/v1/stage", dict, ReleaseRequest(release))
@@ -127,24 +134,33 @@ class OperatorClient:
     async def plan_rollback(self, request: RollbackRequest) -> Plan:
         return await self.request("POST", "/v1/rollback/plan", Plan, request)
 
-    async def apply(self, request: ApplyRequest) -> Status:
+    async def apply(self, request: ApplyRequest, observed: Status | None = None) -> Status:
         """Return once the upgrade is journaled."""
-        return await self.request("POST", "/v1/apply", Status, request)
+        return await self.request("POST", "/v1/apply", Status, request, observed)
 
-    async def roll_back(self, request: RollbackRequest) -> Status:
-        return await self.request("POST", "/v1/rollback", Status, request)
+    async def roll_back(self, request: RollbackRequest, observed: Status | None = None) -> Status:
+        return await self.request("POST", "/v1/rollback", Status, request, observed)
 
     async def pause(self, comment: str = "") -> Status:
         return await self.request("POST", "/v1/pause", Status, PauseRequest(comment))
 
-    async def resume(self, change: PolicyChange | None = None) -> Status:
-        return await self.request("POST", "/v1/resume", Status, change or PolicyChange())
+    async def resume(
+        self,
+        change: PolicyChange | None = None,
+        observed: Status | None = None,
+        window_end: float | None = None,
+    ) -> Status:
+        body = functools.partial(_set_window, change or PolicyChange(), window_end)
+        return await self.request("POST", "/v1/resume", Status, body, observed)
 
-    async def change_policy(self, change: PolicyChange) -> Status:
-        return await self.request("PATCH", "/v1/policy", Status, change)
+    async def change_policy(
+        self, change: PolicyChange, observed: Status | None = None, window_end: float | None = None
+    ) -> Status:
+        body = functools.partial(_set_window, change, window_end)
+        return await self.request("PATCH", "/v1/policy", Status, body, observed)
 
-    async def finalize(self) -> Status:
-        return await self.request("POST", "/v1/finalize", Status)
+    async def finalize(self, observed: Status | None = None) -> Status:
+        return await self.request("POST", "/v1/finalize", Status, None, observed)
 
     async def list_hosts(self) -> list[HostStatus]:
         return await self.request("GET", "/v1/hosts", list[HostStatus])
@@ -217,28 +233,39 @@ class OperatorClient:
                             after_sequence = event.sequence
                         if not isinstance(event, Heartbeat):
                             yield event
-            except (httpx.TransportError, ConnectionError):
+            except _TRANSPORT_ERRORS:
                 await asyncio.sleep(_RETRY_INTERVAL_S)
             self._leader_url = None
 
-    async def request(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
-        """`body` is sent as JSON, unless it is bytes."""
-        content = body if isinstance(body, bytes | None) else msgspec.json.encode(body)
+    async def request(
+        self,
+        method: str,
+        path: str,
+        reply_type: type[T],
+        body: object = None,
+        observed: Status | None = None,
+    ) -> T:
+        """`body` is sent as JSON, unless it is bytes. A function returns that of each attempt."""
         media_type = "application/octet-stream" if isinstance(body, bytes) else "application/json"
+        headers = {"Content-Type": media_type}
+        if observed:
+            headers[OBSERVED_HEADER] = f"{observed.operation_id}:{observed.sequence}"
         summary = f"{method} {path} failed for {self._retry_timeout_s:g} s"
         loop = asyncio.get_running_loop()
         total_deadline = loop.time() + self._total_retry_timeout_s
-        url = self._leader_url or await self._wait_for_leader(summary)
+        url = self._leader_url or await self._wait_for_leader(summary, is_unsent=True)
         deadline = None  # Limits the retries at a server that remains the leader.
         attempt_count = 0
         while True:
             attempt_count += 1
             self._leader_url, sent_at = url, loop.time()
+            value = body() if callable(body) else body
+            content = value if isinstance(value, bytes | None) else msgspec.json.encode(value)
             try:
-                response = await self._send_to_leader(url, method, path, content, media_type)
+                response = await self._send_to_leader(url, method, path, content, headers)
                 _check_response(response)
                 return msgspec.json.decode(response.content, type=reply_type)
-            except (httpx.TransportError, ConnectionError) as error:
+            except _TRANSPORT_ERRORS as error:
                 self._leader_url = None
                 if (attempt_s := loop.time() - sent_at) > self._retry_timeout_s:
                     deadline, total_deadline = None, total_deadline + attempt_s
@@ -262,13 +289,13 @@ class OperatorClient:
         except ConnectionError:
             return None
 
-    async def _wait_for_leader(self, error_summary: str) -> str:
+    async def _wait_for_leader(self, error_summary: str, *, is_unsent: bool = False) -> str:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._retry_timeout_s
         report_at = loop.time() + _FIRST_REPORT_S
         while True:
             try:
-                return await self._find_leader()
+                return await self._find_leader(is_unsent=is_unsent)
             except ConnectionError as error:
                 if loop.time() >= report_at:
                     self._report_wait(str(error))
@@ -278,11 +305,10 @@ class OperatorClient:
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _send_to_leader(
-        self, url: str, method: str, path: str, content: bytes | None, media_type: str
+        self, url: str, method: str, path: str, content: bytes | None, headers: dict[str, str]
     ) -> httpx.Response:
         """A command may run for hours, so it waits for as long as `url` remains the leader."""
         timeout = httpx.Timeout(_RESPONSE_TIMEOUT_S, read=None, write=None)
-        headers = {"Content-Type": media_type}
         sending = asyncio.create_task(
             self._http.request(
                 method, url + path, content=content, headers=headers, timeout=timeout
@@ -296,9 +322,13 @@ class OperatorClient:
         finally:
             sending.cancel()
 
-    async def _find_leader(self) -> str:
-        """An unresponsive server does not delay the result: the others are queried meanwhile."""
+    async def _find_leader(self, *, is_unsent: bool = False) -> str:
+        """An unresponsive server does not delay the result: the others are queried meanwhile.
+
+        Raises ApiError only with `is_unsent`, if every server that answers refuses the query.
+        """
         failures: dict[str, str] = {}
+        answers: dict[str, Exception] = {}
 
         async def query_server(url: str) -> str:
             while True:
@@ -311,9 +341,14 @@ class OperatorClient:
                         raise reply
                     _check_response(reply)
                     return url
-                except (httpx.TransportError, ConnectionError) as error:
+                except (*_TRANSPORT_ERRORS, ApiError) as error:
                     failures[url] = f"{url}: {_describe_error(error)}"
+                    if isinstance(reply, httpx.Response) and reply.status_code not in (502, 504):
+                        answers[url] = error
                 if failures.keys() == set(self._urls):
+                    refusals = [item for item in answers.values() if isinstance(item, ApiError)]
+                    if is_unsent and refusals and len(refusals) == len(answers):
+                        raise refusals[0]
                     raise ConnectionError(f"no leader ({'; '.join(sorted(failures.values()))})")
                 await asyncio.sleep(_RETRY_INTERVAL_S)
 
@@ -325,12 +360,18 @@ class OperatorClient:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _query_leadership(self, url: str) -> httpx.Response | httpx.TransportError:
+    async def _query_leadership(self, url: str) -> httpx.Response | Exception:
         """Returns its error, because it may outlive the search that started it."""
         try:
             return await self._http.get(f"{url}/v1/leader")
-        except httpx.TransportError as error:
+        except _TRANSPORT_ERRORS as error:
             return error
+
+
+def _set_window(change: PolicyChange, window_end: float | None) -> PolicyChange:
+    if window_end is None:
+        return change
+    return msgspec.structs.replace(change, window_s=max(window_end - time.time(), 0))
 
 
 def _describe_error(error: Exception) -> str:
@@ -347,7 +388,9 @@ def _check_response(response: httpx.Response) -> None:
     try:
         reply = msgspec.json.decode(response.content, type=ErrorReply)
     except msgspec.DecodeError:
-        reply = ErrorReply("refused", f"HTTP {response.status_code}: {response.text[:200]}")
+        # A proxy's error leaves the outcome unknown.
+        code: ErrorCode = "unavailable" if response.status_code in (502, 503, 504) else "refused"
+        reply = ErrorReply(code, f"HTTP {response.status_code}: {response.text[:200]}")
     if reply.code in ("not_leader", "unavailable"):
         raise ConnectionError(reply.message)
     raise ApiError(reply)

@@ -8,6 +8,8 @@ from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.policy import Duration, HostCount, Policy, ThrottleRatio
 from hitless.protocol.configuration import Name, Strict
 
+# "OPERATION_ID:SEQUENCE" of the status that a command refers to. An older server ignores a header.
+OBSERVED_HEADER = "X-Hitless-Observed"
 MAX_TEXT_LENGTH = 1024  # Of every string in a request.
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 ErrorCode = Literal[
@@ -38,6 +40,10 @@ class LeaderReply(msgspec.Struct, frozen=True):
 
 class ReleaseRequest(Strict, frozen=True):
     release: Name
+
+
+class CheckRequest(Strict, frozen=True):
+    release: Name | None = None  # Without one, only the fleet is checked.
 
 
 class ApplyRequest(Strict, frozen=True):

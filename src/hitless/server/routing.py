@@ -18,6 +18,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import NotFoundError, RefusedError
+from hitless.orchestrator.observed import Observed
 from hitless.protocol.bundle import MAX_BUNDLE_BYTES
 from hitless.protocol.escaping import encode_json
 from hitless.protocol.node_api import StaleEpochError
@@ -25,7 +26,7 @@ from hitless.rpc.http_server import extend_request_timeout
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.config import User
 from hitless.server.leadership import Leadership, Term
-from hitless.server.messages import MAX_TEXT_LENGTH, ErrorCode, ErrorReply
+from hitless.server.messages import MAX_TEXT_LENGTH, OBSERVED_HEADER, ErrorCode, ErrorReply
 
 MAX_BODY_BYTES = 1 << 20
 UPLOAD_TIMEOUT_S = 600.0
@@ -45,6 +46,7 @@ STATUS_CODES: dict[ErrorCode, int] = {
     "unavailable": 503,
 }
 _log = structlog.get_logger("audit")
+_refusal_limiter = RateLimiter(20)  # Anyone can cause these lines, so they must not fill a disk.
 
 
 class RequestError(Exception):
@@ -66,6 +68,12 @@ class Call:
 
     def get_flag(self, name: str) -> bool:
         return bool(_convert(name, self.request.query_params.get(name, "false"), bool))
+
+    def get_observed(self) -> Observed | None:
+        if (text := self.request.headers.get(OBSERVED_HEADER)) is None:
+            return None
+        numbers = text.partition(":")[::2]
+        return Observed(*(_convert(OBSERVED_HEADER, item, SequenceNumber) for item in numbers))
 
     def get_after_sequence(self) -> int:
         return int(_convert("after", self.request.query_params.get("after", "0"), SequenceNumber))
@@ -159,13 +167,17 @@ def authenticate(request: Request, users: tuple[User, ...]) -> User:
 async def _call_endpoint(
     endpoint: Endpoint, leadership: Leadership, limiter: RateLimiter, request: Request
 ) -> object:
-    user = authenticate(request, leadership.config.users)
-    if not limiter.admit(user.name):
-        raise RequestError("rate_limited", f"{user.name} exceeds {REQUESTS_PER_S:g} requests/s")
+    user = None
+    try:
+        user = authenticate(request, leadership.config.users)
+        if not limiter.admit(user.name):
+            raise RequestError("rate_limited", f"{user.name} exceeds {REQUESTS_PER_S:g} requests/s")
+    except RequestError as error:
+        if endpoint.role == "operator" and _refusal_limiter.admit(error.code):
+            _log_command(request, user, refusal=error.code)
+        raise
     if endpoint.role == "operator":  # The journal has only the commands that were accepted.
-        client = request.client and request.client.host
-        path = request.url.path[:MAX_TEXT_LENGTH]
-        _log.info("command", actor=user.name, role=user.role, path=path, client=client)
+        _log_command(request, user)
     if endpoint.role == "operator" and user.role != "operator":
         raise RequestError("forbidden", f"{user.name} is a {user.role}; this needs an operator")
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
@@ -175,6 +187,18 @@ async def _call_endpoint(
         raise RequestError("not_leader", leadership.describe_refusal())
     return await term.run_command(
         endpoint.handler(Call(request, leadership, term, user.name, body))
+    )
+
+
+def _log_command(request: Request, user: User | None, **fields: str) -> None:
+    _log.info(
+        "command",
+        actor=user and user.name,
+        role=user and user.role,
+        method=request.method,
+        path=request.url.path[:MAX_TEXT_LENGTH],
+        client=request.client and request.client.host,
+        **fields,
     )
 
 

@@ -230,6 +230,13 @@ class _Nodes:
             raise error
         return outcome
 
+    async def observe(self, node: str, step_id: str) -> StepOutcome:
+        async def observe_step() -> StepOutcome:
+            await self.get_status(node)  # Must work before `observe` confirms the step.
+            return await self._nodes.observe(node, step_id)
+
+        return await _retry_until_restored(observe_step)
+
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
         await _retry_until_restored(lambda: self._nodes.cancel(node, step_id))
         return await self._wait_for_outcome(node, step_id)
@@ -239,11 +246,7 @@ class _Nodes:
             await list_hosts(self._cloud)
 
     async def _wait_for_outcome(self, node: str, step_id: str) -> StepOutcome:
-        async def observe_step() -> StepOutcome:
-            await self.get_status(node)  # Must work before `observe` confirms the step.
-            return await self._nodes.observe(node, step_id)
-
-        while (outcome := await _retry_until_restored(observe_step)).state == "running":
+        while (outcome := await self.observe(node, step_id)).state == "running":
             await asyncio.sleep(_POLL_INTERVAL_S)
         return outcome
 

@@ -13,6 +13,7 @@ from hitless.server.events import stream_events
 from hitless.server.messages import (
     ApplyRequest,
     CheckReply,
+    CheckRequest,
     LeaderReply,
     PauseRequest,
     PolicyChange,
@@ -66,6 +67,8 @@ async def get_recording(call: Call) -> Recording:
 
 async def check_release(call: Call) -> CheckReply:
     """Run the preflight."""
+    if call.body.release is None:
+        return CheckReply(tuple(await call.term.orchestrator.check_fleet()))
     plan = await call.term.orchestrator.create_plan(call.body.release, Policy())
     return CheckReply(plan.blockers)
 
@@ -91,7 +94,11 @@ async def apply_upgrade(call: Call) -> Status:
     """Start an upgrade."""
     body: ApplyRequest = call.body
     await call.term.orchestrator.apply(
-        body.release, body.policy, actor=call.actor, fingerprint=body.fingerprint
+        body.release,
+        body.policy,
+        actor=call.actor,
+        fingerprint=body.fingerprint,
+        observed=call.get_observed(),
     )
     return await get_status(call)
 
@@ -100,7 +107,7 @@ async def roll_back(call: Call) -> Status:
     """Start a rollback."""
     body: RollbackRequest = call.body
     await call.term.orchestrator.roll_back(
-        body.policy, actor=call.actor, fingerprint=body.fingerprint
+        body.policy, actor=call.actor, fingerprint=body.fingerprint, observed=call.get_observed()
     )
     return await get_status(call)
 
@@ -113,19 +120,23 @@ async def pause_operation(call: Call) -> Status:
 
 async def resume_operation(call: Call) -> Status:
     """End the pause, in a new window."""
-    await call.term.orchestrator.resume(actor=call.actor, changes=call.body.get_changes())
+    await call.term.orchestrator.resume(
+        actor=call.actor, changes=call.body.get_changes(), observed=call.get_observed()
+    )
     return await get_status(call)
 
 
 async def change_policy(call: Call) -> Status:
     """Change the limits of the running operation."""
-    await call.term.orchestrator.change_policy(call.body.get_changes(), actor=call.actor)
+    await call.term.orchestrator.change_policy(
+        call.body.get_changes(), actor=call.actor, observed=call.get_observed()
+    )
     return await get_status(call)
 
 
 async def finalize_upgrade(call: Call) -> Status:
     """Repeat the preflight and commit the contract, which ends the ability to roll back."""
-    await call.term.orchestrator.finalize(actor=call.actor)
+    await call.term.orchestrator.finalize(actor=call.actor, observed=call.get_observed())
     return await get_status(call)
 
 
@@ -135,7 +146,7 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/history", "viewer", get_history, list[Entry]),
     Endpoint("GET", "/v1/recording", "viewer", get_recording, Recording),
     Endpoint("GET", "/v1/events", "viewer", stream_events, Event),
-    Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, ReleaseRequest),
+    Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, CheckRequest),
     Endpoint("POST", "/v1/plan", "viewer", plan_upgrade, Plan, ApplyRequest),
     Endpoint("POST", "/v1/rollback/plan", "viewer", plan_rollback, Plan, RollbackRequest),
     Endpoint("POST", "/v1/stage", "operator", stage_release, dict, ReleaseRequest),

@@ -274,7 +274,8 @@ class Timeline:
                 case records.MigrationFinished(move=move):
                     self.migrating_guest_ids.discard(move.guest_id)
                 case records.ManualCommand(
-                    command="host remove" | "member remove", subject=subject
+                    command="host remove requested" | "host remove" | "member remove",
+                    subject=subject,
                 ):
                     self._removals.setdefault(subject, entry.time)
             self._read_node_record(entry)
