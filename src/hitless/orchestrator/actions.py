@@ -49,9 +49,14 @@ class NodeActions:
         self._recorder.submit(intent)
         return intent
 
-    async def apply(self, action: records.NodeAction, release: str) -> StepOutcome:
-        """Adopt the journaled attempt if there is one; otherwise start another."""
-        if (action, release) in self._maintenance.succeeded:
+    async def apply(
+        self, action: records.NodeAction, release: str, *, is_repeated: bool = False
+    ) -> StepOutcome:
+        """Adopt the journaled attempt if there is one; otherwise start another.
+
+        With `is_repeated`, the node has lost the effect of an attempt that has succeeded.
+        """
+        if (action, release) in self._maintenance.succeeded and not is_repeated:
             return StepOutcome("succeeded")
         for _ in range(_MAX_ATTEMPT_COUNT):
             intent = self._maintenance.pending

@@ -86,7 +86,9 @@ class ManualOperations:
         reboot = records.RebootPending(host, release, is_undo)
         if state.pending_reboots.get(host) != reboot:
             maintenance = state.maintenances.get(host)
-            has_started = maintenance is not None and maintenance.has_actions
+            # A rollback may have taken over a maintenance that has not started the undo yet.
+            awaits_undo = is_undo and state.platforms.get(host) == "new"
+            has_started = maintenance is not None and maintenance.has_actions and not awaits_undo
             if has_started or state.platforms.get(host) == ("old" if is_undo else "new"):
                 raise RefusedError(f"the reboot of {host} has started, or is not needed")
             self._recorder.submit(reboot, actor)

@@ -26,6 +26,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             _start_operation(state, record, entry)
         case records.HostDeferred(node, deferred):
             (state.deferred_hosts.add if deferred else state.deferred_hosts.discard)(node)
+            if deferred:
+                _drop_canary(state, node, entry.time)
         case records.MigrationStarted(move):
             state.migrations[move.migration_id] = record
         case records.MigrationFinished(move, outcome):
@@ -41,6 +43,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             state.removed_nodes.add(node)
             if operation:
                 state.recently_removed_nodes.add(node)
+            _drop_canary(state, node, entry.time)
             state.job_failures.pop(node, None)
             if node in state.maintenances:
                 state.maintenances[node].is_removed = True
@@ -243,6 +246,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             _start_maintenance(state, record, entry, operation.operation_id)
             if record.node in operation.soaks.harmed_nodes:
                 _start_restore(state, operation, state.maintenances[record.node])
+            _drop_canary(state, record.node, time)
         case records.BaselineRecorded(node, baseline):
             operation.baselines[node] = baseline
         case _:
@@ -282,6 +286,20 @@ def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:
         for node in record.nodes:
             blockers = (item for item in record.blockers if item.subject.startswith(f"{node}/"))
             soaks.harmed_nodes[node] = tuple(blockers) or record.blockers
+
+
+def _drop_canary(state: JournalState, node: str, time: float) -> None:
+    """`node` gives no more evidence, so its class needs another canary and a whole soak."""
+    if (operation := state.get_unfinished_operation()) is None:
+        return
+    soaks = operation.soaks
+    for part, canaries in soaks.canaries.items():
+        if node in canaries:
+            canaries.remove(node)
+            operation.count_soak_time(time)
+            soaks.start_times.pop(f"role:{part}", None)
+            if node in operation.completed_hosts:
+                operation.soak_started_at = None
 
 
 def _start_restore(state: JournalState, operation: Operation, maintenance: Maintenance) -> None:
@@ -344,6 +362,8 @@ def _apply_to_maintenance(
                 state.unchanged_nodes.add(node)
             if result == "completed":
                 _complete_maintenance(state, maintenance)
+                if node in state.deferred_hosts:
+                    _drop_canary(state, node, entry.time)
             elif maintenance.job and maintenance.failure and not maintenance.is_removed:
                 state.job_failures[node] = maintenance.failure
 
