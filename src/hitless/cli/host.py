@@ -60,7 +60,13 @@ async def cordon_host(client: OperatorClient, name: str) -> None:
 async def uncordon_host(client: OperatorClient, name: str) -> None:
     """Remove the cordon of `host cordon`, `host drain` or a failed node update."""
     await client.run_host_action(name, "uncordon")
-    click.echo(f"{name} is uncordoned.")
+    owners = [
+        owner for item in await client.list_hosts() if item.name == name for owner in item.cordons
+    ]
+    if owners:
+        print_lines([f"{name} has no operator's cordon, but is cordoned by: {', '.join(owners)}."])
+    else:
+        click.echo(f"{name} is uncordoned.")
 
 
 @host.command("drain")

@@ -46,10 +46,10 @@ def find_replacement_problems(state: JournalState, transition: Transition) -> It
 
 def _find_schema_problems(state: JournalState, replaced: Bundle, new: Bundle) -> Iterator[str]:
     """A driver applies a step once under its name, and a rollback undoes only those of `new`."""
-    definitions = {step.name: _describe_step(new, step) for step in new.manifest.schema_steps}
+    definitions = {step.name: describe_step(new, step) for step in new.manifest.schema_steps}
     for step in replaced.manifest.schema_steps:
         is_started = f"{step.phase}:{step.name}" in state.attempted_steps
-        if is_started and definitions.get(step.name) != _describe_step(replaced, step):
+        if is_started and definitions.get(step.name) != describe_step(replaced, step):
             verb = "changes" if step.name in definitions else "omits"
             yield (
                 f"it {verb} the schema step {step.name}, which has started"
@@ -57,7 +57,7 @@ def _find_schema_problems(state: JournalState, replaced: Bundle, new: Bundle) ->
             )
 
 
-def _describe_step(bundle: Bundle, step: SchemaStep) -> object:
+def describe_step(bundle: Bundle, step: SchemaStep) -> object:
     files = _select_named_files(bundle, step.command)
     return step.phase, bundle.files.get(step.file), step.command, files
 
