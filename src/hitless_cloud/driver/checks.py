@@ -56,8 +56,8 @@ class GateChecks:
         deadline = time.monotonic() + API_TIMEOUT_S
         while failure := await self._health_requests.submit(self._api_health_url, None):
             if time.monotonic() > deadline:
-                url = self._api_health_url
-                detail = f"{url} did not succeed within {API_TIMEOUT_S:g} s: {failure}"
+                # Without the URL, which may hold a password: every viewer sees a blocker.
+                detail = f"api_health_url did not succeed within {API_TIMEOUT_S:g} s: {failure}"
                 return [Blocker("api_unhealthy", "api", detail)]
             await asyncio.sleep(0.1)
         return []
