@@ -96,6 +96,32 @@ async def test_trigger_that_reads_a_dropped_column_stops_the_commit(
     await assert_rollback_works(cloud, driver)
 
 
+@pytest.mark.parametrize(
+    "hook_sql",
+    [
+        """CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql
+           AS $$BEGIN RAISE LOG '%', describe(NEW); RETURN NULL; END$$;
+           CREATE TRIGGER audit AFTER INSERT ON servers
+           FOR EACH ROW EXECUTE FUNCTION write_audit()""",
+        "ALTER TABLE servers ADD CONSTRAINT audit CHECK (describe(servers) IS NOT NULL)",
+    ],
+    ids=["trigger", "constraint"],
+)
+async def test_indirect_use_of_a_dropped_column_stops_the_commit(cloud, driver, session, hook_sql):
+    await activate_release(cloud, driver)
+    await session.execute(
+        f"""CREATE FUNCTION read_text(item servers) RETURNS text LANGUAGE plpgsql
+            AS $$BEGIN RETURN item.label; END$$;
+            CREATE FUNCTION describe(item servers) RETURNS text LANGUAGE plpgsql
+            AS $$BEGIN RETURN read_text(item); END$$; {hook_sql}"""
+    )
+
+    with pytest.raises(BlockedError, match=r"read_text of \w+ audit on servers names column label"):
+        await driver.commit_contract(BUNDLE)
+
+    await assert_rollback_works(cloud, driver)
+
+
 async def test_trigger_that_reads_a_new_column_stops_only_the_undo(cloud, driver, session):
     await driver.advance_schema_step(BUNDLE, EXPAND)
     await create_trigger(session, "servers", "NEW.label_key")

@@ -1,7 +1,8 @@
 """Finds the triggers that a schema step would break.
 
 PostgreSQL records no dependency of a function's body on a column. It drops the column, and every
-write that fires the trigger fails from then on.
+write that reaches the function fails from then on: through a trigger, a constraint, an index or a
+rule, and through any number of other functions and views.
 """
 
 import re
@@ -14,29 +15,70 @@ from hitless_cloud.compat.schema import SchemaStepError
 _COLUMNS_SQL = """
 SELECT relname::text, attname::text FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
 WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped"""
-_TRIGGERS_SQL = """
-SELECT tgname::text, relname::text, proname::text, prosrc FROM pg_trigger
-JOIN pg_class ON pg_class.oid = tgrelid JOIN pg_proc ON pg_proc.oid = tgfoid
-WHERE NOT tgisinternal AND tgenabled <> 'D' ORDER BY 1, 2"""
+# What a write evaluates: its description, its table and its text.
+_WRITE_HOOKS_SQL = """
+SELECT format('%s on %s', description, relname), relname::text, definition FROM (
+    SELECT 'trigger ' || tgname, tgrelid, pg_get_triggerdef(oid) FROM pg_trigger
+    WHERE NOT tgisinternal AND tgenabled <> 'D'
+    UNION ALL SELECT 'constraint ' || conname, conrelid, pg_get_constraintdef(oid)
+    FROM pg_constraint WHERE contype = 'c'
+    UNION ALL SELECT 'index ' || indexrelid::regclass, indrelid,
+        concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid))
+    FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+    UNION ALL SELECT 'rule ' || rulename, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+    WHERE ev_type <> '1'
+) hooks (description, table_oid, definition) JOIN pg_class ON oid = table_oid
+WHERE relnamespace <> 'pg_catalog'::regnamespace ORDER BY 1"""
+# What such a text can name: its kind, its name and its own text.
+_ROUTINES_SQL = """
+SELECT kind, name::text, source FROM (
+    SELECT 'function', proname, pronamespace, concat_ws(
+        ' ', oidvectortypes(proargtypes), prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc
+    UNION ALL SELECT 'view', relname, relnamespace, pg_get_viewdef(oid) FROM pg_class
+    WHERE relkind = 'v'
+) routines (kind, name, namespace, source)
+WHERE namespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)"""
+
+_Identifiers = dict[str, set[str]]  # By the description of the text that has them.
 
 
 @asynccontextmanager
 async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
-    """Raise SchemaStepError if a trigger still names a column that the block has removed."""
+    """Raise SchemaStepError if a write would reach a column that the block has removed."""
     previous_columns = await _list_columns(connection)
     yield
     removed_columns = sorted(previous_columns - await _list_columns(connection))
     if not removed_columns:
         return
-    for trigger, trigger_table, function, source in await connection.fetch(_TRIGGERS_SQL):
-        identifiers = set(re.findall(r"\w+", source.lower()))
-        for table, column in removed_columns:
-            if column in identifiers and (table == trigger_table or table in identifiers):
-                raise SchemaStepError(
-                    f"function {function} of trigger {trigger} on {trigger_table} names column"
-                    f" {column} of table {table}, which this step removes; change the function"
-                    " or drop the trigger"
-                )
+    routines: dict[str, _Identifiers] = {}  # By name.
+    for kind, name, source in await connection.fetch(_ROUTINES_SQL):
+        overloads = routines.setdefault(name.lower(), {})
+        overloads.setdefault(f"{kind} {name}", set()).update(_split_identifiers(source))
+    for hook, hook_table, definition in await connection.fetch(_WRITE_HOOKS_SQL):
+        reached = _find_reached_texts(_split_identifiers(definition), routines)
+        tables = {hook_table}.union(*reached.values())
+        for text, identifiers in reached.items():
+            for table, column in removed_columns:
+                if column in identifiers and table in tables:
+                    raise SchemaStepError(
+                        f"{text} of {hook} names column {column} of table {table}, which this"
+                        f" step removes; change it, or drop the {hook.partition(' ')[0]}"
+                    )
+
+
+def _split_identifiers(text: str) -> set[str]:
+    return set(re.findall(r"\w+", text.lower()))
+
+
+def _find_reached_texts(identifiers: set[str], routines: dict[str, _Identifiers]) -> _Identifiers:
+    """Return a definition with `identifiers`, and the functions and views that it leads to."""
+    reached, unvisited = {"the definition": identifiers}, sorted(identifiers)
+    while unvisited:
+        for description, names in routines.get(unvisited.pop(), {}).items():
+            if description not in reached:
+                reached[description] = names
+                unvisited += sorted(names)
+    return reached
 
 
 async def _list_columns(connection: Connection) -> set[tuple[str, str]]:
