@@ -10,7 +10,7 @@ import asyncpg
 import httpx
 import msgspec
 
-from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.database.client import Connection, Database
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -279,13 +279,13 @@ class BuiltinDriver:
             yield connection
 
     async def _change_cordon(self, sql: str, node: str, *arguments: object) -> Any:
-        """Like `_change`, in one round trip. Return the single value that `sql` selects.
+        """Like `_change`, for one statement. Return the single value that `sql` selects.
 
         Hosts share transactions. Another node locks the route clock, which precedes every host in
         the lock order.
         """
         fence = f"hold_leader_fence({_FENCE_LOCK}, ${len(arguments) + 1})"
-        key = (f"SELECT ({sql}), {BARRIER_CALL} FROM {fence}", self._epoch)
+        key = (f"SELECT ({sql}) FROM {fence}", self._epoch)
         group = "" if self._roles.get(node) == "host" else node
         with _convert_stale_epoch():
             return await self._cordons.submit((*key, group), (node, arguments))
@@ -295,9 +295,10 @@ class BuiltinDriver:
     ) -> list[Any]:
         sql, epoch, _ = key
         indexes = sorted(range(len(calls)), key=lambda index: calls[index][0])  # The lock order.
-        rows = await self._database.execute_many_with_barrier(
-            sql, [(*calls[index][1], epoch) for index in indexes]
-        )
+        # Not autocommit: a statement that the network delays would undo a later change. A delayed
+        # COMMIT holds the ledger's lock, so a retry waits for its outcome.
+        async with self._database.transaction() as connection:
+            rows = await connection.fetchmany(sql, [(*calls[index][1], epoch) for index in indexes])
         values = {index: row[0] for index, row in zip(indexes, rows, strict=True)}
         return [values[index] for index in range(len(calls))]
 

@@ -1,6 +1,5 @@
 """Health checks, tenants, and the administrator's view of guests."""
 
-import asyncpg
 import msgspec
 
 from hitless.protocol.configuration import Name
@@ -19,9 +18,9 @@ from hitless_cloud.services.api.resources import (
 )
 
 _HEALTHY = '{"status":"ok"}'
-_PUT_TENANT_SQL = f"""
-INSERT INTO tenants (name, token_hash) VALUES ($1, $2)
-ON CONFLICT (name) DO UPDATE SET token_hash = $2 RETURNING {render_json("name")}"""
+_PUT_TENANT_SQL = f"""result AS (
+    INSERT INTO tenants (name, token_hash) VALUES ($2, $3)
+    ON CONFLICT (name) DO UPDATE SET token_hash = $3 RETURNING {render_json("name")} AS body)"""
 _GUEST_JSON = render_json("""
     id, tenant, host, CASE WHEN deleted THEN 'deleting' ELSE state END AS status, memory_mib,
     host(address) AS address, host(floating_address) AS floating_address""")
@@ -46,12 +45,13 @@ async def get_database_health(call: Call) -> str:
 async def put_tenant(call: Call) -> str:
     """Create a tenant, or replace its token."""
     token_hash = hash_token(call.body.token)
-    try:
-        rows = await call.database.execute(_PUT_TENANT_SQL, call.resource_id, token_hash)
-    except asyncpg.UniqueViolationError:
-        raise ApiError("conflict", "another tenant has this token") from None
-    body: str = rows[0][0]
-    return body
+    return await call.write(
+        _PUT_TENANT_SQL, call.resource_id, token_hash, explain_refusal=_explain_refused_token
+    )
+
+
+async def _explain_refused_token(call: Call) -> ApiError:
+    return ApiError("conflict", "another tenant has this token")
 
 
 async def get_guest(call: Call) -> str:

@@ -1,7 +1,5 @@
 """Anti-affinity groups."""
 
-import asyncpg
-
 from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Group, GroupCreation, Page, PageQuery
 
@@ -11,6 +9,9 @@ _CREATE_SQL = f"""result AS (
     INSERT INTO groups (id, tenant, name, scope) VALUES (gen_random_uuid(), $1, $2, $3)
     RETURNING {_GROUP_JSON} AS body)"""
 _DELETE_SQL = "result AS (DELETE FROM groups WHERE tenant = $1 AND id = $2 RETURNING '' AS body)"
+_HAS_MEMBERS_SQL = """
+SELECT EXISTS (SELECT FROM guests WHERE group_id = $2 AND NOT deleted)
+FROM groups WHERE tenant = $1 AND id = $2"""
 
 
 async def create_group(call: Call) -> str:
@@ -30,10 +31,18 @@ async def list_groups(call: Call) -> str:
 
 async def delete_group(call: Call) -> str:
     """Delete an anti-affinity group that has no members."""
-    try:
-        return await call.write(_DELETE_SQL, call.resource_id)
-    except asyncpg.ForeignKeyViolationError:
-        raise ApiError("conflict", f"group {call.resource_id} has members") from None
+    return await call.write(
+        _DELETE_SQL, call.resource_id, explain_refusal=_explain_refused_deletion
+    )
+
+
+async def _explain_refused_deletion(call: Call) -> ApiError:
+    has_members = await call.database.fetch_value(_HAS_MEMBERS_SQL, call.tenant, call.resource_id)
+    if has_members is None:
+        return call.build_not_found_error()
+    if has_members:
+        return ApiError("conflict", f"group {call.resource_id} has members")
+    return ApiError("unavailable", f"a deleted member of group {call.resource_id} is stopping")
 
 
 OPERATIONS = [

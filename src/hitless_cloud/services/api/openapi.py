@@ -28,8 +28,8 @@ def _describe_operation(builder: DocumentBuilder, operation: ApiOperation) -> Do
         parameters.append(("path", "id", operation.id_type))
     if operation.access == "tenant":
         parameters.append(("header", "X-Tenant", Name))
-        if operation.method != "GET":
-            parameters.append(("header", "Idempotency-Key", IdempotencyKey))
+    if operation.method != "GET":
+        parameters.append(("header", "Idempotency-Key", IdempotencyKey))
     responses = {
         str(operation.status): {
             "description": http.HTTPStatus(operation.status).phrase,

@@ -4,20 +4,21 @@ PostgreSQL renders each response, so a request is one statement, and its own or 
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import functools
+import hashlib
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal
 from uuid import UUID
 
 import asyncpg
+import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import OutcomeUnknownError
 from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api.batches import StatementBatches
-from hitless_cloud.services.api.resources import NoParameters, PageQuery
+from hitless_cloud.services.api.resources import ErrorDetail, NoParameters, PageQuery
 
 ERROR_STATUSES = {
     "invalid_request": 400,
@@ -49,12 +50,32 @@ SELECT $1::text, ${{key_index}}, ${{hash_index}}, body FROM result RETURNING bod
 _STORED_RESPONSE_SQL = (
     "SELECT request_hash, body FROM idempotency_keys WHERE tenant = $1 AND key = $2"
 )
+# A stored refusal makes each delayed attempt with its key violate the primary key too.
+_STORE_REFUSAL_SQL = f"""
+INSERT INTO idempotency_keys (tenant, key, request_hash, body) VALUES ($1, $2, $3, $4)
+ON CONFLICT DO NOTHING RETURNING {BARRIER_CALL}"""
+_KEY_CONSTRAINT = "idempotency_keys_pkey"
 
 
 class ApiError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
         self.code = code
+
+    @property
+    def is_retryable(self) -> bool:
+        return ERROR_STATUSES[self.code] in (429, 503)
+
+
+_ExplainRefusal = Callable[["Call"], Awaitable[ApiError]]
+
+
+def build_collision_error() -> ApiError:
+    return ApiError("unavailable", "the request collided with another one")
+
+
+async def _explain_missing_resource(call: "Call") -> ApiError:
+    return call.build_not_found_error()
 
 
 def render_json(columns: str) -> str:
@@ -112,46 +133,79 @@ class Call:
         items = ",".join([row[0] for row in page])
         return f'{{"items":[{items}],"next":{next_id}}}'
 
-    async def write(self, expressions: str, *arguments: object, is_batched: bool = False) -> str:
+    async def write(
+        self,
+        expressions: str,
+        *arguments: object,
+        is_batched: bool = False,
+        explain_refusal: _ExplainRefusal = _explain_missing_resource,
+    ) -> str:
         """Run the common table `expressions` at most once for the idempotency key.
 
         The last one is named `result`. It has the column `body`, and a row exactly if the write
-        took effect; without one, the error is `not_found`. With `is_batched` they may lock only
-        the row whose ID is $2, and share a transaction with its other updates.
+        took effect. Without one, or if a constraint refuses the write, `explain_refusal` returns
+        the error. With `is_batched` they may lock only the rows of the resource whose ID is $2,
+        and share a transaction with its other updates.
         """
         execute = self.batches.update_resource if is_batched else self.database.execute_with_barrier
         sql = render_write(expressions, len(arguments))
-        write_once = functools.partial(self._write_once, execute, sql, arguments)
+        write_once = functools.partial(self._write_once, execute, sql, arguments, explain_refusal)
         deadline = asyncio.get_running_loop().time() + _RESOLUTION_TIMEOUT_S
         try:
             return await write_once()
         except OutcomeUnknownError:
             # The key makes a repeat safe, and a planned switchover ends within the deadline.
-            with contextlib.suppress(TimeoutError):
+            try:
                 async with asyncio.timeout_at(deadline):
                     return await retry_until_answered(write_once)
+            except TimeoutError:
+                pass
+            except ApiError as error:
+                if not error.is_retryable:  # Otherwise the first attempt can still commit.
+                    raise
             raise
 
-    async def _write_once(self, execute: _Execute, sql: str, arguments: tuple[object, ...]) -> str:
-        refusal = self.build_not_found_error()
+    async def _write_once(
+        self,
+        execute: _Execute,
+        sql: str,
+        arguments: tuple[object, ...],
+        explain_refusal: _ExplainRefusal,
+    ) -> str:
+        refusal = None
         try:
-            rows = await execute(
+            if rows := await execute(
                 sql, self.tenant, *arguments, self.idempotency_key, self.request_hash
-            )
-        except asyncpg.UniqueViolationError:  # Of the key, or two creates drew the last address.
-            rows, refusal = [], ApiError("unavailable", "the request collided with another one")
+            ):
+                body: str = rows[0]["body"]
+                return body
+        except (asyncpg.UniqueViolationError, asyncpg.ForeignKeyViolationError) as error:
+            if error.constraint_name == _KEY_CONSTRAINT:
+                refusal = build_collision_error()
         except asyncpg.SequenceGeneratorLimitExceededError as error:
-            rows, refusal = [], ApiError("addresses_exhausted", str(error))
-        if not rows:
-            rows = await self.database.fetch(
-                _STORED_RESPONSE_SQL, self.tenant, self.idempotency_key
-            )
-            if not rows:
+            refusal = ApiError("addresses_exhausted", str(error))
+        return await self._resolve_refusal(refusal or await explain_refusal(self))
+
+    async def _resolve_refusal(self, refusal: ApiError) -> str:
+        """Return or raise the key's stored outcome, which `refusal` becomes unless retryable."""
+        key = (self.tenant, self.idempotency_key)
+        # An API that stores no refusals would replay a row with `request_hash` as a success.
+        refusal_hash = hashlib.sha256(b"refused\n" + self.request_hash).digest()
+        if not refusal.is_retryable:
+            content = msgspec.json.encode(ErrorDetail(refusal.code, str(refusal))).decode()
+            if await self.database.execute_with_barrier(
+                _STORE_REFUSAL_SQL, *key, refusal_hash, content
+            ):
                 raise refusal
-            if rows[0]["request_hash"] != self.request_hash:
-                message = f"Idempotency-Key {self.idempotency_key!r} belongs to another request"
-                raise ApiError("idempotency_key_reused", message)
+        if not (rows := await self.database.fetch(_STORED_RESPONSE_SQL, *key)):
+            raise refusal if refusal.is_retryable else build_collision_error()
         body: str = rows[0]["body"]
+        if rows[0]["request_hash"] == refusal_hash:
+            stored = msgspec.json.decode(body, type=ErrorDetail)
+            raise ApiError(stored.code, stored.message)
+        if rows[0]["request_hash"] != self.request_hash:
+            message = f"Idempotency-Key {self.idempotency_key!r} belongs to another request"
+            raise ApiError("idempotency_key_reused", message)
         return body
 
     def build_not_found_error(self) -> ApiError:

@@ -15,10 +15,12 @@ from hitless_cloud.services.api.operation import (
     ApiError,
     ApiOperation,
     Call,
+    build_collision_error,
     render_json,
     render_write,
 )
 from hitless_cloud.services.api.rows import RowFormat
+from hitless_cloud.services.api.volumes import explain_unusable_volume
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
 
@@ -28,10 +30,12 @@ _NOTIFY_INTERVAL_S = 0.05
 MAX_PAGE_RULE_COUNT = 100_000  # About 9 MB.
 
 # After a switchover, packets pass the source's rules until every network node has the new route.
+# `host` shows the switchover, since a locked guest's row can be newer than the snapshot.
 _RULE_COLUMNS = """
     rules, rules_revision, applied_rules_revision = rules_revision AND (
         migration_id IS NULL OR spare_applied_rules_revision = rules_revision OR NOT EXISTS (
-            SELECT FROM migrations m WHERE m.id = migration_id AND m.phase = 'switched')
+            SELECT FROM migrations m
+            WHERE m.id = migration_id AND m.destination = host AND m.phase <> 'completed')
     ) AS rules_applied"""
 _SERVER_JSON = render_json(f"""
     s.id, name, label, priority, revision, state AS status, memory_mib, user_data, pool,
@@ -78,9 +82,7 @@ g AS (
     FROM g
 )"""
 
-_REFERENCES_SQL = """
-SELECT EXISTS (SELECT FROM groups WHERE tenant = $1 AND id = $2),
-       EXISTS (SELECT FROM volumes WHERE tenant = $1 AND id = $3 AND NOT deleted)"""
+_GROUP_SQL = "SELECT FROM groups WHERE tenant = $1 AND id = $2"
 
 
 class _Statements:
@@ -106,11 +108,13 @@ class _Statements:
         updates = ", ".join(
             f"{column} = coalesce({value}, {column})" for column, value in assignments.items()
         )
+        # The lock rereads the guest, and keeps a PUT of its rules from committing first.
         self.update = f"""
             s AS (
                 UPDATE servers SET revision = revision + 1, name = coalesce($3, name), {updates}
                 WHERE {LIVE_SERVERS} AND id = $2 RETURNING {select_list}
-            ), result AS (SELECT {_SERVER_JSON} AS body FROM s JOIN guests g USING (id))"""
+            ), g AS (SELECT * FROM guests WHERE id = (SELECT id FROM s) FOR SHARE),
+            result AS (SELECT {_SERVER_JSON} AS body FROM s, g)"""
 
 
 class Servers:
@@ -187,35 +191,28 @@ class Servers:
         server: resources.ServerCreation = call.body
         if server.host is not None and not call.is_admin:
             raise ApiError("forbidden", "only the administrator may set host")
-        try:
-            body = await call.write(
-                self._statements[call.cap].create,
-                *(uuid.uuid4(), server.name, server.label, server.priority),
-                *(server.group_id, server.volume_id),
-                server.volume_size_gb or _DEFAULT_VOLUME_SIZE_GB,
-                random.choice(self._storage_addresses),
-                *(server.memory_mib, server.pool, server.migratable, server.handoff),
-                *(server.user_data, msgspec.json.encode(server.rules).decode(), server.host),
-                *(self._network.private_network, self._network.floating_network),
-            )
-        except ApiError as error:
-            if error.code != "not_found":
-                raise
-            raise await _explain_refused_creation(call, server) from None
+        body = await call.write(
+            self._statements[call.cap].create,
+            *(uuid.uuid4(), server.name, server.label, server.priority),
+            *(server.group_id, server.volume_id),
+            server.volume_size_gb or _DEFAULT_VOLUME_SIZE_GB,
+            random.choice(self._storage_addresses),
+            *(server.memory_mib, server.pool, server.migratable, server.handoff),
+            *(server.user_data, msgspec.json.encode(server.rules).decode(), server.host),
+            *(self._network.private_network, self._network.floating_network),
+            explain_refusal=_explain_refused_creation,
+        )
         self._created.set()
         return body
 
 
-async def _explain_refused_creation(call: Call, server: resources.ServerCreation) -> ApiError:
-    rows = await call.database.fetch(
-        _REFERENCES_SQL, call.tenant, server.group_id, server.volume_id
-    )
-    group_exists, volume_exists = rows[0]
-    if server.group_id is not None and not group_exists:
+async def _explain_refused_creation(call: Call) -> ApiError:
+    server: resources.ServerCreation = call.body
+    if server.group_id and not await call.database.fetch(_GROUP_SQL, call.tenant, server.group_id):
         return ApiError("not_found", f"group {server.group_id} does not exist")
-    if not volume_exists:
-        return ApiError("not_found", f"volume {server.volume_id} does not exist")
-    return ApiError("conflict", f"volume {server.volume_id} is attached to another server")
+    if server.volume_id:
+        return await explain_unusable_volume(call, server.volume_id)
+    return build_collision_error()  # Two creates drew the last address.
 
 
 async def delete_server(call: Call) -> str:

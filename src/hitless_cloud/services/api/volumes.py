@@ -2,12 +2,20 @@
 
 import random
 from collections.abc import Sequence
+from uuid import UUID
 
 from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Page, PageQuery, Volume, VolumeCreation
 
 _VOLUME_JSON = render_json("id, name, size_gb, server_id")
-_READ_SQL = f"SELECT {_VOLUME_JSON}, id FROM volumes WHERE tenant = $1 AND NOT deleted"
+# A deleted server holds its volume until its guest has stopped, which a tenant does not see.
+_VISIBLE_VOLUMES = """(
+    SELECT v.id, name, size_gb, CASE WHEN g.deleted IS NOT TRUE THEN server_id END AS server_id
+    FROM volumes v LEFT JOIN guests g ON g.id = server_id
+    WHERE v.tenant = $1 AND NOT v.deleted AND NOT (delete_with_server AND g.deleted IS TRUE)
+) volumes"""
+_READ_SQL = f"SELECT {_VOLUME_JSON}, id FROM {_VISIBLE_VOLUMES}"
+_HOLDER_SQL = f"SELECT server_id FROM {_VISIBLE_VOLUMES} WHERE id = $2"
 _CREATE_SQL = f"""result AS (
     INSERT INTO volumes (id, tenant, name, size_gb, server_address)
     VALUES (gen_random_uuid(), $1, $2, $3, $4) RETURNING {_VOLUME_JSON} AS body)"""
@@ -33,20 +41,27 @@ def list_operations(storage_addresses: Sequence[str]) -> list[ApiOperation]:
 
 async def get_volume(call: Call) -> str:
     """Get a volume."""
-    return await call.read(f"{_READ_SQL} AND id = $2", call.resource_id)
+    return await call.read(f"{_READ_SQL} WHERE id = $2", call.resource_id)
 
 
 async def list_volumes(call: Call) -> str:
     """List volumes in ID order."""
-    return await call.read_page(f"{_READ_SQL} AND id > $2 ORDER BY id LIMIT $3")
+    return await call.read_page(f"{_READ_SQL} WHERE id > $2 ORDER BY id LIMIT $3")
 
 
 async def delete_volume(call: Call) -> str:
     """Delete a detached volume and its data."""
-    try:
-        return await call.write(_DELETE_SQL, call.resource_id)
-    except ApiError as error:
-        if error.code != "not_found":
-            raise
-    await get_volume(call)
-    raise ApiError("conflict", f"volume {call.resource_id} is attached to a server")
+    return await call.write(
+        _DELETE_SQL,
+        call.resource_id,
+        explain_refusal=lambda call: explain_unusable_volume(call, call.resource_id),
+    )
+
+
+async def explain_unusable_volume(call: Call, volume_id: UUID) -> ApiError:
+    """Return why a statement could not attach or delete the volume."""
+    if not (rows := await call.database.fetch(_HOLDER_SQL, call.tenant, volume_id)):
+        return ApiError("not_found", f"volume {volume_id} does not exist")
+    if server_id := rows[0]["server_id"]:
+        return ApiError("conflict", f"volume {volume_id} is attached to server {server_id}")
+    return ApiError("unavailable", f"volume {volume_id} is still being detached")
