@@ -192,7 +192,7 @@ async def test_deletion_follows_the_end_of_a_migration(cloud, fleet):
     await fleet.begin_copy()
     await cloud.client.delete(f"/v1/servers/{fleet.guest_id}")
     guest = (await get_guests(fleet.source))[fleet.guest_id]
-    assert (guest.state, guest.migration.phase) == ("running", "aborting")
+    assert (guest.state, guest.migration.phase) == ("deleted", "aborting")
     await fleet.report(fleet.source, "aborted", reason="cancelled")
     await fleet.finish_cleanup()
     assert (await get_guests(fleet.source))[fleet.guest_id].state == "deleted"

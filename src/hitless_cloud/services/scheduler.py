@@ -11,7 +11,7 @@ from hitless.protocol.service import StoredEntry
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.checks import PROBE_QUERY
 from hitless_cloud.services.service import ControlBase
-from hitless_cloud.services.store import routes, scheduling
+from hitless_cloud.services.store import migrations, routes, scheduling
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL, change_ledger
 
 RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification was lost.
@@ -65,6 +65,7 @@ async def _commit_round(
             await scheduling.release_deleted_resources(change, responsive_hosts)
         if has_routed_guests:
             await routes.mark_routed_guests(change)
+            await migrations.complete_confirmed_migrations(change)
     return is_accepted
 
 

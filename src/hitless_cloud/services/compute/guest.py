@@ -2,6 +2,7 @@
 
 create      attach, start, connect the port                        -> running
 delete      delete, detach                                         -> deleted
+            during a migration: delete, and follow its phases to their end
 preparing   destination: attach as standby, listen, connect        -> listening
 copying...  pass each phase on; the attachments follow the switch  -> the hypervisor's report
 completed, aborted   wait for the hypervisor's cleanup; the spare end detaches  -> finished
@@ -115,6 +116,8 @@ class GuestController:
     async def _migrate(self, spec: GuestSpec, migration: MigrationSpec) -> None:
         is_destination = migration.destination == self._node
         if self._executed_spec != spec:
+            if spec.state == "deleted":  # The migration may wait for a node that is down.
+                await self._host.hypervisor.call(DeleteGuest(spec.guest_id))
             if is_destination and migration.phase == "preparing":
                 if not await self._prepare_destination(spec, migration):
                     return

@@ -13,10 +13,13 @@ _VOLUME_JSON = """json_build_object(
     'volume_id', v.id, 'size_gb', v.size_gb, 'server_address', v.server_address,
     'export_name', v.id)"""
 
-# Agents do not see a reservation. They see a deletion only once no migration is in progress.
+# Agents do not see a reservation.
 _HOST_GUESTS = """
 guests g LEFT JOIN migrations m ON m.id = g.migration_id AND m.phase <> 'reserved'
 WHERE (g.host = $1 OR g.spare_host = $1) AND (g.host = $1 OR m.id IS NOT NULL)"""
+
+# An exited guest claims nothing, so a host may have any number. They must not fill its replies.
+_IS_IDLE = "(g.state = 'exited' AND g.migration_id IS NULL)"
 
 _HOST_STATE_SQL = f"""
 SELECT json_build_object(
@@ -25,8 +28,8 @@ SELECT json_build_object(
         SELECT json_build_object(
             'guest_id', g.id, 'memory_mib', g.memory_mib, 'address', host(g.address),
             'volume', (SELECT {_VOLUME_JSON} FROM volumes v WHERE v.id = g.volume_id),
-            'user_data', g.user_data,
-            'state', CASE WHEN g.deleted AND m.id IS NULL THEN 'deleted'
+            'user_data', CASE WHEN {_IS_IDLE} THEN '' ELSE g.user_data END,
+            'state', CASE WHEN g.deleted THEN 'deleted'
                           WHEN g.state = 'starting' THEN 'starting' ELSE 'running' END,
             'migration', CASE WHEN m.id IS NOT NULL THEN json_build_object(
                 'migration_id', m.id,
@@ -47,20 +50,22 @@ _GATEWAYS_JSON = """ARRAY(
         'node', name, 'tunnel_address', tunnel_address, 'health_address', health_address)
     FROM nodes WHERE role = 'network' AND NOT removed ORDER BY name)"""
 
+# Also returns the guests in $2 whose rules it leaves out, because $2 has their revision.
+_IS_CLOSED = f"(g.deleted OR {_IS_IDLE})"
+_HAS_KNOWN_RULES = "($2::jsonb -> g.id::text)::bigint = g.rules_revision"
 _PORT_STATE_SQL = f"""
-SELECT json_build_object(
+SELECT json_build_array(json_build_object(
     'revision', desired_revision,
     'ports', ARRAY(
         SELECT json_build_object(
             'guest_id', g.id, 'address', host(g.address),
-            'rules', CASE WHEN ($2::jsonb -> g.id::text)::bigint = g.rules_revision
-                          THEN '[]' ELSE g.rules END,
+            'rules', CASE WHEN {_IS_CLOSED} OR {_HAS_KNOWN_RULES} THEN '[]' ELSE g.rules END,
             'rules_revision', g.rules_revision,
-            'deleted', CASE WHEN m.id IS NULL THEN g.deleted
-                            ELSE g.host <> $1 AND m.phase IN ('completed', 'aborted') END,
+            'deleted', g.deleted OR (g.host <> $1 AND m.phase IN ('completed', 'aborted')),
             'incoming', (m.destination = $1 AND m.phase NOT IN ('completed', 'aborted')) IS TRUE)
         FROM {_HOST_GUESTS} ORDER BY g.key),
-    'gateways', {_GATEWAYS_JSON})
+    'gateways', {_GATEWAYS_JSON}),
+    ARRAY(SELECT g.id::text FROM {_HOST_GUESTS} AND {_HAS_KNOWN_RULES} AND NOT {_IS_CLOSED}))
 FROM node_state WHERE name = $1"""
 
 # One statement for all routes of a large cloud would exceed its timeout, and block the conductor.
@@ -107,13 +112,13 @@ async def load_port_state(
     database: Database, host: str, known_ports: Collection[Port] = ()
 ) -> PortState:
     """The database sends no rules that `known_ports` have at the same revision."""
-    revisions = msgspec.json.encode({port.guest_id: port.rules_revision for port in known_ports})
+    known = {port.guest_id: port for port in known_ports if port.rules}
+    revisions = msgspec.json.encode({key: port.rules_revision for key, port in known.items()})
     content = await database.fetch_value(_PORT_STATE_SQL, host, revisions.decode())
-    state = msgspec.json.decode(content, type=PortState)
-    known_rules = {(port.guest_id, port.rules_revision): port.rules for port in known_ports}
+    state, unchanged_ids = msgspec.json.decode(content, type=tuple[PortState, list[str]])
+    known_rules = {guest_id: known[guest_id].rules for guest_id in unchanged_ids}
     ports = (
-        replace(port, rules=known_rules.get((port.guest_id, port.rules_revision), port.rules))
-        for port in state.ports
+        replace(port, rules=known_rules.get(port.guest_id, port.rules)) for port in state.ports
     )
     return replace(state, ports=tuple(ports))
 

@@ -38,13 +38,15 @@ GUEST_JSON = """json_build_object(
 
 # For a planner, a guest stays on the source until its migration has finished.
 # A probe guest is listed only as a member of its group, with which the driver tests anti-affinity.
+# A removed host is listed only beside groups, whose members it may still run, and takes no guest.
 HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
     'claimed_mib', (
         SELECT coalesce(sum(memory_mib), 0) FROM guests g WHERE host = n.name AND {HOLDS_CLAIM})
         + (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE spare_host = n.name),
-    'cordons', cordons, 'preferred', preferred, 'revision', ledger_revision,
+    'cordons', CASE WHEN removed THEN '{{removed}}' ELSE cordons END,
+    'preferred', preferred, 'revision', ledger_revision,
     'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
     'guests', coalesce(guests, '[]'), 'incoming', coalesce(incoming, '[]'))
 FROM nodes n JOIN node_state USING (name), LATERAL (
@@ -60,7 +62,8 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
         ORDER BY g.key
     ) listed
 ) lists
-WHERE role = 'host' AND NOT removed AND ($1::text[] IS NULL OR name = ANY ($1))
+WHERE role = 'host' AND (NOT removed OR cardinality($2) > 0)
+  AND ($1::text[] IS NULL OR name = ANY ($1))
 ORDER BY name"""
 
 _GROUP_HOSTS_SQL = """

@@ -22,6 +22,12 @@ Phase = Literal["reserved", "preparing", "copying", "switched", "completed", "ab
 AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
 _FINAL_PHASES = ("completed", "aborted")
 _MAX_DETAIL_LENGTH = 1000
+# Notes in `detail`, which no report replaces during an abort. The table's columns are frozen.
+_UNCONFIRMED_NOTE = "; the source cannot rule out a switch"
+_POWERED_OFF_NOTE = "; the destination was declared powered off"
+# The `route_revision` of a switched migration whose route still names the source. No network node
+# confirms it, so a conductor of any release waits.
+_UNROUTED = (1 << 63) - 1
 
 
 @dataclasses.dataclass
@@ -44,6 +50,16 @@ class MigrationRow:
     def finished(self) -> bool:
         return self.phase in _FINAL_PHASES and self.source_finished and self.destination_finished
 
+    @property
+    def may_have_switched(self) -> bool:
+        """Whether the destination may run the guest, although the guest's row names the source."""
+        is_open = self.phase == "aborting" or (
+            self.phase == "aborted"
+            and _UNCONFIRMED_NOTE in self.detail
+            and not self.destination_finished
+        )
+        return is_open and _POWERED_OFF_NOTE not in self.detail
+
     def start(self, link_mib_per_s: float, max_throttle_ratio: float) -> None:
         if self.phase == "reserved":
             self.phase = "preparing"
@@ -58,8 +74,11 @@ class MigrationRow:
             self.phase = "aborting" if self.phase == "copying" else "aborted"
             self.reason, self.detail = reason, detail
 
-    def apply_report(self, host: str, report: MigrationReport) -> None:
-        """Apply what `host` reports. A repeated, late or unauthorized report changes nothing."""
+    def apply_report(self, host: str, report: MigrationReport, *, has_exited: bool = False) -> None:
+        """Apply what `host` reports. A repeated, late or unauthorized report changes nothing.
+
+        `has_exited` tells that `host` reports the guest as exited, as it does after a power loss.
+        """
         if host not in (self.source, self.destination) or self.phase == "reserved":
             return
         is_source = host == self.source
@@ -76,7 +95,7 @@ class MigrationRow:
             case "aborted":
                 self.request_abort(report.reason or "failed", detail)
                 if is_source and self.phase == "aborting":
-                    self.phase = "aborted"
+                    self._end_abort(is_confirmed=not has_exited)
             # In "switched", the source has finished an abort that the destination overruled.
             case "finished" if self.phase in _FINAL_PHASES or (
                 is_source and self.phase == "switched"
@@ -85,14 +104,26 @@ class MigrationRow:
                 self.destination_finished |= not is_source
 
     def remove_host(self, host: str, *, powered_off: bool) -> None:
-        """Stop waiting for `host`. Unless it is powered off, a source may still switch."""
+        """Stop waiting for `host`. Unless it is powered off, a source may still switch.
+
+        Nor does the migration finish while such a destination may run the guest, because its
+        source could then release the guest's volume.
+        """
         self.request_abort("failed", f"host {host} was removed")
         if host == self.destination:
-            self.destination_finished = True
+            if powered_off and self.may_have_switched:
+                self.detail += _POWERED_OFF_NOTE
+            self.destination_finished = self.phase == "aborting" or not self.may_have_switched
         elif powered_off or self.phase != "aborting":
             self.source_finished = True
             if self.phase == "aborting":
-                self.phase = "aborted"
+                self._end_abort(is_confirmed=False)
+
+    def _end_abort(self, *, is_confirmed: bool) -> None:
+        if not is_confirmed and self.may_have_switched:
+            self.detail += _UNCONFIRMED_NOTE
+            self.destination_finished = False  # So far, only its removal can have set this.
+        self.phase = "aborted"
 
     def _can_switch(self, is_source: bool) -> bool:
         # A source that lost power reports an abort even if it had sent its decision. The
@@ -111,14 +142,25 @@ WITH saved AS (UPDATE migrations SET finished = $2, {_ASSIGNMENTS} WHERE id = $1
 UPDATE guests SET spare_host = NULL, migration_id = NULL, spare_applied_rules_revision = 0
 FROM saved WHERE $2 AND id = saved.guest_id"""
 
-_SWAP_HOSTS_SQL = """
+# After the swap. Until this holds, the route names the source, whose rules filter what it forwards.
+_HAS_SOURCE_RULES = "applied_rules_revision >= spare_applied_rules_revision"
+_SWAP_HOSTS_SQL = f"""
 UPDATE guests SET host = spare_host, spare_host = host,
     applied_rules_revision = spare_applied_rules_revision,
     spare_applied_rules_revision = applied_rules_revision,
     state = 'running'
-WHERE id = ANY ($1)"""
+WHERE id = ANY ($1) RETURNING id::text, {_HAS_SOURCE_RULES}"""
 
-_CONFIRMED_SQL = f"phase = 'switched' AND {build_confirmation_sql('route_revision')}"
+_IS_DELETED = "(SELECT deleted FROM guests WHERE id = guest_id)"
+_ROUTABLE_SQL = f"""phase = 'switched' AND route_revision = {_UNROUTED} AND (
+    destination_finished
+    OR (SELECT deleted OR {_HAS_SOURCE_RULES} FROM guests WHERE id = guest_id))"""
+# A deleted guest has no traffic that its source would have to forward.
+_CONFIRMED_SQL = f"""phase = 'switched' AND route_revision <> {_UNROUTED}
+    AND ({_IS_DELETED} OR {build_confirmation_sql("route_revision")})"""
+# Whether `complete_confirmed_migrations` has work that no report has triggered.
+HAS_DUE_MIGRATIONS_SQL = f"""EXISTS (
+    SELECT FROM migrations WHERE NOT finished AND ({_ROUTABLE_SQL} OR {_CONFIRMED_SQL}))"""
 
 
 @contextlib.asynccontextmanager
@@ -138,23 +180,34 @@ def edit_migrations(
 
 
 async def apply_reports(
-    change: LedgerChange, reports: Sequence[tuple[str, MigrationReport]]
+    change: LedgerChange, reports: Sequence[tuple[str, MigrationReport, bool]]
 ) -> None:
-    """Apply each host's report, in order."""
-    migration_ids = [report.migration_id for _, report in reports]
+    """Apply each host's report, in order. The third item is `has_exited`."""
+    migration_ids = [report.migration_id for _, report, _ in reports]
     async with edit_migrations(change, migration_ids) as migrations:
         unswitched = [item for item in migrations.values() if item.phase != "switched"]
-        for host, report in reports:
+        for host, report, has_exited in reports:
             if (migration := migrations.get(report.migration_id)) and not migration.finished:
-                migration.apply_report(host, report)
+                migration.apply_report(host, report, has_exited=has_exited)
     if any(migration.phase == "switched" for migration in unswitched):
         await complete_confirmed_migrations(change)  # There may be no network node to wait for.
 
 
 async def complete_confirmed_migrations(change: LedgerChange) -> None:
-    async with _edit_migrations(change, _CONFIRMED_SQL) as migrations:
+    """Move the routes that waited for a destination's rules, and complete the confirmed ones."""
+    async with _edit_migrations(change, f"({_ROUTABLE_SQL} OR {_CONFIRMED_SQL})") as migrations:
+        unrouted = [item for item in migrations.values() if item.route_revision == _UNROUTED]
         for migration in migrations.values():
-            migration.phase = "completed"
+            if migration.route_revision != _UNROUTED:
+                migration.phase = "completed"
+        await _move_routes(change, unrouted)
+
+
+async def _move_routes(change: LedgerChange, migrations: Sequence[MigrationRow]) -> None:
+    if migrations:
+        route_revision = await update_routes(change, [item.guest_id for item in migrations])
+        for item in migrations:
+            item.route_revision = route_revision
 
 
 @contextlib.asynccontextmanager
@@ -171,11 +224,11 @@ async def _edit_migrations(
     changed = [item for item in migrations.values() if item != previous[item.id]]
     advanced = [item for item in changed if item.phase != previous[item.id].phase or item.finished]
     if switched := [item for item in advanced if item.phase == "switched"]:
-        guest_ids = [item.guest_id for item in switched]
-        await connection.execute(_SWAP_HOSTS_SQL, guest_ids)
-        route_revision = await update_routes(change, guest_ids)
+        rows = await connection.fetch(_SWAP_HOSTS_SQL, [item.guest_id for item in switched])
+        routable_ids = {guest_id for guest_id, has_source_rules in rows if has_source_rules}
         for item in switched:
-            item.route_revision = route_revision
+            item.route_revision = _UNROUTED
+        await _move_routes(change, [item for item in switched if item.guest_id in routable_ids])
     if changed:
         await connection.executemany(_SAVE_SQL, map(_list_saved_values, changed))
     for item in advanced:

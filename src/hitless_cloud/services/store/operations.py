@@ -55,6 +55,9 @@ SELECT cordons <> '{{}}' AND applied_route_revision >= coalesce(drain_route_revi
            SELECT FROM guests g WHERE (host = $1 OR spare_host = $1) AND {ledger.HOLDS_CLAIM})
 FROM node_state WHERE name = $1"""
 
+_REMOVED_HOST_GUESTS_SQL = """
+SELECT id::text FROM guests WHERE (host = $1 OR id = ANY ($2)) AND NOT deleted ORDER BY id"""
+
 # A guest that never ran is scheduled again. The volume of one that did outlives its server.
 _RELEASE_GUESTS_SQL = """
 WITH released AS (
@@ -168,19 +171,20 @@ def get_migration_state(
 
 
 async def remove_host(connection: Connection, host: str, *, powered_off: bool) -> list[str]:
-    """Mark the node removed, release its reservations and return its guests' IDs.
+    """Mark the node removed, release its reservations and return the guests that it may run.
 
     With `powered_off`, its guests are lost and their volumes are detached. A guest whose migration
     has not finished may be running at the other end; it is released by a later call.
     """
     async with change_ledger(connection) as change:
         sql = "SELECT id FROM migrations WHERE NOT finished AND $1 IN (source, destination)"
-        for row in await connection.fetch(sql, host):
-            async with edit_migration(change, row["id"]) as migration:
-                if migration is not None:
-                    migration.remove_host(host, powered_off=powered_off)
-        sql = "SELECT id::text FROM guests WHERE host = $1 AND NOT deleted ORDER BY id"
-        guest_ids = [row["id"] for row in await connection.fetch(sql, host)]
+        migration_ids = [row["id"] for row in await connection.fetch(sql, host)]
+        async with edit_migrations(change, migration_ids) as edited:
+            for migration in edited.values():
+                migration.remove_host(host, powered_off=powered_off)
+        undecided_ids = [item.guest_id for item in edited.values() if item.may_have_switched]
+        rows = await connection.fetch(_REMOVED_HOST_GUESTS_SQL, host, undecided_ids)
+        guest_ids = [row["id"] for row in rows]
         if powered_off:
             rows = await connection.fetch(_RELEASE_GUESTS_SQL, host)
             await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)

@@ -17,10 +17,11 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.store import ledger, migrations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
 
+# A report can arrive after a later one, so a state only advances.
 _GUEST_STATES_SQL = """
 UPDATE guests g SET state = r.state
 FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
-WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state
+WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state AND g.state <> 'exited'
 RETURNING g.host, g.spare_host"""
 
 _DIRTY_RATES_SQL = """
@@ -50,7 +51,8 @@ FROM (
     WHERE revision <= rules_revision GROUP BY id
 ) r (id, on_host, on_spare_host)
 WHERE g.id = r.id
-  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)"""
+  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)
+RETURNING g.migration_id"""
 
 _APPLIED_ROUTES_SQL = """
 UPDATE node_state SET applied_route_revision = r.revision FROM (
@@ -77,7 +79,7 @@ Report = ReportGuests | ReportPorts | ReportRoutes
 @dataclasses.dataclass
 class ReportBatch:
     guests: dict[tuple[str, uuid.UUID], GuestReport] = dataclasses.field(default_factory=dict)
-    migrations: list[tuple[str, MigrationReport]] = dataclasses.field(default_factory=list)
+    migrations: list[tuple[str, MigrationReport, bool]] = dataclasses.field(default_factory=list)
     erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
     applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
     applied_routes: list[tuple[str, int]] = dataclasses.field(default_factory=list)
@@ -90,7 +92,7 @@ class ReportBatch:
                 self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
                 self.guests |= guests
                 self.migrations += [
-                    (node, migration)
+                    (node, migration, guest.state == "exited")
                     for guest in report.guests
                     if (migration := guest.migration)
                     and (migration.status != "copying" or migration.copied_mib)
@@ -146,7 +148,7 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
 
 
 async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
-    await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
+    rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
     await _record_guests(change, batch.guests)
     if batch.migrations:
         await migrations.apply_reports(change, batch.migrations)
@@ -157,6 +159,7 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
         change.changed_hosts.update(filter(None, row_nodes))  # The driver waits for a drain.
     if batch.applied_routes:
         await routes.mark_routed_guests(change)
+    if batch.applied_routes or any(row["migration_id"] for row in rule_rows):
         await migrations.complete_confirmed_migrations(change)
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from hitless.database.client import Connection
 from hitless.placement.model import Guest, Host
-from hitless_cloud.services.store import ledger, operations, routes
+from hitless_cloud.services.store import ledger, migrations, operations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
@@ -21,7 +21,8 @@ _UNASSIGNED_VOLUMES = """volumes WHERE deleted
 HAS_WORK_SQL = f"""
 SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND (state = 'pending' OR deleted))
     OR EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})
-    OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})"""
+    OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})
+    OR {migrations.HAS_DUE_MIGRATIONS_SQL}"""
 
 PRUNE_KEYS_SQL = """
 DELETE FROM idempotency_keys WHERE ctid = ANY (ARRAY(
@@ -44,12 +45,13 @@ _STILL_PENDING_SQL = """
 SELECT id::text FROM guests
 WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted"""
 
-# Whether a guest of $1 is still pending, a resource needs cleanup, and a guest is newly routed.
+# Whether a guest of $1 is still pending, a resource needs cleanup, and a wait for routes is over.
 REMAINING_WORK_SQL = f"""
 SELECT EXISTS ({_STILL_PENDING_SQL}),
     EXISTS (SELECT FROM guests WHERE host IS NULL AND deleted)
         OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES}),
-    EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})"""
+    EXISTS (SELECT FROM guests WHERE {routes.NEWLY_ROUTED_SQL})
+        OR {migrations.HAS_DUE_MIGRATIONS_SQL}"""
 
 _ASSIGN_HOSTS_SQL = """
 UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
