@@ -14,7 +14,7 @@ import msgspec
 
 from hitless.drivers.static.state import SchemaAttempt, State
 from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.replacement import _describe_step
+from hitless.orchestrator.replacement import describe_step
 from hitless.orchestrator.service_order import order_service_steps
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest, SchemaStep
@@ -120,6 +120,6 @@ def _list_releases(state: State, bundle: Bundle) -> list[str]:
 
 def _compute_retained_key(bundle: Bundle, step: SchemaStep) -> str:
     reads_any_file = any(_WHOLE_BUNDLE.search(argument) for argument in step.command)
-    content = (_describe_step(bundle, step), bundle.digest if reads_any_file else "")
+    content = (describe_step(bundle, step), bundle.digest if reads_any_file else "")
     definition = msgspec.json.encode(content, order="sorted")
     return f"{step.name}/{hashlib.sha256(definition).hexdigest()}"
