@@ -4,18 +4,22 @@ import asyncio
 import itertools
 import os
 import resource
+import shutil
 import signal
 import sys
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import NoPrimaryError
 from hitless.database.primary import PrimaryFinder
+from hitless_cloud.failover.client import EXCLUDE_MEMBERS
 from hitless_cloud.failover.config import REFUSAL_PORT
+from hitless_cloud.failover.disk import Disk
 from hitless_lab.description import LabError
 from hitless_lab.launcher.commands import open_descriptor, run_program
 from hitless_lab.launcher.database import POSTGRES_BIN_DIRECTORY
@@ -166,6 +170,52 @@ async def two_empty_disks_need_an_operator(cluster, load):
     await wait_for_reason(load, "have no data, so commits may be lost")
     options = (f"--without={node.name}" for node in standbys)
     await primary.run_command("force-election", *options, "--yes")
+
+
+@register_case
+async def lone_member_cannot_be_forced_to_lead(cluster, load):
+    primary, other, lone = await cluster.wait_until_healthy()
+    names = [primary.name, other.name]
+    addresses = f"ip saddr {{ {primary.address}, {other.address} }}"
+    async with lone.drop_packets("input", addresses):
+        await wait_until(lambda: "needs_primary=True" in lone.read_log().rpartition("standby")[2])
+        with pytest.raises(LabError, match="a commit needs 2"):
+            await lone.run_command("force-election", *(f"--without={n}" for n in names), "--yes")
+        await cluster.agents.call(lone.name, EXCLUDE_MEMBERS, msgspec.msgpack.encode(names))
+        await asyncio.sleep(3)
+        await wait_for_commit(load)
+        assert await get_epoch(cluster, lone) < 100
+
+
+@register_case
+async def archive_has_the_history_of_skipped_timelines(cluster, load):
+    """One of them is there already, with other content, and must not block the archiver."""
+    command = "test ! -f /run/node/disk/archive/%f && cp %p /run/node/disk/archive/%f"
+    await cluster.wait_until_healthy()
+    for node in cluster.nodes:
+        await node.cut_power()
+    for node in cluster.nodes:
+        (node.disk / "archive").mkdir()
+        shutil.chown(node.disk / "archive", "postgres")
+        (node.disk / f"archive/{20:08X}.history").write_text("of a deposed primary")
+        Disk(node.disk / "data").write_epoch(22)
+        path = node.directory / "config/database.toml"
+        settings = f'[parameters]\narchive_mode = "on"\narchive_command = "{command}"'
+        path.write_text(path.read_text().replace("[parameters]", settings))
+        await node.boot()
+    primary, *_ = await cluster.wait_until_healthy()
+    archive, epoch = primary.disk / "archive", await get_epoch(cluster, primary)
+
+    async def is_archived():
+        await primary.run_sql(SWITCH_SEGMENT_SQL)
+        await asyncio.sleep(2)
+        pending = (primary.disk / "data/pg_wal/archive_status").glob("*.history.*")
+        return any(archive.glob(f"{epoch:08X}{'?' * 16}")) and all(
+            path.suffix == ".done" for path in pending
+        )
+
+    await wait_until(is_archived, 60)
+    assert all((archive / f"{timeline:08X}.history").exists() for timeline in range(15, epoch + 1))
 
 
 @register_case

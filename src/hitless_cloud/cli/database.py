@@ -19,6 +19,7 @@ from hitless.rpc.peer import RemoteError
 from hitless.rpc.tls import create_context
 from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_LOG_END, AgentClient, SwitchoverError
 from hitless_cloud.failover.config import AgentConfig
+from hitless_cloud.failover.rules import get_majority
 from hitless_cloud.failover.service import run_agent
 from hitless_cloud.failover.status import Position, Status
 
@@ -95,6 +96,11 @@ def force_election(names: tuple[str, ...], yes: bool) -> None:
     answered = {name: item for name, item in statuses.items() if isinstance(item, Status)}
     if missing := statuses.keys() - answered.keys() - set(names):
         raise click.ClickException(f"{min(missing)} is unreachable; start it, or add --without")
+    if len(answered) < (majority := get_majority(statuses)):
+        raise click.ClickException(
+            f"only {len(answered)} member answers, and a commit needs {majority}; reconnect another"
+            " node, or start its replacement"
+        )
     if not all(status.wait_reason for status in answered.values()):
         raise click.ClickException("the database can commit, so nothing needs to be given up")
     if running := [name for name in names if name in answered and answered[name].system_id]:

@@ -113,7 +113,7 @@ class Agent:
     async def _decide(self) -> None:
         peers = self._list_peers()
         self._end_exclusions(peers)
-        own, excluded = self.status, self.excluded_names
+        own, excluded = self.status, self._get_exclusions(peers)
         if self._activity is None or self._activity.done():
             return await self._begin_holding()
         # A log from before this protocol has a timeline and no promise.
@@ -157,6 +157,11 @@ class Agent:
         if self.status.is_voter and not self.status.wait_reason:
             self.excluded_names = frozenset()
 
+    def _get_exclusions(self, peers: list[Status]) -> frozenset[str]:
+        """A minority could not commit, yet its epoch would replace the others' logs."""
+        is_majority = len(peers) + 1 >= rules.get_majority(self.status.members)
+        return self.excluded_names if is_majority else frozenset()
+
     def _is_primary_needed(self) -> bool:
         own = self.status
         name = rules.get_owner(own.epoch, own.members)
@@ -171,15 +176,15 @@ class Agent:
         return bool(failure)
 
     async def _take_part_in_election(self, peers: list[Status]) -> None:
-        own = self.status
+        own, excluded = self.status, self._get_exclusions(peers)
         if own.role == "standby":
             await self._begin_holding()
-        elif rules.select_candidate(own, peers, self.excluded_names) != own.name:
+        elif rules.select_candidate(own, peers, excluded) != own.name:
             return
         elif own.position == EMPTY:  # The best log is empty, so the cluster is new.
             self._begin_replacement(self._postgres.initialize)
         else:
-            margin = _FORCED_EPOCH_MARGIN if self.excluded_names else 0
+            margin = _FORCED_EPOCH_MARGIN if excluded else 0
             await self._promise(rules.get_next_epoch(own, own.epoch + margin), role="candidate")
 
     async def _promise(self, epoch: int, **changes: object) -> None:

@@ -17,6 +17,7 @@ import asyncpg
 
 from hitless.database.primary import Connection
 from hitless.linux.files import read_secret
+from hitless_cloud.failover.archive import HistoryArchive
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
 from hitless_cloud.failover.disk import Disk
 from hitless_cloud.failover.postmaster import Postmaster
@@ -43,6 +44,8 @@ _WAITERS_SQL = """SELECT pid, virtualxid FROM pg_stat_activity JOIN pg_locks USI
 WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep') AND virtualxid = virtualtransaction"""
 _TERMINATE_WAITERS_SQL = f"""SELECT pg_terminate_backend(pid) FROM ({_WAITERS_SQL}) waiters
 WHERE virtualxid = ANY ($1::text[])"""
+_ARCHIVER_SQL = """SELECT archived_count, failed_count, last_failed_wal,
+last_failed_time > coalesce(last_archived_time, '-infinity') FROM pg_stat_archiver"""
 
 
 class Postgres:
@@ -60,6 +63,8 @@ class Postgres:
         self._commit_wait_starts: dict[str, float] = {}  # By virtual transaction ID.
         self._promotion_path = Path(config.runtime_directory, "promoted")  # Tells a successor so.
         self.wal = WalDirectory(self._data_directory, self._bin_directory)
+        self._archive = HistoryArchive(self._data_directory / "pg_wal")
+        self._archiver_counts: tuple[int, ...] = ()  # Of successes and failures, at the last look.
         self.postmaster = Postmaster.find(self._data_directory)
 
     async def adopt(self) -> bool:
@@ -102,7 +107,9 @@ class Postgres:
     async def promote(self, epoch: int) -> None:
         self._is_standby = False
         self._promotion_path.touch()
+        skipped_timelines = range(self.wal.get_newest_timeline() + 1, epoch)
         self.wal.reserve_timelines(epoch)
+        self._archive.queue_timelines(skipped_timelines)
         # As pg_promote() does, which needs a connection. The server first replays all its WAL.
         (self._data_directory / "promote").touch()
         if self.postmaster is not None:
@@ -121,6 +128,8 @@ class Postgres:
 
     async def describe_log(self, epoch: int) -> PrimaryLog:
         await self._terminate_commit_waiters()
+        if self._archive.is_pending():
+            await self._follow_archiver()
         return PrimaryLog(self.wal.read_ancestors(epoch), self.wal.get_oldest_lsn())
 
     async def accepts_connections(self) -> bool:
@@ -208,6 +217,15 @@ class Postgres:
         self._commit_wait_starts = starts
         if keys := [key for key, start in starts.items() if now - start > _COMMIT_WAIT_TIMEOUT_S]:
             await self._fetch(_TERMINATE_WAITERS_SQL, keys)
+
+    async def _follow_archiver(self) -> None:
+        [(*counts, failed_name, has_failed)] = await self._fetch(_ARCHIVER_SQL)
+        if tuple(counts) != self._archiver_counts:
+            self._archiver_counts = tuple(counts)
+            if has_failed:
+                self._archive.record_failure(failed_name)
+            else:
+                self._archive.record_success()
 
     async def _find_log_end(self) -> Position | None:
         """Return None if the server must restart first."""
