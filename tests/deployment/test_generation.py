@@ -17,6 +17,7 @@ from hitless_cloud.cli.deploy import deploy
 from hitless_cloud.deployment.generation import generate_deployment
 from hitless_cloud.deployment.playbook.roles.hitless.library.hitless_files import (
     find_conflicts,
+    find_role_conflicts,
     get_permissions,
 )
 from hitless_cloud.failover.config import AgentConfig
@@ -186,3 +187,28 @@ def test_cloud_of_the_released_guide_keeps_its_keys_and_settings(inventory_path,
         assert list_conflicts(old_files, new_files) == []
         old_files[Path("/etc/hitless/node.toml")] += b'[variables]\nsite = "a"\n'
         assert "variables.site='a'" in str(list_conflicts(old_files, new_files))
+
+
+def test_changed_role_storage_address_or_control_nodes_conflict(inventory_path):
+    generate_deployment(inventory_path)
+    host, storage = (read_node_files(inventory_path, name) for name in ("host-0", "storage-0"))
+    for old, new in ((host, host), (storage, storage), ({}, host), ({}, storage)):
+        assert list(find_role_conflicts(old, new)) == []
+    assert "makes this a storage node" in next(find_role_conflicts(host, storage))
+    assert "another role" in next(find_role_conflicts(storage, host))
+
+    text = inventory_path.read_text().replace("10.4.3.10", "10.4.3.20")
+    inventory_path.write_text(text.replace("control-[", "ctl-["))
+    generate_deployment(inventory_path)
+    [conflict] = find_role_conflicts(storage, read_node_files(inventory_path, "storage-0"))
+    assert "serves volumes at 10.4.3.10" in conflict
+    [conflict] = list_conflicts(host, read_node_files(inventory_path, "host-0"))
+    assert "has conductors=" in conflict
+
+
+def test_systemd_never_gives_up_on_a_unit(inventory_path):
+    generate_deployment(inventory_path)
+    for node, unit in (("control-0", "haproxy"), ("storage-0", "nbdkit")):
+        files = read_node_files(inventory_path, node)
+        text = b"".join(files[path] for path in files if f"/system/{unit}.service" in str(path))
+        assert b"\nStartLimitIntervalSec=0\n" in text and b"\nRestartSec=" in text

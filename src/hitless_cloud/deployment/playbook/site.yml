@@ -1,3 +1,14 @@
+# The control nodes' files name each storage node, so one that would be refused ends the run here.
+- name: Check the storage nodes
+  hosts: hitless_storage
+  gather_facts: false
+  become: true
+  any_errors_fatal: true
+  ignore_unreachable: true
+  tasks:
+    - name: Check the storage nodes
+      ansible.builtin.import_role: { name: hitless, tasks_from: check }
+
 - name: Install the control nodes
   hosts: hitless_control
   gather_facts: false

@@ -51,10 +51,12 @@ FIXED_KEYS = {
     "node.toml": ("name", "role", "listen", "state_directory", "runtime_directory"),
     "cloud.toml": (
         *("network.private_network", "network.floating_network"),
-        *("node.tunnel_address", "hypervisor.runtime"),
+        *("node.tunnel_address", "hypervisor.runtime", "conductors"),
     ),
     "database.toml": ("name", "members", "data_directory"),
 }
+NODE_CONFIG = Path("/etc/hitless/node.toml")
+STORAGE_UNITS = [Path(f"/etc/systemd/system/nbdkit.{kind}") for kind in ("service", "socket")]
 RENAMED_KEYS = ("initial_bundle",)  # A file that is installed under another name than by hand.
 
 
@@ -132,6 +134,20 @@ def find_conflicts(path: Path, old: bytes, new: bytes) -> Iterator[str]:
                 yield f"{path} has {key}={old_value!r}, and the inventory gives {new_value!r}"
 
 
+def find_role_conflicts(old: dict[Path, bytes], new: dict[Path, bytes]) -> Iterator[str]:
+    """A storage node shares no file with the other roles, and volumes store its address."""
+    old_addresses, new_addresses = (
+        set(re.findall(rb"\d+\.\d+\.\d+\.\d+", b" ".join(files.get(x, b"") for x in STORAGE_UNITS)))
+        for files in (old, old | new)
+    )
+    if NODE_CONFIG in old and STORAGE_UNITS[0] in new.keys() - old.keys():
+        yield f"{NODE_CONFIG} exists, and the inventory makes this a storage node"
+    if NODE_CONFIG in new.keys() - old.keys() and old_addresses:
+        yield f"{STORAGE_UNITS[0]} exists, and the inventory gives this node another role"
+    for address in old_addresses - new_addresses:
+        yield f"nbdkit serves volumes at {address.decode()}, which the inventory lacks"
+
+
 def format_difference(path: Path, old: bytes, new: bytes) -> dict[str, str]:
     is_text = path.suffix in (".toml", ".cfg", ".conf", ".service", ".http")
     before, after = (
@@ -184,10 +200,11 @@ def write_files(contents: dict[Path, bytes]) -> None:
 def install_contents(module: AnsibleModule, pending_directory: Path) -> list[dict[str, str]]:
     """Return the differences."""
     contents = {Path(k): base64.b64decode(v) for k, v in module.params["contents"].items()}
-    previous = {path: old for path in contents if (old := read_file(path)) is not None}
-    conflicts = [
-        x for path in previous for x in find_conflicts(path, previous[path], contents[path])
-    ]
+    known_paths = (*contents, NODE_CONFIG, *STORAGE_UNITS)
+    previous = {path: old for path in known_paths if (old := read_file(path)) is not None}
+    conflicts = list(find_role_conflicts(previous, contents))
+    for path in filter(previous.__contains__, contents):
+        conflicts += find_conflicts(path, previous[path], contents[path])
     if conflicts and not module.params["force"]:
         module.fail_json(
             f"{'; '.join(conflicts)}. No file was written. Correct the inventory's directory, or"
