@@ -13,8 +13,8 @@ run_query() { runuser -u postgres -- psql -XAtw "$@"; }
 
 if [ "$(count_keys switch)" = 0 ]; then
     # A wrong file or password fails here, while it does no harm.
-    runuser -u postgres -- "$installation/bin/hitless" database status \
-        --config $directory/database.toml >/dev/null
+    runuser -u postgres -- "$installation/bin/python3" -Pm hitless_cloud.failover.handover \
+        $directory/database.toml
     address=${ETCD_ADVERTISE_CLIENT_URLS#https://}
     PGPASSWORD=$(cat $directory/replication.password) \
         run_query -h "${address%:*}" -U replicator -c 'SELECT' postgres
@@ -31,18 +31,18 @@ until [ "$(count_keys switch)" = 1 ]; do
 done
 
 # Everything slow comes before the second rendezvous, because writes stop from the first agent's
-# start to the last one's.
+# start to the last one's. Patroni must still fail over here, which needs the link `current`.
 systemctl --no-reload disable patroni hitless-failure-detector
 systemctl --no-reload enable hitless-database
-sed -i 's/patroni_urls/database_agents/; s|"https://\([^"]*:8008\)"|"\1"|g' /etc/hitless/server/server.toml
-ln -sfn "$installation" /opt/hitless/current
-sync /etc/systemd/system/multi-user.target.wants /etc/hitless/server/server.toml /opt/hitless
-systemctl stop hitless-failure-detector
+sync /etc/systemd/system/multi-user.target.wants
 run_query -c CHECKPOINT || true # Shortens the replay. PostgreSQL may be down.
 until etcdctl put "/hitless/ready/$ETCD_NAME" yes >/dev/null && [ "$(count_keys ready/)" = 3 ]; do
     sleep 0.02
 done
 
+systemctl stop hitless-failure-detector
+sed -i 's/patroni_urls/database_agents/; s|"https://\([^"]*:8008\)"|"\1"|g' /etc/hitless/server/server.toml
+ln -sfn "$installation" /opt/hitless/current
 if ! systemctl is-active --quiet hitless-database; then
     # An orderly stop takes Patroni seconds. Killed, it leaves PostgreSQL serving until the agent
     # restarts it, which must happen before another Patroni could promote its own.
@@ -60,4 +60,5 @@ until run_query -c "SELECT pg_drop_replication_slot(slot_name) FROM pg_replicati
     WHERE NOT starts_with(slot_name, 'hitless_')" >/dev/null; do
     sleep 0.5
 done
+sync /etc/hitless/server/server.toml /opt/hitless
 systemctl --no-reload disable hitless-leave-patroni
