@@ -5,6 +5,7 @@ import pytest
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.disk import Disk
+from hitless_cloud.failover.service import run_agent
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy/examples/database.toml").read_text()
 
@@ -33,3 +34,12 @@ def test_damaged_promise_is_not_taken_for_none(tmp_path):
     (tmp_path / "data.epoch").write_text("")
     with pytest.raises(ValueError, match="not an epoch"):
         disk.read_epoch()
+
+
+@pytest.mark.parametrize("line", ['work_men = "8MB"', 'work_mem = "8 potatoes"'])
+def test_agent_does_not_start_with_a_parameter_that_postgres_refuses(tmp_path, line):
+    (path := tmp_path / "database.toml").write_text(
+        f'runtime_directory = "{tmp_path}"\n{EXAMPLE}{line}'
+    )
+    with pytest.raises(ValueError, match=f"refuses `parameters`.*{line.split()[0]}"):
+        run_agent(str(path))

@@ -5,7 +5,6 @@ deploy/leave-patroni.sh runs it as the user postgres, with etcd's environment.
 
 import ipaddress
 import os
-import subprocess
 import sys
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -16,6 +15,7 @@ from hitless.rpc.pem_files import read_pem_files
 from hitless.rpc.tls import verify_certificate
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.postmaster import Postmaster
+from hitless_cloud.failover.settings import find_parameter_problem
 
 
 def find_problems(config: AgentConfig, environment: Mapping[str, str]) -> Iterator[str]:
@@ -35,12 +35,8 @@ def find_problems(config: AgentConfig, environment: Mapping[str, str]) -> Iterat
             yield f"client_networks={list(config.client_networks)} does not contain {address}"
     if Postmaster.find(Path(config.data_directory)) is None:
         yield f"no PostgreSQL runs in data_directory={config.data_directory!r}"
-        return
-    options = (f"--{key}={value}" for key, value in config.parameters.items())
-    command = [f"{config.bin_directory}/postgres", "-C", "port", "-D", config.data_directory]
-    result = subprocess.run([*command, *options], capture_output=True, text=True, timeout=30)
-    if result.returncode:
-        yield f"PostgreSQL refuses the parameters: {result.stderr.strip()}"
+    if problem := find_parameter_problem(config):
+        yield problem
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from hitless_cloud.failover.agent import Agent
 from hitless_cloud.failover.client import EXCLUDE_MEMBERS, GET_LOG_END, GET_STATUS, STEP_DOWN
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.refusals import refuse_request
+from hitless_cloud.failover.settings import find_parameter_problem
 
 _TRUSTED_ROLES = ("control", ORCHESTRATOR_ROLE)  # Hosts have certificates of the same authority.
 _LONG_POLL_S = 0.25
@@ -73,6 +74,8 @@ def run_agent(config_path: str) -> None:
     handler.setFormatter(EscapingFormatter("%(asctime)s %(levelname)s %(message)s"))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     config = load_toml(config_path, AgentConfig)
+    if problem := find_parameter_problem(config):
+        raise ValueError(f"{config_path}: {problem}")
     # In an outage, each of HAProxy's clients can hold a connection to the refusal port.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -50,6 +51,20 @@ def _format_pairs(values: Mapping[str, object], separator: str) -> str:
 def get_slot_name(config: AgentConfig, member: str, epoch: int) -> str:
     """A slot exists only while `epoch`'s primary runs, so it binds a connection to that epoch."""
     return f"{SLOT_PREFIX}{epoch}_{sorted(config.members).index(member)}"
+
+
+def find_parameter_problem(config: AgentConfig) -> str:
+    """For one wrong parameter, a running server would ignore the whole file at every reload."""
+    command = [
+        f"{config.bin_directory}/postgres",
+        "-C",
+        "port",
+        "-D/",
+        f"--config_file={os.devnull}",
+    ]
+    command += (f"--{name}={value}" for name, value in config.parameters.items())
+    result = subprocess.run(command, capture_output=True, text=True, cwd="/", timeout=30)
+    return f"PostgreSQL refuses `parameters`: {result.stderr.strip()}" if result.returncode else ""
 
 
 class Settings:
