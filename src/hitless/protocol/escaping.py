@@ -5,11 +5,8 @@ Text from tenants, operators, hooks and nodes reaches every output of the produc
 
 import json
 import logging
-import re
 
 import msgspec
-
-_NON_ASCII = re.compile(r"[^\x00-\x7e]")
 
 
 def escape_controls(text: str) -> str:
@@ -23,9 +20,10 @@ def escape_json(document: str) -> str:
     """Return an equivalent document. JSON itself requires escapes only below U+0020."""
     if document.isascii() and "\x7f" not in document:
         return document
-    return _NON_ASCII.sub(
-        lambda match: match[0] if match[0].isprintable() else json.dumps(match[0])[1:-1], document
-    )
+    # Once for each distinct character: a tenant's page can repeat one 150,000 times.
+    unprintable = (c for c in set(document) if c > "~" and not c.isprintable())
+    escapes = {ord(c): json.dumps(c)[1:-1] for c in unprintable}
+    return document.translate(escapes) if escapes else document
 
 
 def encode_json(value: object) -> bytes:
