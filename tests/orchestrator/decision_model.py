@@ -245,6 +245,8 @@ class Model:
             case actions.CollectEvidence():
                 self._report_harmful_activation()
                 return actions.Evidence(self.now.monotonic_s, {}, self._draw_fault(weight=10))
+            case actions.FindCordonedHosts():
+                return frozenset(["host-0"])
             case actions.WaitForGuest():
                 return self.generator.random() < 0.5
             case actions.SelectDrain() if self._draw_fault(weight=10):

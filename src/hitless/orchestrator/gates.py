@@ -4,16 +4,20 @@ import asyncio
 from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any
 
+from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.survey import is_on_release
 from hitless.protocol.manifest import Manifest
+from hitless.protocol.node_api import NodeStatus
 
 SWITCH_GATE_TIMEOUT_S = 5.0
 _MIN_BOOT_GATE_TIMEOUT_S = 60.0
 _REGISTRATION_TIMEOUT_S = 30.0  # From a service's readiness until the cloud reports it.
 _RECONNECT_TIMEOUT_S = 10.0  # After an outage of the cloud's database.
+_EXIT_POLL_INTERVAL_S = 0.25
+_MIXED_DETAIL = "is not only on release"
 Check = Callable[[], Coroutine[Any, Any, list[Blocker]]]
 
 
@@ -54,6 +58,49 @@ def is_known_failure(
     )
 
 
+def names_other_node(blocker: Blocker, node: str) -> bool:
+    """A driver that knows which node drops a guest's packets uses the subject NODE/GUEST."""
+    subject_node, separator, _ = blocker.subject.partition("/")
+    return blocker.reason == "guest_probe_failed" and bool(separator) and subject_node != node
+
+
+def has_selected(status: NodeStatus, manifest: Manifest, excluded: Collection[str]) -> bool:
+    """Whether the node's switch to `manifest` is in effect, whatever its processes do."""
+    selected = (release for name, release in status.selected.items() if name not in excluded)
+    return all(release == manifest.release for release in selected)
+
+
+async def renew_baseline(environment: Environment, node: str) -> None:
+    """Call it for a drained host, whose reboot would otherwise be blamed for earlier exits.
+
+    If the drain has harmed the guests, the baseline stays, and the gate reports them.
+    """
+    driver, recorder = environment.driver, environment.recorder
+    baseline = recorder.state.maintenances[node].baseline
+    checks = [lambda: driver.check_node(node, baseline)]
+    if baseline and not await run_gate(environment, node, checks, timeout_s=0):
+        renewed = await call_with_retry(lambda: driver.record_baseline(node), node)
+        if renewed != baseline:
+            recorder.submit(records.BaselineRecorded(node, renewed))
+
+
+async def wait_for_exits(
+    environment: Environment, node: str, blockers: Iterable[Blocker], manifests: Iterable[Manifest]
+) -> bool:
+    """Wait while an old process has time left to stop. Return whether the gate is worth a retry."""
+    if not any(item.subject == node and item.detail.startswith(_MIXED_DETAIL) for item in blockers):
+        return False
+    timeout_s = max(item.stop_timeout_s for manifest in manifests for item in manifest.components)
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    while loop.time() < deadline:
+        status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
+        if all(process.phase != "stopping" for process in status.processes):
+            break
+        await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+    return True
+
+
 async def check_versions(
     environment: Environment, node: str, manifest: Manifest, excluded: Collection[str] = ()
 ) -> list[Blocker]:
@@ -71,7 +118,7 @@ async def check_versions(
     if not blockers and not is_on_release(status, manifest, excluded):
         processes = [f"{p.component} {p.release} ({p.phase})" for p in status.processes]
         detail = (
-            f"is not only on release {manifest.release}: it has selected {status.selected},"
+            f"{_MIXED_DETAIL} {manifest.release}: it has selected {status.selected},"
             f" and runs {', '.join(processes)}"
         )
         blockers.append(Blocker("step_failed", node, detail))

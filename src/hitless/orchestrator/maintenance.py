@@ -5,22 +5,27 @@
     reboot          cordon, migrate all guests, install, reboot, verify, gate, uncordon
 
 `run` starts from the top each time and skips the actions that the journal shows as done, so it also
-adopts a node after a crash. A node whose upgrade fails or is rolled back is restored.
+adopts a node after a crash. A node whose upgrade fails or is rolled back is restored, and stays
+cordoned where no restore is possible. Every exit is `_end`, which runs the `after_host` hooks.
 """
 
 import asyncio
-from typing import Literal, Protocol
+from typing import Literal, NoReturn, Protocol
 
 from hitless.orchestrator import gates, records
 from hitless.orchestrator.actions import NodeActions
 from hitless.orchestrator.calls import run_concurrently
 from hitless.orchestrator.decisions.actions import DRAIN_SCOPES
 from hitless.orchestrator.decisions.observations import Failure
+from hitless.orchestrator.decisions.pauses import get_subject_node
+from hitless.orchestrator.drain.guests import find_guest_blocker, list_guests
+from hitless.orchestrator.drain_protocol import DrainScope
 from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.hooks import HookKind
 from hitless.orchestrator.replacement import has_same_platform
+from hitless.orchestrator.reporting import find_rollback_boundary
 from hitless.orchestrator.state import Operation
 from hitless.orchestrator.survey import is_reboot_postponed
 from hitless.placement.model import Host
@@ -28,6 +33,7 @@ from hitless.protocol.bundle import Bundle
 
 CORDON_OWNER = "upgrade"
 _MAX_REACHABILITY_AGE_S = 1.0
+_DEACTIVATION_POLL_INTERVAL_S = 60.0
 
 
 class Reporter(Protocol):
@@ -49,12 +55,6 @@ class _AbandonedError(BlockedError):
 
 def _can_hand_off(host: Host | None) -> bool:
     return host is not None and not host.incoming and all(guest.handoff for guest in host.guests)
-
-
-def _names_other_node(blocker: Blocker, node: str) -> bool:
-    """A driver that knows which node drops a guest's packets uses the subject NODE/GUEST."""
-    subject_node, separator, _ = blocker.subject.partition("/")
-    return blocker.reason == "guest_probe_failed" and bool(separator) and subject_node != node
 
 
 class NodeMaintenance:
@@ -82,20 +82,26 @@ class NodeMaintenance:
         self._scope = DRAIN_SCOPES.get(self._start.strategy) if self._start.runs_guests else None
         # Nodes without guests keep their traffic during a switch, so that the gate tests it.
         self._needs_cordon = self._start.runs_guests or self._start.strategy == "reboot"
+        self._may_have_run_hooks = False
 
     async def run(self, *, is_adopted: bool) -> records.MaintenanceResult:
         """Raises BlockedError, and leaves the node in maintenance, if its state is not safe."""
         await self._recorder.commit()
+        maintenance = self._maintenance
         if is_adopted and not await self._is_registered():
             return await self._end("abandoned")
-        if self._is_withdrawn() and not self._maintenance.has_actions:
+        self._may_have_run_hooks = is_adopted
+        if self._is_withdrawn() and not maintenance.has_actions:
             return await self._end("abandoned")
-        is_superseded = self._maintenance.operation_id != self._operation.operation_id
-        if self._maintenance.harm and not (self._maintenance.failure or is_superseded):
-            await self._record_baseline()  # Tenants have changed the guests since the switch.
-            self._recorder.submit(records.NodeFailed(self._node, self._maintenance.harm))
-        if self._maintenance.failure or is_superseded:
-            return await self._restore(is_superseded=is_superseded)
+        if self._is_superseded():
+            return await self._take_over()
+        if (maintenance.failure or maintenance.harm) and (old := await self._find_restore_target()):
+            if not maintenance.failure:
+                await self._record_baseline()  # Tenants have changed the guests since the switch.
+                self._recorder.submit(records.NodeFailed(self._node, maintenance.harm))
+            return await self._restore(old, is_adopted=True)
+        if is_adopted:
+            await self._require_resume()
         try:
             await self._change(is_adopted=is_adopted)
         except _AbandonedError as error:
@@ -103,23 +109,43 @@ class NodeMaintenance:
             await self.actions.cancel_pending()
             return await self._end("abandoned")
         except _NodeFailedError as error:
-            if not self._operation.rules.restores_failed_node:
-                await self._fail_in_maintenance(error.blockers)
-            self._recorder.submit(records.NodeFailed(self._node, error.blockers))
-            self._reporter.report_failure(Failure(error.blockers, needs_operator=True))
-            await self._recorder.commit()
-            await self.actions.call(lambda: self._driver.set_preferred(()))
-            return await self._restore(is_superseded=False)
-        if blockers := await self._run_hooks("after_host"):
-            raise BlockedError(*blockers)
+            return await self._handle_failure(error.blockers)
         return await self._end("completed")
 
+    async def _handle_failure(self, blockers: tuple[Blocker, ...]) -> records.MaintenanceResult:
+        if not self._operation.rules.restores_failed_node:
+            await self._fail_in_maintenance(blockers)
+        if old := await self._find_restore_target():
+            self._recorder.submit(records.NodeFailed(self._node, blockers))
+        self._reporter.report_failure(Failure(blockers, needs_operator=True))
+        await self._recorder.commit()
+        await self.actions.call(lambda: self._driver.set_preferred(()))
+        if old is None:
+            await self._fail_in_maintenance(blockers)
+        return await self._restore(old, is_adopted=False)
+
+    async def _require_resume(self) -> None:
+        """A new leader must not change a node whose failure has caused the current pause."""
+        pause, node = self._operation.pause, self._node
+        blockers = [
+            item
+            for item in (pause.blockers if pause else ())
+            if (item.reason, get_subject_node(item)) == ("step_failed", node)
+        ]
+        if blockers and not await self.actions.has_any_started():
+            raise BlockedError(*blockers)
+
     def _is_withdrawn(self) -> bool:
-        """Whether the operator has deferred the node, or postponed its reboot."""
-        state = self._recorder.state
-        is_postponed = is_reboot_postponed(self._transition, state.pending_reboots.get(self._node))
-        is_reboot = self._start.strategy == "reboot"
-        return self._node in state.deferred_hosts or (is_reboot and is_postponed)
+        """Whether the node is deferred, its reboot is postponed, or the release does harm."""
+        return (
+            self._node in self._recorder.state.deferred_hosts
+            or self._is_reboot_postponed()
+            or self._operation.soaks.has_harm
+        )
+
+    def _is_reboot_postponed(self) -> bool:
+        reboot = self._recorder.state.pending_reboots.get(self._node)
+        return self._start.strategy == "reboot" and is_reboot_postponed(self._transition, reboot)
 
     async def _is_registered(self) -> bool:
         nodes = await self.actions.call(self._driver.list_nodes)
@@ -150,7 +176,7 @@ class NodeMaintenance:
             else:
                 await self._install(target, needs_reboot=True)
         else:
-            await self._apply("switch", target)
+            await self._switch("switch", target)
         await self._pass_gate(target)
 
     async def _isolate(self, *, is_adopted: bool) -> None:
@@ -177,6 +203,7 @@ class NodeMaintenance:
 
     async def _evacuate(self, cordoned_host: Host | None) -> None:
         node, scope = self._node, self._scope
+        self._may_have_run_hooks = True
         if blockers := await self._run_hooks("before_host"):
             raise _AbandonedError(*blockers)
         if scope is None:
@@ -193,6 +220,8 @@ class NodeMaintenance:
         if not is_drained:
             raise _AbandonedError
         await self._drains.wait_until_running()
+        if scope == "all_guests":
+            await gates.renew_baseline(self._environment, node)
 
     async def _check_reachable(self) -> tuple[Blocker, ...]:
         """Once an action is sent, an unreachable node stays in maintenance and holds its slot."""
@@ -259,11 +288,22 @@ class NodeMaintenance:
         status = await self.actions.call(lambda: self._nodes.get_status(self._node))
         if set(status.selected.values()) - {bundle.manifest.release}:
             await self.actions.call(lambda: self._nodes.stage(self._node, bundle))
-            await self._apply("switch", bundle)
+            await self._apply("switch", bundle, is_repeated=True)
 
-    async def _apply(self, action: records.NodeAction, bundle: Bundle) -> None:
+    async def _switch(self, action: Literal["switch", "restore"], bundle: Bundle) -> None:
+        """A node can return with an old disk after its switch, or be restored in part."""
+        is_repeated = False
+        if (action, bundle.manifest.release) in self._maintenance.succeeded:
+            status = await self.actions.call(lambda: self._nodes.get_status(self._node))
+            excluded = self.actions.excluded_components
+            is_repeated = not gates.has_selected(status, bundle.manifest, excluded)
+        await self._apply(action, bundle, is_repeated=is_repeated)
+
+    async def _apply(
+        self, action: records.NodeAction, bundle: Bundle, *, is_repeated: bool = False
+    ) -> None:
         release = bundle.manifest.release
-        outcome = await self.actions.apply(action, release)
+        outcome = await self.actions.apply(action, release, is_repeated=is_repeated)
         subject = f"{self._node}/{outcome.component}" if outcome.component else self._node
         if outcome.state == "unresponsive":
             raise _AbandonedError(Blocker("member_unreachable", subject, outcome.detail))
@@ -271,19 +311,26 @@ class NodeMaintenance:
             detail = f"{action} for release {release} {outcome.state}: {outcome.detail}"
             raise _NodeFailedError(Blocker("step_failed", subject, detail))
 
-    async def _pass_gate(self, bundle: Bundle, *, versions_only: bool = False) -> None:
+    def _list_node_checks(self, bundle: Bundle) -> list[gates.Check]:
+        checks: list[gates.Check] = [
+            lambda: self._driver.check_node(self._node, self._maintenance.baseline)
+        ]
+        if self._environment.hooks:
+            checks.append(lambda: self._run_hooks("check_host", bundle))
+        return checks
+
+    async def _pass_gate(self, bundle: Bundle, *, is_superseded: bool = False) -> None:
+        """With `is_superseded`, the rollback may have yet to repair the API and other members."""
         environment, node = self._environment, self._node
         has_rebooted = self._start.strategy == "reboot"
         is_tolerant = self._operation.rules.tolerates_source_failures
         excluded = self.actions.excluded_components
         checks: list[gates.Check] = [
-            lambda: gates.check_versions(environment, node, bundle.manifest, excluded)
+            lambda: gates.check_versions(environment, node, bundle.manifest, excluded),
+            *self._list_node_checks(bundle),
         ]
-        if not versions_only:
-            checks.append(lambda: self._driver.check_node(node, self._maintenance.baseline))
+        if not is_superseded:
             checks.append(self._driver.check_cloud)
-            if environment.hooks:
-                checks.append(lambda: self._run_hooks("check_host", bundle))
             if has_rebooted:
                 checks.append(lambda: gates.check_members(environment, node))
             if has_rebooted and excluded and not is_tolerant:
@@ -292,10 +339,20 @@ class NodeMaintenance:
         if has_rebooted:
             timeout_s = gates.compute_boot_timeout_s(bundle.manifest, self._start.role)
         known_blockers = self._start.known_blockers if is_tolerant else ()
-        blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
-        if known_blockers and not blockers:  # No earlier failure excuses a wrong version.
-            blockers = await gates.run_gate(environment, node, checks[:1], timeout_s)
-        foreign = [item for item in blockers if _names_other_node(item, node)]
+        if is_superseded:
+            known_blockers = self._maintenance.failure
+
+        async def run_gate() -> list[Blocker]:
+            blockers = await gates.run_gate(environment, node, checks, timeout_s, known_blockers)
+            if known_blockers and not blockers:  # No earlier failure excuses a wrong version.
+                blockers = await gates.run_gate(environment, node, checks[:1], timeout_s)
+            return blockers
+
+        blockers = await run_gate()
+        manifests = [item.manifest for item in self._transition.list_bundles()]
+        if blockers and await gates.wait_for_exits(environment, node, blockers, manifests):
+            blockers = await run_gate()
+        foreign = [item for item in blockers if gates.names_other_node(item, node)]
         blockers = [item for item in blockers if item not in foreign]
         if foreign and not blockers:
             # A guest's own firewall looks like its host's fault, so a resume must get past that.
@@ -322,56 +379,106 @@ class NodeMaintenance:
         release = (bundle or self._transition.target).manifest.release
         return await self._environment.run_hooks(kind, self._node, release)
 
-    async def _restore(self, *, is_superseded: bool) -> Literal["restored", "abandoned"]:
+    async def _find_restore_target(self) -> Bundle | None:
+        """Return None once the old release cannot register, or must not run again."""
+        if find_rollback_boundary(self._operation):
+            return None
+        floor = (await self.actions.call(self._driver.get_version)).floor
+        return self._select_restored_bundle(floor)
+
+    async def _take_over(self) -> records.MaintenanceResult:
+        """End the maintenance of an upgrade that this rollback has replaced."""
+        recorder = self._recorder
         await self.actions.cancel_pending()
-        # Once the cap may be raised, the old release cannot register; a rollback lowers it first.
-        version = await self.actions.call(self._driver.get_version)
-        old = self._select_restored_bundle(version.floor, is_superseded=is_superseded)
-        if not self._maintenance.has_actions or old is None:
-            await self._end("abandoned")
-            return "abandoned"
+        if not self._maintenance.has_actions:
+            return await self._end("abandoned")
+        if self._start.runs_guests and not await self._find_restore_target():
+            # The host may have failed its gate, so it stays cordoned until the floor is lowered.
+            while "deactivate" not in self._operation.finished_steps:
+                await recorder.wait_for_change(recorder.revision, _DEACTIVATION_POLL_INTERVAL_S)
+        if (old := await self._find_restore_target()) is None:
+            return await self._end("abandoned")  # Its role's step restores it, with a gate.
+        if not self._has_begun_restore(old):
+            await self._record_known_failures()
+        return await self._restore(old, is_adopted=True)
+
+    async def _record_known_failures(self) -> None:
+        """As for any node of a rollback, a check that fails before its restore is excused."""
+        await self._record_baseline()
+        checks = self._list_node_checks(self._transition.new)
+        blockers = await gates.run_gate(self._environment, self._node, checks, timeout_s=0)
+        failure = tuple(dict.fromkeys((*self._maintenance.failure, *blockers)))
+        if failure != self._maintenance.failure:
+            self._recorder.submit(records.NodeFailed(self._node, failure))
+
+    def _has_begun_restore(self, old: Bundle) -> bool:
+        return any(release == old.manifest.release for _, release in self._maintenance.succeeded)
+
+    def _is_superseded(self) -> bool:
+        return self._maintenance.operation_id != self._operation.operation_id
+
+    async def _restore(self, old: Bundle, *, is_adopted: bool) -> records.MaintenanceResult:
+        await self.actions.cancel_pending()
         try:
             if self._needs_cordon:
                 await self.actions.call(lambda: self._driver.cordon(self._node, CORDON_OWNER))
+            # The host may be in service: it is a harmed one, or its `after_host` hooks have run.
+            needs_hooks = is_adopted and not self._has_begun_restore(old)
+            if needs_hooks and (blockers := await self._run_hooks("before_host", old)):
+                raise BlockedError(*blockers)
             await self.actions.call(lambda: self._nodes.stage(self._node, old))
-            if self._start.strategy == "reboot":
-                await self._drain_again()
-                booted_new = ("reboot", self._transition.new.manifest.release)
-                has_booted_new = booted_new in self._maintenance.succeeded
-                needs_reboot = has_booted_new or self._maintenance.is_reversed
-                await self._install(old, needs_reboot=needs_reboot)
-            else:
-                if self._maintenance.harm:
-                    await self._drain_again()
-                await self._apply("restore", old)
-            await self._pass_gate(old, versions_only=is_superseded)
+            await self._restore_release(old)
+            await self._pass_gate(old, is_superseded=self._is_superseded())
         except _NodeFailedError as error:
             await self._fail_in_maintenance(error.blockers)
-        await self._end("restored")
-        return "restored"
+        return await self._end("restored", old)
 
-    def _select_restored_bundle(self, floor: str, *, is_superseded: bool) -> Bundle | None:
+    async def _restore_release(self, old: Bundle) -> None:
+        maintenance, platform = self._maintenance, self._recorder.state.platforms.get(self._node)
+        if self._is_superseded() and self._is_reboot_postponed() and platform == "new":
+            if self._scope:
+                await self.actions.call(lambda: self._drains.planner.release(self._node))
+                await self._drain_again("guests_without_handoff")
+            await self._switch("restore", old)
+        elif self._start.strategy == "reboot":
+            await self._drain_again(self._scope)
+            booted_new = ("reboot", self._transition.new.manifest.release)
+            needs_reboot = booted_new in maintenance.succeeded or maintenance.is_reversed
+            await self._install(old, needs_reboot=needs_reboot)
+        else:
+            if maintenance.harm:
+                await self._drain_again(self._scope)
+            await self._switch("restore", old)
+
+    def _select_restored_bundle(self, floor: str) -> Bundle | None:
         """Return the node's previous release: nodes that depend on it may run that one too."""
         start, bundles = self._start, self._transition.list_bundles()[:-1]
         if all(bundle.manifest.release != floor for bundle in bundles):
             return None
         releases = [floor, self._recorder.state.completed_releases.get((start.node, start.role))]
-        if is_superseded and start.runs_guests:  # The rollback would change it a second time.
+        if self._is_superseded() and start.runs_guests:  # The rollback would change it again.
             releases = [floor]
         return next(bundle for bundle in reversed(bundles) if bundle.manifest.release in releases)
 
-    async def _drain_again(self) -> None:
+    async def _drain_again(self, scope: DrainScope | None) -> None:
         """A crash between the uncordon and its record may have let guests onto the host."""
-        node, scope = self._node, self._scope
+        node = self._node
         if scope is None:
             return
         host = await self.actions.call(lambda: self._driver.get_host(node))
         if not (host and (host.guests or host.incoming)):
             return  # A drain would wait for the end of the pause that the failure has caused.
-        if not await self.actions.call(lambda: self._drains.planner.drain(node, scope)):
-            raise BlockedError(Blocker("insufficient_capacity", node, "cannot be emptied again"))
+        if await self.actions.call(lambda: self._drains.planner.drain(node, scope)):
+            if scope == "all_guests":
+                await gates.renew_baseline(self._environment, node)
+            return
+        host = await self.actions.call(lambda: self._driver.get_host(node)) or host
+        ratio = self._operation.policy.max_throttle_ratios.get(host.pool, 0)
+        causes = (find_guest_blocker(guest, host, ratio) for guest in list_guests(host, scope))
+        shortage = Blocker("insufficient_capacity", node, "cannot be emptied again")
+        raise BlockedError(*list(filter(None, causes)) or [shortage])
 
-    async def _fail_in_maintenance(self, blockers: tuple[Blocker, ...]) -> None:
+    async def _fail_in_maintenance(self, blockers: tuple[Blocker, ...]) -> NoReturn:
         """No restore is possible or would help. A resume accepts the guests as they are now."""
         self._reporter.report_failure(Failure(blockers, needs_operator=True))
         await self._record_baseline()
@@ -381,8 +488,15 @@ class NodeMaintenance:
         baseline = await self.actions.call(lambda: self._driver.record_baseline(self._node))
         self._recorder.submit(records.BaselineRecorded(self._node, baseline))
 
-    async def _end(self, result: records.MaintenanceResult) -> records.MaintenanceResult:
+    async def _end(
+        self, result: records.MaintenanceResult, bundle: Bundle | None = None
+    ) -> records.MaintenanceResult:
+        """`bundle` is the release that the hooks get, by default the target."""
         node = self._node
+        if self._may_have_run_hooks and (blockers := await self._run_hooks("after_host", bundle)):
+            if result != "abandoned" or node not in self._recorder.state.deferred_hosts:
+                raise BlockedError(*blockers)
+            self._reporter.report_failure(Failure(tuple(blockers)))  # It must give up its slot.
         if self._needs_cordon:  # Also of a removed node, which may rejoin.
             pause = self._operation.pause
             is_preferred = result == "completed" and not (pause and pause.needs_resume)

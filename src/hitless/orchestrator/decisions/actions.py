@@ -19,6 +19,8 @@ from hitless.protocol.manifest import Role
 
 T = TypeVar("T")
 Done = Literal[True]
+# "reverted": the checks pass, but a node no longer runs the target, so a new pass must switch it.
+NodeCheck = Literal[True, "reverted"]
 RequestKind = Literal["update", "switch", "reboot", "drain", "rebalance"]
 DRAIN_SCOPES: dict[Strategy, DrainScope] = {
     "partial_drain": "guests_without_handoff",
@@ -219,8 +221,22 @@ class RecordWaveBaselines(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
-class CheckWave(Action[Done]):
+class CheckWave(Action[NodeCheck]):
     """Repeat the gates of all completed hosts."""
+
+    wave_index: int
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckChangedNodes(Action[NodeCheck]):
+    """Check the nodes that the soak of the step `subject` concerns."""
+
+    started_at: float
+
+
+@dataclasses.dataclass(frozen=True)
+class FindCordonedHosts(Action[frozenset[str]]):
+    """Such a host takes no probe, so it is no canary while its class has another."""
 
     wave_index: int
 
@@ -236,6 +252,8 @@ class Evidence:
     missing_durations_s: Mapping[tuple[str, str], float]  # By node and required metric.
     is_undecided: bool = False
     probed_roles: frozenset[str] = frozenset()  # Their evidence needs no guest of a tenant.
+    # The owners of the cordons of those hosts that lack samples.
+    cordons: Mapping[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass(frozen=True)

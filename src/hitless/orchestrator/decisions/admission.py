@@ -9,6 +9,7 @@ from hitless.orchestrator.decisions.actions import DRAIN_SCOPES, Baseline, Drain
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import (
     Occupancy,
+    estimate_change_s,
     find_suspended_node,
     find_window_blocker,
     get_occupancy,
@@ -77,7 +78,10 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
     """`backlog` has a waiting node, and its step is running."""
     role, operation = backlog.role, draft.operation
     occupancy = get_occupancy(draft.state, role.name, runs_guests=role.runs_guests)
-    candidates = canaries.list_canary_candidates(draft, backlog)
+    # A reverted node goes first and belongs to its earlier wave: no soak counts without it.
+    candidates = sorted(backlog.reverted) or canaries.list_canary_candidates(draft, backlog)
+    if candidates is None:
+        return
     suspended_node = find_suspended_node(draft.state, role)
     has_canary = bool(
         canaries.needs_canary_soak(operation, backlog.part)
@@ -91,7 +95,9 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
             soaks.advance_step_soak(draft, f"role:{backlog.part}")
         return
     free_count = waves.count_free_slots(draft, needs_canary=needs_canary)
-    is_wave_full = role.runs_guests and free_count <= occupancy.active_count
+    is_wave_full = (
+        role.runs_guests and free_count <= occupancy.active_count and not backlog.reverted
+    )
     if draft.may_start:
         count = min(_EARLY_BASELINE_COUNT, operation.policy.prepare_ahead_count)
         for name in itertools.islice(backlog.queue, count):
@@ -186,7 +192,7 @@ def _select_drain(
 
 def _admit_node(draft: Draft, occupancy: Occupancy, node: NodePlan, drain_s: float) -> None:
     operation = draft.operation
-    duration_s = drain_s + (operation.plan.reboot_duration_s if node.strategy == "reboot" else 0)
+    duration_s = drain_s + estimate_change_s(operation.plan, node)
     blocker = find_window_blocker(operation, draft.now.unix_s, node.name, duration_s)
     if blocker and not operation.is_holding:  # A reverted host is repaired at any time.
         if not occupancy.active_count:

@@ -1,5 +1,6 @@
 """Decides which nodes may become canaries: one of each hardware class of a part."""
 
+from hitless.orchestrator.decisions.actions import FindCordonedHosts
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.observations import Backlog
 from hitless.orchestrator.state import Operation
@@ -28,8 +29,11 @@ def list_changing_canaries(draft: Draft, part: str) -> list[str]:
     ]
 
 
-def list_canary_candidates(draft: Draft, backlog: Backlog) -> list[str]:
-    """Return the operator's waiting canaries, or else the nodes of each class without a canary."""
+def list_canary_candidates(draft: Draft, backlog: Backlog) -> list[str] | None:
+    """Return the operator's waiting canaries, or else the nodes of each class without a canary.
+
+    Return None until the hosts' cordons are known.
+    """
     operation, part, soaks = draft.operation, backlog.part, draft.operation.soaks
     chosen = [
         name
@@ -40,4 +44,10 @@ def list_canary_candidates(draft: Draft, backlog: Backlog) -> list[str]:
         return chosen
     canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(draft, part))
     covered = {*soaks.soaked_classes.get(part, ()), *map(soaks.get_class, canaries)}
-    return [name for key, nodes in backlog.classes.items() if key not in covered for name in nodes]
+    classes = [nodes for key, nodes in backlog.classes.items() if key not in covered]
+    cordoned: frozenset[str] | None = frozenset()
+    if classes and backlog.role.runs_guests:
+        cordoned = draft.observe(FindCordonedHosts(part, operation.wave_index))
+    if cordoned is None:
+        return None
+    return [name for nodes in classes for name in [n for n in nodes if n not in cordoned] or nodes]

@@ -7,6 +7,7 @@ from hitless.orchestrator.decisions.actions import DrainHost, RebalanceHosts
 from hitless.orchestrator.decisions.observations import JobObservations
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
+from hitless.orchestrator.plan import NodePlan, Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.records import MaintenanceStarted
 from hitless.orchestrator.state import JournalState, Operation
@@ -52,6 +53,12 @@ def find_suspended_node(state: JournalState, role: Role) -> str | None:
     holders = get_occupancy(state, role.name, runs_guests=role.runs_guests).holders
     names = (start.node for start in holders if start.node not in state.deferred_hosts)
     return next((name for name in names if state.maintenances[name].is_suspended), None)
+
+
+def estimate_change_s(plan: Plan, node: NodePlan) -> float:
+    """Return how long the manifest expects the switch or the reboot of `node` to take."""
+    switch_s = plan.expected_durations_s.get(f"role:{node.role}", 0)
+    return switch_s + (plan.reboot_duration_s if node.strategy == "reboot" else 0)
 
 
 def find_window_blocker(

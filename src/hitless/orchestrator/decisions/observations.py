@@ -65,6 +65,7 @@ class Backlog:
     prestarted: set[str] = dataclasses.field(default_factory=set)
     baselined: set[str] = dataclasses.field(default_factory=set)
     running_prestart_count: int = 0
+    reverted: set[str] = dataclasses.field(default_factory=set)  # They have lost their change.
 
     @property
     def waiting_count(self) -> int:
@@ -91,6 +92,7 @@ class Backlog:
             if not self.rack_counts[node.rack]:
                 del self.rack_counts[node.rack]
         self.admitted.add(node.name)
+        self.reverted.discard(node.name)
         self.prestarted.discard(node.name)
         self.baselined.discard(node.name)
 
@@ -114,6 +116,11 @@ class PassObservations:
     reserving_hosts: set[str] = dataclasses.field(default_factory=set)
     # The drain selections that are running, and that a maintenance has ended during.
     outdated_selections: set[Action[Any]] = dataclasses.field(default_factory=set)
+    completed_nodes: set[str] = dataclasses.field(default_factory=set)  # By this pass.
+    has_initial_harm: bool = dataclasses.field(init=False)
+
+    def __post_init__(self) -> None:
+        self.has_initial_harm = self.operation.soaks.has_harm
 
     def record_start(self, action: Action[Any]) -> None:
         self.running.add(action)
@@ -158,7 +165,9 @@ class PassObservations:
                 if value:
                     del self.outcomes[action]
                     self._end_maintenance(node, value)
-            case actions.AdoptMaintenance() if value:
+            case actions.AdoptMaintenance(name) if value:
+                if value == "completed":
+                    self.completed_nodes.add(name)
                 del self.outcomes[action]
                 self._discard_drain_choices(only_empty=True)
 
@@ -176,13 +185,17 @@ class PassObservations:
         for node in order_nodes(nodes, operation.policy.canary_hosts):
             hardware_class = operation.soaks.get_class(node.name)
             backlog.add_node(msgspec.structs.replace(node, hardware_class=hardware_class))
+            if (change := operation.soaks.changes.get(node.name)) and change.role == part:
+                backlog.reverted.add(node.name)
         planned_count = sum(node.role == backlog.role.name for node in operation.plan.nodes)
         backlog.total_count = max(planned_count, len(nodes))
 
     def _end_maintenance(self, node: NodePlan, result: records.MaintenanceResult) -> None:
         backlog = self.backlogs[node.role]
         backlog.admitted.remove(node.name)
-        if result != "completed":
+        if result == "completed":
+            self.completed_nodes.add(node.name)
+        else:
             # Without a pause, the cause is a guest that allows no handoff.
             if node.runs_guests and node.strategy == "switch" and not self.operation.pause:
                 node = msgspec.structs.replace(node, strategy="partial_drain")

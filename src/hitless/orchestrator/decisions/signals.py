@@ -24,16 +24,18 @@ def require_step_signals(draft: Draft, step: PlanStep) -> bool:
     return all(results)
 
 
-def monitor_soak_signals(draft: Draft, subject: str, end_s: float) -> bool:
-    """Call throughout a soak. Return whether the signals have passed at or after `end_s`."""
+def monitor_soak_signals(draft: Draft, subject: str, checked_s: float) -> bool:
+    """Call throughout a soak. Return whether the signals have passed at or after `checked_s`."""
     if not _has_signals(draft):
         return True
     action = CheckSignals(subject, "soak")
     outcome = draft.get_outcome(action)
-    if outcome and (outcome.value != () or outcome.started.monotonic_s >= end_s):
-        return outcome.value == ()  # A failure has caused a pause that needs a resume.
-    draft.repeat(action, 0 if draft.is_due(end_s) else _INTERVAL_S)
-    return False
+    if outcome and outcome.value != ():
+        return False  # The failure has caused a pause that needs a resume.
+    has_passed = outcome is not None and outcome.started.monotonic_s >= checked_s
+    is_awaited = checked_s <= draft.now.monotonic_s and not has_passed
+    draft.repeat(action, 0 if is_awaited else _INTERVAL_S)
+    return has_passed
 
 
 def _require_gate(draft: Draft, step: PlanStep, gate: SignalGate) -> bool:

@@ -8,6 +8,8 @@ Apart from the waves, a soak follows:
     activate        before the hold
 """
 
+import math
+
 import msgspec
 
 from hitless.orchestrator import records
@@ -27,6 +29,7 @@ _MISSING_EVIDENCE_TIMEOUT_S = 25.0
 # A new leader has none of the earlier samples, so it observes this much of a soak itself.
 _MIN_OBSERVATION_S = 60.0
 _RETRY_INTERVAL_S = 5.0
+_MAX_CHECK_AGE_S = 15.0
 _REASONS_WITHOUT_EVIDENCE = ("operator_hold", "journal_restored")
 _COLLECT = actions.CollectEvidence("analysis")
 _STOP = actions.StopEvidence("analysis")
@@ -92,22 +95,38 @@ def advance_step_soak(draft: Draft, step: str) -> None:
     if started_at is None:
         if draft.may_start:
             draft.propose(records.StepSoakStarted(step))
-    elif has_soak_elapsed(draft, step, started_at) and require_evidence(draft, step, started_at):
+    elif may_end_soak(draft, step, started_at, actions.CheckChangedNodes(step, started_at)):
         draft.propose(records.StepSoakFinished(step))
 
 
-def has_soak_elapsed(draft: Draft, name: str, started_at: float) -> bool:
+def may_end_soak(
+    draft: Draft, name: str, started_at: float, check: actions.Action[actions.NodeCheck]
+) -> bool:
+    """Every soak ends on its time, then the evidence, then `check`, then fresh signals."""
     commit = actions.CommitSoakStart(name, started_at)
     if not (draft.require(commit) and (outcome := draft.get_outcome(commit))):
         return False
     # Only the part before this pass is measured by the wall clock, which can jump.
     earlier_s = max(outcome.started.unix_s - started_at, 0)
     end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(draft.operation, name)
-    have_signals_passed = monitor_soak_signals(draft, f"soak {name}", end_s)
-    return draft.is_due(end_s) and have_signals_passed
+    checked_s = math.inf
+    if draft.is_due(end_s) and _require_evidence(draft, name, started_at):
+        checked_s = _require_node_check(draft, check)
+    elif (result := draft.get_outcome(check)) and result.value:  # The soak is being extended.
+        is_outdated = draft.now.monotonic_s - result.finished_s > _MAX_CHECK_AGE_S
+        draft.discarded += [check] * is_outdated
+    return monitor_soak_signals(draft, f"soak {name}", checked_s) and checked_s < math.inf
 
 
-def require_evidence(draft: Draft, name: str, started_at: float) -> bool:
+def _require_node_check(draft: Draft, check: actions.Action[actions.NodeCheck]) -> float:
+    """Return when `check` has passed, or infinity."""
+    if not (draft.require(check) and (outcome := draft.get_outcome(check))):
+        return math.inf
+    draft.ends_pass |= outcome.value == "reverted"
+    return math.inf if outcome.value == "reverted" else outcome.finished_s
+
+
+def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
     """Return whether the evidence lets the elapsed soak end, and is journaled."""
     if not draft.operation.is_analyzed:
         return True
@@ -115,7 +134,10 @@ def require_evidence(draft: Draft, name: str, started_at: float) -> bool:
         return False
     for (node, metric), missing_s in evidence.missing_durations_s.items():
         if missing_s >= _MISSING_EVIDENCE_TIMEOUT_S:
-            detail = f"the soak has no sample of {metric}; `hitless set --soak 0s` skips all soaks"
+            remedy = "`hitless set --soak 0s` skips all soaks"
+            if owners := evidence.cordons.get(node):
+                remedy = f"it is cordoned by {', '.join(owners)}, so uncordon or defer it"
+            detail = f"the soak has no sample of {metric}; {remedy}"
             draft.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
     min_observation_s = min(get_soak_s(draft.operation, name), _MIN_OBSERVATION_S)
     return bool(
@@ -129,6 +151,9 @@ def require_evidence(draft: Draft, name: str, started_at: float) -> bool:
 def revert_harm(draft: Draft) -> bool:
     """Restore the harmed nodes and undo the harmful steps. Return whether any remains."""
     state, soaks = draft.state, draft.operation.soaks
+    if _has_outdated_drain(draft):
+        draft.ends_pass |= not draft.is_running(_COLLECT)  # Which is still reporting the harm.
+        return True
     if not (soaks.harmed_nodes or soaks.harmful_steps):
         return False
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
@@ -142,6 +167,18 @@ def revert_harm(draft: Draft) -> bool:
             else:
                 draft.repeat(undo, EVIDENCE_INTERVAL_S)
     return bool(nodes or soaks.harmful_steps)
+
+
+def _has_outdated_drain(draft: Draft) -> bool:
+    """Whether a node is on its way to the harmful release. The next pass abandons it.
+
+    Its drain would otherwise hold the slot that a restore needs, or go on beside that restore.
+    """
+    return (
+        draft.operation.soaks.has_harm
+        and not draft.observed.has_initial_harm
+        and any(not (item.job or item.has_actions) for item in draft.state.maintenances.values())
+    )
 
 
 def _restore_node(draft: Draft, change: records.MaintenanceStarted) -> None:

@@ -1,6 +1,7 @@
 """Decides which steps of the plan run, in dependency order, and what each does next."""
 
 from collections.abc import Callable
+from typing import TypeVar
 
 from hitless.orchestrator import records
 from hitless.orchestrator.decisions import actions, soaks
@@ -8,12 +9,13 @@ from hitless.orchestrator.decisions.admission import admit_next_node
 from hitless.orchestrator.decisions.canaries import needs_canary_soak
 from hitless.orchestrator.decisions.draft import Draft
 from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker
-from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S
+from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.decisions.signals import require_step_signals
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import PlanStep, StepKind
 
+T = TypeVar("T")
 # None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
 _Progress = tuple[Blocker, ...] | None
 # Every pass repeats these steps: they compare the fleet with the target, and change what differs.
@@ -21,6 +23,7 @@ _Progress = tuple[Blocker, ...] | None
 _CONVERGING_KINDS = ("preflight", "stage", "role", "last_node", "migrate")
 _KINDS_THAT_NEED_CONVERGENCE = ("activate", "commit_contract", "verify")
 _PRECONDITION_INTERVAL_S = 5.0
+_CONVERGENCE_INTERVAL_S = 30.0
 _PREFLIGHT = actions.RunPreflight("preflight")
 _HOLD = actions.CommitStart("hold")
 
@@ -77,11 +80,9 @@ def _advance_step(draft: Draft, step: PlanStep) -> _Progress:
 
 def _start_step(draft: Draft, step: PlanStep, commit: actions.CommitStart) -> None:
     operation = draft.operation
-    needs_window = step.name not in operation.finished_steps and step.kind != "hold"
-    if needs_window and not _fits_window(draft, step):
+    if not _fits_window(draft, step):
         return
-    needs_convergence = step.ends_rollback or step.kind in _KINDS_THAT_NEED_CONVERGENCE
-    if needs_convergence and not _require_convergence(draft, step):
+    if _needs_convergence(step) and not _require_convergence(draft, step):
         return
     if step.name in operation.started_steps:
         draft.start(commit)
@@ -90,9 +91,18 @@ def _start_step(draft: Draft, step: PlanStep, commit: actions.CommitStart) -> No
 
 
 def _fits_window(draft: Draft, step: PlanStep) -> bool:
-    if blocker := find_window_blocker(draft.operation, draft.now.unix_s, step.name):
+    operation, duration_s = draft.operation, 0.0
+    if step.name in operation.finished_steps or step.kind == "hold":
+        return True
+    if step.kind != "role" and step.name not in operation.started_steps:  # A role's is per node.
+        duration_s = operation.plan.expected_durations_s.get(step.name, 0)
+    if blocker := find_window_blocker(operation, draft.now.unix_s, step.name, duration_s):
         draft.blockers.append(blocker)
     return blocker is None
+
+
+def _needs_convergence(step: PlanStep) -> bool:
+    return step.ends_rollback or step.kind in _KINDS_THAT_NEED_CONVERGENCE
 
 
 def _require_convergence(draft: Draft, step: PlanStep) -> bool:
@@ -118,7 +128,10 @@ def _has_reverted_node(draft: Draft) -> bool:
     hold = draft.get_outcome(_HOLD) if draft.operation.is_holding else None
     if check.started.monotonic_s < (hold or preflight).finished_s:
         return False  # The node may have been switched since.
-    return hold is not None or not check.value.reverted_nodes <= preflight.value.remaining.keys()
+    return hold is not None or any(
+        node not in preflight.value.remaining or node in draft.observed.completed_nodes
+        for node in check.value.reverted_nodes
+    )
 
 
 def _advance_preflight(draft: Draft, step: PlanStep) -> _Progress:
@@ -192,12 +205,38 @@ def _advance_cloud(draft: Draft, step: PlanStep) -> _Progress:
     if result.lock_blockers:
         # Only another attempt can show that a lock is free, so attempts go on during the pause.
         draft.blockers += result.lock_blockers
-        pause = draft.operation.pause
-        if pause and all(item.reason == "schema_lock_timeout" for item in pause.blockers):
+        if not draft.is_running(action) and _may_retry_in_pause(draft, step):
             draft.repeat(action, CHECK_INTERVAL_S)
     elif draft.may_start and not draft.is_running(action) and _fits_window(draft, step):
         draft.start(action)
     return None
+
+
+def _may_retry_in_pause(draft: Draft, step: PlanStep) -> bool:
+    """An attempt can commit the step, so it needs all that the step's start has needed."""
+    operation, pause = draft.operation, draft.operation.pause
+    if pause is None or pause.needs_resume or operation.rollback_requested_by is not None:
+        return False
+    has_signals = step.name in operation.finished_steps or require_step_signals(draft, step)
+    if not (_fits_window(draft, step) and has_signals and is_healthy(draft.observed)):
+        return False
+    if any(item.reason != "schema_lock_timeout" for item in pause.blockers):
+        return False
+    if step.ends_rollback and not _refresh_check(draft, actions.VerifyPlatforms(step.name)):
+        return False
+    if step.kind not in _KINDS_THAT_NEED_CONVERGENCE:
+        return True
+    if (remaining_count := _refresh_check(draft, actions.CountRemainingNodes(step.name))) is None:
+        return False
+    draft.ends_pass |= remaining_count > 0
+    return not (remaining_count or draft.state.maintenances)
+
+
+def _refresh_check(draft: Draft, check: actions.Action[T]) -> T | None:
+    """Return the value of `check` unless it is being repeated."""
+    draft.repeat(check, _CONVERGENCE_INTERVAL_S)
+    outcome = draft.get_outcome(check)
+    return outcome.value if outcome and not draft.is_running(check) else None
 
 
 _STEP_FUNCTIONS: dict[StepKind, Callable[[Draft, PlanStep], _Progress]] = {

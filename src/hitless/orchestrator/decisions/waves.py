@@ -48,11 +48,9 @@ def advance_soak(draft: Draft) -> None:
             draft.propose(records.SoakStarted(index))
         return
     name = f"wave:{index + 1}"
-    if (
-        draft.require(actions.RecordWaveBaselines("soak", index))
-        and soaks.has_soak_elapsed(draft, name, soak_started_at)
-        and soaks.require_evidence(draft, name, soak_started_at)
-        and draft.require(actions.CheckWave("soak", index))
+    check = actions.CheckWave("soak", index)
+    if draft.require(actions.RecordWaveBaselines("soak", index)) and soaks.may_end_soak(
+        draft, name, soak_started_at, check
     ):
         draft.propose(records.SoakFinished(index))
 

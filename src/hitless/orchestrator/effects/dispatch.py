@@ -19,6 +19,7 @@ from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.maintenance import CORDON_OWNER, NodeMaintenance, Reporter
 from hitless.orchestrator.preflight import find_unmet_preconditions, verify_platforms
 from hitless.orchestrator.state import Operation
+from hitless.orchestrator.survey import list_hosts
 
 _RETRY_DELAY_S = 0.1  # Of a maintenance that has ended without its change.
 
@@ -40,6 +41,9 @@ class OperationEffects:
         self._reporter = reporter
         self._jobs = jobs
         self._steps = StepEffects(environment, operation)
+        self._soak_checks = soaks.SoakChecks(
+            environment, operation, evidence, reporter.report_failure
+        )
         is_halted = functools.partial(limits.is_halted, environment.recorder.state, operation, jobs)
         self._drains = DrainSupport(environment, operation, CORDON_OWNER, is_halted)
         self._admitted: dict[str, NodeMaintenance] = {}  # Until their coroutines start.
@@ -99,8 +103,12 @@ class OperationEffects:
             case actions.RecordWaveBaselines():
                 await soaks.record_wave_baselines(environment, operation)
             case actions.CheckWave():
-                report_failure = self._reporter.report_failure
-                await soaks.check_wave(environment, operation, self._evidence, report_failure)
+                return await self._soak_checks.check_wave()
+            case actions.CheckChangedNodes(name):
+                return await self._soak_checks.check_step(name)
+            case actions.FindCordonedHosts():
+                hosts = await list_hosts(environment)
+                return frozenset(name for name, host in hosts.items() if host.cordons)
             case actions.CollectEvidence():
                 return await self._evidence.collect_interval(action, self._reporter.report_failure)
             case actions.RecordEvidence(soak):

@@ -4,7 +4,7 @@ import asyncio
 import collections
 import contextlib
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -14,7 +14,6 @@ from hitless.orchestrator.analysis.model import Comparison, Interval, NodeState,
 from hitless.orchestrator.analysis.series import reduce_values
 from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.decisions.actions import CollectEvidence, Evidence
-from hitless.orchestrator.decisions.canaries import uses_canaries
 from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.decisions.pauses import get_subject_node, merge_failures
 from hitless.orchestrator.decisions.soaks import is_soak_due
@@ -105,7 +104,17 @@ class EvidenceCollector:
             {key: now_s - since_s for key, since_s in self._missing_since_s.items()},
             self._analyzer.is_undecided(),
             self._probed_roles,
+            await self._find_cordons({node for node, _ in self._missing_since_s}),
         )
+
+    async def _find_cordons(self, nodes: set[str]) -> dict[str, tuple[str, ...]]:
+        canaries = nodes & self.operation.completed_hosts
+        with contextlib.suppress(ConnectionError):  # They only explain the missing samples.
+            hosts = await run_concurrently(
+                *map(self._environment.driver.get_host, sorted(canaries))
+            )
+            return {host.name: host.cordons for host in hosts if host}
+        return {}
 
     async def _load_inventory(self) -> None:
         nodes = await call_with_retry(self._environment.driver.list_nodes)
@@ -186,14 +195,18 @@ class EvidenceCollector:
         report_failure(Failure(blockers, needs_operator=True))
         await call_with_retry(lambda: self._environment.driver.set_preferred(()))
 
-    def record_harm(self, soak: str, blockers: tuple[Blocker, ...]) -> None:
+    def record_harm(
+        self, soak: str, blockers: tuple[Blocker, ...], failed_nodes: Iterable[str] = ()
+    ) -> None:
         """Pause the operation, and have what may have caused `blockers` reverted."""
         nodes, steps = set[str](), list[str]()
         if not find_rollback_boundary(self.operation):
             if shared_step := self._find_shared_step():
                 steps = self._list_reversible_steps(shared_step)
             else:
-                nodes = self._select_nodes_to_restore(blockers)
+                nodes = self._select_nodes_to_restore(
+                    {*map(get_subject_node, blockers), *failed_nodes}
+                )
         recorder, comparisons = self._environment.recorder, tuple(self._analyzer.list_comparisons())
         recorder.submit(
             records.HarmFound(soak, comparisons, blockers, tuple(sorted(nodes)), tuple(steps))
@@ -202,19 +215,19 @@ class EvidenceCollector:
         if pause := merge_failures(self.operation, [Failure(blockers, needs_operator=True)]):
             recorder.submit(pause)
 
-    def _select_nodes_to_restore(self, blockers: tuple[Blocker, ...]) -> set[str]:
+    def _select_nodes_to_restore(self, harmed: set[str]) -> set[str]:
         """Harm cancels every canary's soak, so no evidence can clear the other canaries.
 
         After its role's step, later roles depend on a node, and may be the cause of its harm.
         """
         operation, soaks = self.operation, self.operation.soaks
-        harmed = soaks.changes.keys() & map(get_subject_node, blockers)
-        parts = {node: soaks.changes[node].role for node in harmed}
-        parts |= {node: part for part, nodes in soaks.canaries.items() for node in nodes}
-        for node, item in self._environment.recorder.state.maintenances.items():
-            if not (item.job or item.harm or soaks.has_soaked(item.start.role, node)):
-                parts[node] = item.start.role
-        return {node for node, part in parts.items() if uses_canaries(operation, part)}
+        parts = {node: soaks.changes[node].role for node in soaks.changes.keys() & harmed}
+        if operation.is_analyzed:
+            parts |= {node: part for part, nodes in soaks.canaries.items() for node in nodes}
+            for node, item in self._environment.recorder.state.maintenances.items():
+                if not (item.job or item.harm or soaks.has_soaked(item.start.role, node)):
+                    parts[node] = item.start.role
+        return {n for n, part in parts.items() if f"role:{part}" not in operation.finished_steps}
 
     def _list_reversible_steps(self, shared_step: PlanStep) -> list[str]:
         operation, state = self.operation, self._environment.recorder.state

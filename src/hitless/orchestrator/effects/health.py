@@ -45,8 +45,7 @@ async def _check_health(
             return Health(tuple(describe_unreachable(members)), has_failed_dependency=True)
     members = [item for item in members if not is_exempt(state, operation, item, changing_nodes)]
     reverted_nodes: frozenset[str] = frozenset()
-    # The cloud refuses the source release from its own commit on, which precedes the step's end.
-    if members and "activate" in operation.started_steps:
+    if members and await _refuses_source_release(environment, operation):
         reverted_nodes = await _find_reverted_nodes(environment, operation, members)
         members = [member for member in members if member.node not in reverted_nodes]
     member_blockers = await add_causes(environment.nodes, describe_unreachable(members))
@@ -57,6 +56,13 @@ async def _check_health(
         checked_pause=pause,
         node_agent_blockers=await _check_node_agents(environment, pause.blockers if pause else ()),
     )
+
+
+async def _refuses_source_release(environment: Environment, operation: Operation) -> bool:
+    """The floor decides: a replaced upgrade or an unrecorded commit may have raised it."""
+    if operation.is_rollback:
+        return False
+    return (await environment.driver.get_version()).floor != operation.plan.source_release
 
 
 def _has_failed_dependency(

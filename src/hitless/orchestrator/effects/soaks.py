@@ -1,17 +1,22 @@
-"""Collects the evidence of a soak from the hosts that the operation has completed."""
+"""Collects the evidence of a soak from the nodes that the operation has completed."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import NoReturn
 
 from hitless.orchestrator import gates, records
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
+from hitless.orchestrator.decisions.actions import NodeCheck
 from hitless.orchestrator.decisions.observations import Failure
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.effects.evidence import EvidenceCollector
 from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.parts import list_excluded_components
 from hitless.orchestrator.state import Operation
+from hitless.protocol.installation import is_hitless_release
 
 _GUEST_POLL_INTERVAL_S = 0.5
+_REASONS_WITHOUT_HARM = ("member_unreachable", "api_unhealthy")
 
 
 async def wait_for_guest(environment: Environment, operation: Operation, timeout_s: float) -> bool:
@@ -44,38 +49,98 @@ async def record_wave_baselines(environment: Environment, operation: Operation) 
         raise BlockedError(*blockers)
 
 
-async def check_wave(
-    environment: Environment,
-    operation: Operation,
-    evidence: EvidenceCollector,
-    report_failure: Callable[[Failure], None],
-) -> None:
-    driver, baselines = environment.driver, operation.baselines
-    is_tolerant = operation.rules.tolerates_source_failures
+class SoakChecks:
+    """Repeats the gates of changed nodes at the end of a soak. Raises BlockedError."""
 
-    async def check_host(node: str) -> list[Blocker]:
-        blockers = await driver.check_node(node, baselines[node])
-        release = operation.plan.target_release
-        blockers = blockers + await environment.run_hooks("check_host", node, release)
-        return blockers if blockers and await driver.get_host(node) else []
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        evidence: EvidenceCollector,
+        report_failure: Callable[[Failure], None],
+    ) -> None:
+        self._environment = environment
+        self._driver = environment.driver
+        self._operation = operation
+        self._evidence = evidence
+        self._report_failure = report_failure
 
-    async def pass_gate(node: str) -> None:
-        known = operation.known_blockers[node] if is_tolerant else ()
-        if blockers := await gates.run_gate(
-            environment, node, [lambda: check_host(node)], known_blockers=known
+    async def check_wave(self) -> NodeCheck:
+        operation = self._operation
+        hosts = [n for n in _list_hosts(self._environment, operation) if n in operation.baselines]
+        if operation.rules.tolerates_source_failures:
+            # No release is left to restore, so a resume accepts the hosts as they are.
+            hosts = [node for node in hosts if node in operation.known_blockers]
+        baselines = {node: operation.baselines[node] for node in hosts}
+        return await self._check_nodes(f"wave:{operation.wave_index + 1}", hosts, baselines)
+
+    async def check_step(self, step: str) -> NodeCheck:
+        """After a role's canaries, check those; after a change of all nodes, each changed one."""
+        deferred_hosts = self._environment.recorder.state.deferred_hosts
+        nodes = [
+            node
+            for node, change in self._operation.soaks.changes.items()
+            if node not in deferred_hosts and step in (f"role:{change.role}", "activate")
+        ]
+        return await self._check_nodes(step, nodes, {})
+
+    async def _check_nodes(
+        self, soak: str, nodes: list[str], baselines: Mapping[str, bytes]
+    ) -> NodeCheck:
+        """A node without an entry in `baselines` is checked as it is now."""
+        if not nodes:
+            return True
+        registered = await self._list_registered_names()
+        results, failures = await map_concurrently(
+            lambda node: self._check_node(node, baselines.get(node)),
+            [node for node in nodes if node in registered],
+        )
+        if failures:  # The operator may have removed a node meanwhile.
+            registered = await self._list_registered_names()
+            failures = {node: items for node, items in failures.items() if node in registered}
+        if failures:
+            await self._report_failures(soak, failures)
+        return "reverted" if "reverted" in results.values() else True
+
+    async def _list_registered_names(self) -> set[str]:
+        return {node.name for node in await call_with_retry(self._driver.list_nodes)}
+
+    async def _check_node(self, node: str, baseline: bytes | None) -> NodeCheck:
+        environment, operation, driver = self._environment, self._operation, self._driver
+        transition = environment.get_transition(operation.plan)
+        target, change = transition.target.manifest, operation.soaks.changes[node]
+        status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
+        if not gates.has_selected(
+            status, target, list_excluded_components(transition, change.role)
         ):
+            return "reverted"
+        if baseline is None:
+            baseline = await call_with_retry(lambda: driver.record_baseline(node), node)
+        checks: list[gates.Check] = [lambda: driver.check_node(node, baseline)]
+        if change.runs_guests:
+            checks.append(lambda: environment.run_hooks("check_host", node, target.release))
+        known = operation.known_blockers[node] if operation.rules.tolerates_source_failures else ()
+        if blockers := await gates.run_gate(environment, node, checks, known_blockers=known):
             raise BlockedError(*blockers)
+        return True
 
-    hosts = [node for node in _list_hosts(environment, operation) if node in baselines]
-    if is_tolerant:  # No release is left to restore, so a resume accepts the hosts as they are.
-        hosts = [node for node in hosts if node in operation.known_blockers]
-    if blockers := flatten_blockers((await map_concurrently(pass_gate, hosts))[1]):
-        unreachable = [blocker for blocker in blockers if blocker.reason == "member_unreachable"]
-        if operation.is_analyzed and not unreachable:
-            evidence.record_harm(f"wave:{operation.wave_index + 1}", tuple(blockers))
-        report_failure(Failure(tuple(unreachable or blockers)))
-        await call_with_retry(lambda: driver.set_preferred(()))
-        raise BlockedError(*(unreachable or blockers))
+    async def _report_failures(
+        self, soak: str, failures: dict[str, tuple[Blocker, ...]]
+    ) -> NoReturn:
+        blockers = flatten_blockers(failures)
+        # Missing evidence proves nothing about the release.
+        outages = [item for item in blockers if item.reason in _REASONS_WITHOUT_HARM]
+        operation = self._operation
+        if not (outages or operation.is_rollback or is_hitless_release(operation.newer_release)):
+            nodes = [
+                node
+                for node, items in failures.items()
+                if not all(gates.names_other_node(item, node) for item in items)
+            ]
+            self._evidence.record_harm(soak, tuple(blockers), nodes)
+        self._report_failure(Failure(tuple(outages or blockers)))
+        await call_with_retry(lambda: self._driver.set_preferred(()))
+        raise BlockedError(*(outages or blockers))
 
 
 def _list_hosts(environment: Environment, operation: Operation) -> list[str]:

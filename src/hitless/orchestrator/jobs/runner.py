@@ -55,9 +55,12 @@ class JobRunner:
             if self._maintenance.has_actions:
                 await self._actions.call(lambda: self._environment.nodes.get_status(self._node))
                 await self._actions.cancel_pending()
-            await self._record_failure(error.blockers)
+                blockers = error.blockers
+            else:  # The host returns to service, so the `before_host` hooks must be reversed.
+                blockers = (*error.blockers, *await self._run_hooks("after_host"))
+            await self._record_failure(blockers)
             await end_job(self._environment, self._node, "abandoned")
-            raise
+            raise BlockedError(*blockers) from None
         await self._actions.call(lambda: self._driver.uncordon(self._node, FAILURE_CORDON_OWNER))
         await end_job(self._environment, self._node, "completed")
 
@@ -97,6 +100,7 @@ class JobRunner:
         if self._job.kind == "reboot":
             if self._job.runs_guests:
                 await empty_host(self._environment, self._node, CORDON_OWNER)
+                await gates.renew_baseline(self._environment, self._node)
             await self._actions.prepare_reboot()
         elif self._job.runs_guests:
             guests = await list_guests(self._environment, self._node)
