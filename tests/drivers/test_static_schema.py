@@ -117,3 +117,11 @@ async def test_attempt_of_an_earlier_version_counts_for_its_own_release(
         state.schema_attempts = {"2": {"expand": attempt}}
     await advance_step(driver, fleet.add_bundle(release), "expand")
     assert fleet.count_runs("expand") == expected_count
+
+
+async def test_step_whose_role_has_no_node_is_refused(fleet, elect_leader):
+    roles = [{"name": "host", "runs_guests": True}, {"name": "database"}]
+    steps = [{"name": "drop", "phase": "contract", "role": "database", "command": ["true"]}]
+    bundle = fleet.add_bundle("2", roles=roles, commands=[], schema_steps=steps)
+    [problem] = await (await elect_leader()).find_release_problems(bundle)
+    assert "drop needs a node of role database" in problem

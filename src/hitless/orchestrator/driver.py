@@ -148,6 +148,8 @@ class Metric(msgspec.Struct, frozen=True):
     quantile: float = 0.9  # Of a latency: the one of each sample's `values` that is tested.
     # All nodes of `roles` have the same samples, so only the past is compared.
     is_role_wide: bool = False
+    # Of a latency: an increase that no soak may pass, even if noise hides it from the test.
+    gross_effect: float | None = None
 
 
 class Sample(msgspec.Struct, frozen=True, omit_defaults=True):

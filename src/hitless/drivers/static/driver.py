@@ -103,7 +103,12 @@ class StaticDriver:
             state.version = CloudVersion(release, release, release)
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
-        return list(find_command_problems(bundle.manifest))
+        roles = {node.role for node in await self._fleet.list_nodes()}
+        return list(find_command_problems(bundle.manifest)) + [
+            f"its schema step {step.name} needs a node of role {step.role}, and there is none"
+            for step in bundle.manifest.schema_steps
+            if step.command and step.role not in roles
+        ]
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         status = await self._fleet.get_status(node)

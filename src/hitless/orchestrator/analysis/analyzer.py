@@ -19,6 +19,9 @@ _UNDECIDED_SCORE = 0.05
 _SLOWDOWN_QUANTILE = _BURST_QUANTILE = 0.75
 # Outside a canary, one restart among many nodes over hours does not implicate the release.
 _HARMFUL_EVENT_COUNT = 2
+# A gross increase shows in over half of the blocks, however noisy they are.
+_MAX_GROSS_BLOCK_RATIO = 1 / 3
+_GROSS_WINDOW_COUNT = 30
 
 
 @dataclasses.dataclass
@@ -31,6 +34,10 @@ class _Subject:
     test: SequentialTest | None = None
     score: float = 0
     harm: Comparison | None = None  # The numbers at the rejection, which ends the test.
+    # For each recent block, whether it exceeds its reference by the metric's `gross_effect`.
+    gross_blocks: collections.deque[bool] = dataclasses.field(
+        default_factory=lambda: collections.deque(maxlen=_GROSS_WINDOW_COUNT)
+    )
 
     @property
     def group(self) -> tuple[str, str]:
@@ -73,6 +80,7 @@ class Analyzer:
             if phase == "unchanged" or (phase == "changed" and follows_load):
                 subject.series.extend_history()
                 subject.score = 0
+                subject.gross_blocks.clear()
             elif not subject.harm:
                 self._test_subject(subject, values, slowdowns.get(subject.group, 1))
                 if subject.score >= 1:
@@ -111,6 +119,15 @@ class Analyzer:
             and not self._is_current(self._subjects.get((node, metric.name)))
         ]
 
+    def list_inconclusive(self) -> list[tuple[str, str]]:
+        """Return each node and metric whose samples show no harm, and exclude no gross defect."""
+        return [
+            key
+            for key, subject in self._subjects.items()
+            if sum(subject.gross_blocks) > _MAX_GROSS_BLOCK_RATIO * len(subject.gross_blocks)
+            and self._is_current(subject)
+        ]
+
     def is_undecided(self) -> bool:
         """Whether a test has evidence of harm that more samples will confirm or refute."""
         return any(s.is_undecided and self._is_current(s) for s in self._subjects.values())
@@ -136,6 +153,7 @@ class Analyzer:
                 self._groups[subject.group].append(subject)
             if state.change_id != subject.state.change_id:
                 subject.test, subject.harm, subject.score = None, None, 0
+                subject.gross_blocks.clear()
                 subject.series.recent.clear()
                 subject.series.restart_block()
             is_latency, is_shared = metric.kind == "latency", state.phase == "shared"
@@ -183,6 +201,10 @@ class Analyzer:
         if (grade := series.grade_block(expected, has_reference=bool(references))) is None:
             return
         series.restart_block()
+        if (gross_effect := series.metric.gross_effect) is not None:
+            # Without `slowdown` and the factor, which grow with the noise.
+            value, usual = series.recent[-1].value, statistics.median(references or [past or 0])
+            subject.gross_blocks.append(value >= usual + gross_effect and value > (past or 0))
         if subject.test is None:
             subject.test = SequentialTest(self._test_count)
             self._test_count += 1

@@ -252,6 +252,10 @@ class Evidence:
     missing_durations_s: Mapping[tuple[str, str], float]  # By node and required metric.
     is_undecided: bool = False
     probed_roles: frozenset[str] = frozenset()  # Their evidence needs no guest of a tenant.
+    # By node and metric: for how long noise may have hidden a gross defect.
+    inconclusive_durations_s: Mapping[tuple[str, str], float] = dataclasses.field(
+        default_factory=dict
+    )
     # The owners of the cordons of those hosts that lack samples.
     cordons: Mapping[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
 

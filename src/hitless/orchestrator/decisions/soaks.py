@@ -26,6 +26,7 @@ from hitless.orchestrator.state import Operation
 EVIDENCE_INTERVAL_S = 1.0
 MAX_BASELINE_S = 30.0
 _MISSING_EVIDENCE_TIMEOUT_S = 25.0
+_INCONCLUSIVE_EVIDENCE_TIMEOUT_S = 60.0
 # A new leader has none of the earlier samples, so it observes this much of a soak itself.
 _MIN_OBSERVATION_S = 60.0
 _RETRY_INTERVAL_S = 5.0
@@ -139,11 +140,19 @@ def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
                 remedy = f"it is cordoned by {', '.join(owners)}, so uncordon or defer it"
             detail = f"the soak has no sample of {metric}; {remedy}"
             draft.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
+    for (node, metric), duration_s in evidence.inconclusive_durations_s.items():
+        if duration_s >= _INCONCLUSIVE_EVIDENCE_TIMEOUT_S:
+            detail = (
+                f"{metric} is too noisy to tell a gross defect from load; reduce the load,"
+                " or roll back; `hitless set --soak 0s` skips all soaks"
+            )
+            draft.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
     min_observation_s = min(get_soak_s(draft.operation, name), _MIN_OBSERVATION_S)
     return bool(
         draft.may_start
         and evidence.observed_s >= min_observation_s
         and not (evidence.missing_durations_s or evidence.is_undecided)
+        and not evidence.inconclusive_durations_s
         and draft.require(actions.RecordEvidence(name, started_at))
     )
 

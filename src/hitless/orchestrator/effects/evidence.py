@@ -39,10 +39,12 @@ class EvidenceCollector:
         self._sources: list[Driver | UsageEvidence] = []
         self._inventory: dict[str, Node] = {}
         self._planned_names: list[str] = []
+        self._host_names = {node.name for node in operation.plan.nodes if node.runs_guests}
         self._probed_roles: frozenset[str] = frozenset()
         self._previous_states: dict[str, NodeState] = {}
         self._started_s: float | None = None
         self._missing_since_s: dict[tuple[str, str], float] = {}
+        self._inconclusive_since_s: dict[tuple[str, str], float] = {}
         self._intervals = collections.deque[bytes](maxlen=_MAX_RECORDED_INTERVAL_COUNT)
 
     def list_comparisons(self) -> Sequence[Comparison]:
@@ -63,6 +65,7 @@ class EvidenceCollector:
 
     async def stop_collection(self) -> None:
         self._started_s, self._previous_states, self._missing_since_s = None, {}, {}
+        self._inconclusive_since_s = {}
         await call_with_retry(self._environment.driver.stop_evidence)
 
     async def collect_interval(
@@ -84,9 +87,8 @@ class EvidenceCollector:
         names = {
             n for n in states.keys() & previous if states[n].change_id == previous[n].change_id
         }
-        interval = Interval(
-            now_s, states, [s for group in groups for s in group if s.node in names]
-        )
+        samples = [sample for group in groups for sample in group if sample.node in names]
+        interval = Interval(now_s, states, self._omit_foreign_failures(samples, action))
         self._intervals.append(zlib.compress(msgspec.msgpack.encode(interval), level=1))
         if harmful := self._analyzer.add_interval(interval):
             await self._report_comparisons(harmful, report_failure)
@@ -97,6 +99,10 @@ class EvidenceCollector:
         self._missing_since_s = {
             key: self._missing_since_s.get(key, now_s) for key in self._analyzer.list_missing()
         }
+        self._inconclusive_since_s = {
+            key: self._inconclusive_since_s.get(key, now_s)
+            for key in self._analyzer.list_inconclusive()
+        }
         if self._missing_since_s and self._environment.recorder.state.removed_nodes:
             await self._load_inventory()
         return Evidence(
@@ -104,8 +110,23 @@ class EvidenceCollector:
             {key: now_s - since_s for key, since_s in self._missing_since_s.items()},
             self._analyzer.is_undecided(),
             self._probed_roles,
+            {key: now_s - since_s for key, since_s in self._inconclusive_since_s.items()},
             await self._find_cordons({node for node, _ in self._missing_since_s}),
         )
+
+    def _omit_foreign_failures(
+        self, samples: list[Sample], action: CollectEvidence
+    ) -> list[Sample]:
+        """Another role's probes of guests also fail for a silent host, which pauses by itself."""
+        hosts = self._host_names
+        if hosts.isdisjoint(action.unreachable_nodes):
+            return samples
+        metrics = self._analyzer.metrics
+        return [
+            s
+            for s in samples
+            if s.node in hosts or metrics[s.metric].reason != "guest_probe_failed"
+        ]
 
     async def _find_cordons(self, nodes: set[str]) -> dict[str, tuple[str, ...]]:
         canaries = nodes & self.operation.completed_hosts
