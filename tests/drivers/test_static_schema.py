@@ -125,3 +125,17 @@ async def test_step_whose_role_has_no_node_is_refused(fleet, elect_leader):
     bundle = fleet.add_bundle("2", roles=roles, commands=[], schema_steps=steps)
     [problem] = await (await elect_leader()).find_release_problems(bundle)
     assert "drop needs a node of role database" in problem
+
+
+@pytest.mark.parametrize(("pause_s", "expected_count"), [(0, 1), (1.1, 2)])
+async def test_next_leader_repeats_a_failed_step_only_after_its_pause(
+    fleet, elect_leader, pause_s, expected_count
+):
+    (fleet.directory / "failing-expand").touch()
+    for _ in range(2):
+        with pytest.raises(BlockedError, match="expand of release 2 failed"):
+            await advance_step(driver := await elect_leader(), fleet.bundle, "expand")
+        if pause_s:
+            await asyncio.sleep(pause_s)
+            await driver.list_members()
+    assert fleet.count_runs("expand") == expected_count

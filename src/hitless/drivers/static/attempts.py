@@ -21,13 +21,13 @@ from hitless.protocol.manifest import Manifest, SchemaStep
 
 # In the place of a release: the expansions that a rollback has left, by name and definition.
 _RETAINED_KEY = "(retained)"
-_STEP_ID_PREFIX = "schema-"
+_OLD_STEP_ID_PREFIX = "static-"
 _OUTDATED_COMMAND = "(outdated)"  # Of a migrate step that has to run again.
 _WHOLE_BUNDLE = re.compile(r"\{bundle\}(?!/[\w.-])")
 
 
 def create_attempt(command: str, node: str) -> SchemaAttempt:
-    return SchemaAttempt(command, node, f"{_STEP_ID_PREFIX}{uuid.uuid4().hex}", "sent")
+    return SchemaAttempt(command, node, f"schema-{uuid.uuid4().hex}", "sent")
 
 
 def list_attempts(state: State, bundle: Bundle, step: SchemaStep) -> list[SchemaAttempt]:
@@ -38,9 +38,11 @@ def list_attempts(state: State, bundle: Bundle, step: SchemaStep) -> list[Schema
 def find_attempt(state: State, bundle: Bundle, step: SchemaStep) -> SchemaAttempt | None:
     if own := state.schema_attempts.get(bundle.manifest.release, {}).get(step.name):
         return own
-    # Under another release, one without the prefix may have outlived its undo.
+    # Under another release, an attempt of hitless 0.2.0 may have outlived its undo.
     attempts = list_attempts(state, bundle, step)
-    return next((item for item in attempts if item.step_id.startswith(_STEP_ID_PREFIX)), None)
+    return next(
+        (item for item in attempts if not item.step_id.startswith(_OLD_STEP_ID_PREFIX)), None
+    )
 
 
 def set_attempt(

@@ -127,6 +127,7 @@ class StaticDriver:
         return blockers if self._cordons.is_interrupting_role() else blockers + failures
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        await self._schema.save_failures()  # An operation calls this every second.
         members = await self._fleet.list_members()
         return [member for member in members if not (unreachable_only and member.reachable)]
 

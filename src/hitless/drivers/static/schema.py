@@ -3,7 +3,7 @@
 The node and the step ID are saved before the command is sent, so a new leader joins the same run.
 """
 
-from typing import Literal
+import time
 
 from msgspec.structs import replace
 
@@ -16,12 +16,15 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError
 
+_FAILURE_SAVE_DELAY_S = 1.0
+
 
 class SchemaRunner:
     def __init__(self, store: StateStore, fleet: Fleet, nodes: NodeApi) -> None:
         self._store = store
         self._fleet = fleet
         self._nodes = nodes
+        self._failure_times: dict[str, float] = {}  # By step ID: reported, and not saved yet.
 
     async def apply_step(self, bundle: Bundle, step: SchemaStep) -> bool:
         """Return False if a node's old release has outdated the migrate `step` while it ran."""
@@ -47,12 +50,30 @@ class SchemaRunner:
             if retained:
                 attempts.retain_attempt(state, bundle, step, retained)
 
+    async def save_failures(self) -> None:
+        """Call it periodically. A saved failure lets the next leader repeat the command.
+
+        It must therefore follow the journal's pause. Until then that leader reports it again.
+        """
+        now = time.monotonic()
+        times = self._failure_times
+        if step_ids := {key for key in times if now - times[key] >= _FAILURE_SAVE_DELAY_S}:
+            async with self._store.edit() as state:
+                for group in state.schema_attempts.values():
+                    group |= {
+                        name: replace(attempt, state="failed")
+                        for name, attempt in group.items()
+                        if attempt.step_id in step_ids
+                    }
+            for step_id in step_ids:
+                times.pop(step_id, None)
+
     async def _run_once(self, bundle: Bundle, step: SchemaStep, name: str) -> bool:
         """Join the saved attempt of the command `name`, unless it has failed; or start one."""
         release = bundle.manifest.release
         attempt = await self._get_attempt(bundle, step)
         if attempt and (attempt.command, attempt.state) == (name, "succeeded"):
-            return await self._finish_attempt(bundle, step, attempt, "succeeded")
+            return await self._save_success(bundle, step, attempt)
         if not (attempt and attempt.command == name and self._is_pending(attempt)):
             if attempt:
                 await self._cancel(attempt)
@@ -62,25 +83,22 @@ class SchemaRunner:
         await self._nodes.stage(attempt.node, bundle)
         outcome = await self._nodes.run_command(attempt.node, attempt.step_id, release, name)
         if outcome.state != "succeeded":
-            await self._finish_attempt(bundle, step, attempt, "failed")
+            self._failure_times[attempt.step_id] = time.monotonic()
             raise BlockedError(describe_failure(attempt.node, name, release, outcome))
-        return await self._finish_attempt(bundle, step, attempt, "succeeded")
+        return await self._save_success(bundle, step, attempt)
 
-    async def _finish_attempt(
-        self,
-        bundle: Bundle,
-        step: SchemaStep,
-        attempt: SchemaAttempt,
-        result: Literal["succeeded", "failed"],
-    ) -> bool:
+    async def _save_success(self, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> bool:
         """Return whether `attempt` is still the saved one, and so is not outdated."""
         async with self._store.edit() as state:
             if is_current := attempts.find_attempt(state, bundle, step) == attempt:
-                attempts.set_attempt(state, bundle, step, replace(attempt, state=result))
+                attempts.set_attempt(state, bundle, step, replace(attempt, state="succeeded"))
         return is_current
 
     def _is_pending(self, attempt: SchemaAttempt) -> bool:
-        return attempt.state == "sent" and attempt.node in self._store.state.nodes
+        has_failed = attempt.step_id in self._failure_times
+        return (
+            attempt.state == "sent" and not has_failed and attempt.node in self._store.state.nodes
+        )
 
     async def _cancel(self, attempt: SchemaAttempt) -> bool:
         """Wait for a running `attempt`, and return whether it has succeeded."""

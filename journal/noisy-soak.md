@@ -1,0 +1,21 @@
+# A busy machine hid a gross defect, and got network nodes blamed
+
+**Found by** earlier runs (K21, K22).
+
+**Symptom.** An API that was stopped for 250 of every 300 ms passed its canary. When a machine's hosts fell silent, the
+analysis named two network nodes.
+
+**Cause.** A block is worse only above twice the usual latency, which can exceed the defect. A network node's probes end
+at guests, so they fail with those guests' hosts.
+
+**Fix.** A soak does not end while over a third of a node's last 30 blocks exceed the reference by the metric's
+`gross_effect`, without any factor. After 60 s it pauses, and resumes by itself. While a host is unreachable, other
+roles' probes of guests are dropped.
+
+**Cost.** A good release pauses if the API's reads become 150 ms slower during the soak of the expansion or activation.
+A network canary is not restored for lost packets until a silent host is back or deferred.
+
+**Test.** `tests/orchestrator/test_noisy_evidence.py`, on simulated samples. The run at Morrow's size was not repeated.
+
+**Rejected.** A limit on the latency itself would stop every upgrade of a cloud that is steadily slow. Members that miss
+heartbeats on a starved machine still pause a good release, as they must.
