@@ -232,14 +232,28 @@ class NodeMaintenance:
             return error.blockers
         return ()
 
-    async def _has_booted_platform(self) -> bool:
-        """Whether this maintenance has booted the target's platform for a replaced release."""
-        transition, pending = self._transition, self._maintenance.pending
-        releases = [
+    def _list_same_platform_releases(self) -> list[str]:
+        """Return the replaced releases whose install and reboot count for the upgrade's target."""
+        transition = self._transition
+        return [
             bundle.manifest.release
             for bundle in transition.replaced
             if transition.direction == "upgrade" and has_same_platform(transition.new, bundle)
         ]
+
+    def _has_installed_platform(self) -> bool:
+        """Whether an install that a replaced upgrade left running has served for the target."""
+        releases, pending = self._list_same_platform_releases(), self._maintenance.pending
+        # The intent of the target's reboot removes that install from `succeeded`.
+        actions = self._maintenance.succeeded | (
+            {(pending.action, pending.release)} if pending else set()
+        )
+        has_rebooted = ("reboot", self._transition.new.manifest.release) in actions
+        return any(has_rebooted or ("install", release) in actions for release in releases)
+
+    async def _has_booted_platform(self) -> bool:
+        """Whether this maintenance has booted the target's platform for a replaced release."""
+        releases, pending = self._list_same_platform_releases(), self._maintenance.pending
         if pending and pending.release in releases:
             await self.actions.cancel_pending()
         return any(("reboot", release) in self._maintenance.succeeded for release in releases)
@@ -271,9 +285,12 @@ class NodeMaintenance:
                 self._transition.old.manifest.release,
             ) not in self._maintenance.succeeded:
                 await self._undo_installs()
+        elif bundle is not self._transition.new:  # A restore to a replaced release.
+            await self._apply("undo", self._transition.old)
+            await self._apply("install", bundle)
+        elif self._has_installed_platform():
+            await self.actions.call(lambda: self._nodes.stage(self._node, bundle))
         else:
-            if bundle is not self._transition.new:  # A restore to a replaced release.
-                await self._apply("undo", self._transition.old)
             await self._apply("install", bundle)
         if needs_reboot:
             await self._apply("reboot", bundle)
