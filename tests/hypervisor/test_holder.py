@@ -97,6 +97,23 @@ async def test_changes_that_no_node_agent_has_read_survive(host, specs, agent_st
     assert await guest.call("write", 0, "data") == 4
 
 
+async def test_guest_survives_a_crash_after_many_changes_that_a_stopped_node_agent_has_not_read(
+    host,
+):
+    hypervisor_pid = await host.get_hypervisor_pid()
+    host.process.send_signal(signal.SIGSTOP)
+    # Each entry has the guest's `user_data`, so these exceed a default send buffer.
+    for index in range(4):
+        await host.start_guest(build_spec(index, user_data="x" * 40_000))
+    guest = await host.start_guest(build_spec(9))
+    nonce = await guest.call("get_nonce")
+    os.kill(hypervisor_pid, signal.SIGKILL)
+    host.process.send_signal(signal.SIGCONT)
+    await host.wait_for_new_hypervisor(hypervisor_pid)
+    assert list((await host.get_guest_states()).values()) == ["running"] * 5
+    assert await guest.call("get_nonce") == nonce
+
+
 async def test_stopped_holder_is_replaced_by_the_next_node_agent(host, specs):
     pid = await wait_for_holder(host, len(specs))
     async with run_checked_load(host, specs):

@@ -3,6 +3,7 @@
 import array
 import asyncio
 import collections
+import contextlib
 import os
 import socket
 from collections.abc import Callable, Iterable, Sequence
@@ -10,6 +11,9 @@ from collections.abc import Callable, Iterable, Sequence
 MAX_MESSAGE_BYTES = 128 << 10
 MAX_DESCRIPTORS = 253  # The kernel's SCM_MAX_FD.
 _ANCILLARY_BYTES = socket.CMSG_SPACE(MAX_DESCRIPTORS * 4)
+# Only a limit. A message in the kernel outlives its sender, and one in the backlog does not.
+_SEND_BUFFER_BYTES = 1 << 29
+_SO_SNDBUFFORCE = 32
 
 
 def close_descriptors(descriptors: Iterable[int]) -> None:
@@ -36,6 +40,8 @@ class Channel:
         self, connection: socket.socket, on_message: Callable[[bytes, list[int]], None]
     ) -> None:
         connection.setblocking(False)
+        with contextlib.suppress(PermissionError):  # A hypervisor and its node agent run as root.
+            connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SEND_BUFFER_BYTES)
         self.on_message = on_message
         # If this process dies in `on_message`, a copy of the socket still has the message.
         self.consumes_after_delivery = False
