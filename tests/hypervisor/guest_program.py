@@ -1,6 +1,7 @@
 """A guest for the hypervisor's tests: UDP echo, and file operations requested over TCP."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import mmap
@@ -21,6 +22,12 @@ def write_synced(offset, text):
 def lock_second_handle():
     with open("/volume", "rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
+
+
+def call_kernel(number, *arguments):
+    """Return the result, or the negated error number."""
+    result = ctypes.CDLL(None, use_errno=True).syscall(number, *map(ctypes.c_long, arguments))
+    return result if result >= 0 else -ctypes.get_errno()
 
 
 def describe_sandbox():
@@ -50,6 +57,7 @@ OPERATIONS = {
     "flock": lambda operation: fcntl.flock(VOLUME, operation),
     "lock_second_handle": lock_second_handle,
     "describe_sandbox": describe_sandbox,
+    "call_kernel": call_kernel,
 }
 
 

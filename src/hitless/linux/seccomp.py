@@ -1,6 +1,7 @@
-"""A seccomp filter that completes `fsync` and `fdatasync` without entering the file system."""
+"""The seccomp filters of guests."""
 
 import ctypes
+import errno
 import os
 import struct
 
@@ -16,10 +17,36 @@ _ARCHITECTURES = {
     "aarch64": (0xC000_00B7, 82, 83),
     "riscv64": (0xC000_00F3, 82, 83),
 }
+# AUDIT_ARCH and the number of `add_key`, which `request_key` and `keyctl` follow. A process can use
+# each ABI of its kernel.
+_KEYRING_CALLS = (
+    (0xC000_003E, 248),  # x86_64
+    (0xC000_003E, 0x4000_0000 | 248),  # x32
+    (0x4000_0003, 286),  # i386
+    (0xC000_00B7, 217),  # aarch64
+    (0x4000_0028, 309),  # arm
+    (0xC000_00F3, 217),  # riscv64
+    (0x4000_00F3, 217),  # riscv32
+)
+
+
+def deny_keyring_calls() -> None:
+    """Make them fail as on a kernel without keyrings, in the caller and its future descendants."""
+    instructions = []
+    for architecture, add_key in _KEYRING_CALLS:
+        instructions += [
+            (_LOAD_WORD, 0, 0, _ARCHITECTURE_OFFSET),
+            (_JUMP_IF_EQUAL, 0, 4, architecture),
+            (_LOAD_WORD, 0, 0, _NUMBER_OFFSET),
+            (_JUMP_IF_AT_LEAST, 0, 2, add_key),
+            (_JUMP_IF_GREATER, 1, 0, add_key + 2),
+            (_RETURN, 0, 0, _RETURN_ZERO | errno.ENOSYS),
+        ]
+    _install_filter([*instructions, (_RETURN, 0, 0, _ALLOW)])
 
 
 def skip_sync_calls(descriptors: range) -> None:
-    """Make both calls return 0 for `descriptors`, in the caller and its future descendants.
+    """Make `fsync` and `fdatasync` return 0 for `descriptors`, also in future descendants.
 
     Raises OSError if the kernel has no seccomp filters. Other architectures get none.
     """
@@ -38,6 +65,10 @@ def skip_sync_calls(descriptors: range) -> None:
         (_RETURN, 0, 0, _RETURN_ZERO),
         (_RETURN, 0, 0, _ALLOW),
     ]
+    _install_filter(instructions)
+
+
+def _install_filter(instructions: list[tuple[int, int, int, int]]) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     result = libc.library.prctl(_PR_SET_SECCOMP, ctypes.c_ulong(_MODE_FILTER), program)

@@ -71,6 +71,8 @@ def main(runtime: str, paths: Sequence[str]) -> None:
     parent_group = find_parent_group()
     parent_group = parent_group and parent_group.open_directory()
     _enter_minimal_root(paths, _DEVICES | {"kvm": _KVM_DEVICE} if is_qemu else _DEVICES)
+    # Keyrings are shared across namespaces, and outlive a guest whose user ID is reused.
+    seccomp.deny_keyring_calls()
     if not is_qemu:
         # A write to the volume is durable when it returns. FUSE would still lock the file for each
         # `fsync`, which serializes parallel writers (journal/volume-requests.md).
