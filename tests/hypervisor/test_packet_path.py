@@ -213,7 +213,25 @@ def test_reopened_spool_has_the_same_packets(tmp_path):
         sizes = [generator.choice((20, 64, 1500)) for _ in range(generator.randrange(1500))]
         packets = [b"\x45\0" + size.to_bytes(2) + generator.randbytes(size - 4) for size in sizes]
         spool.add_packets(packets)
-        expected += packets[: SLOT_COUNT - 1 - len(expected)]
+        expected += packets
         spool.discard_packets(count := generator.randrange(1200))
         for _ in range(min(count, len(expected))):
             expected.popleft()
+
+
+def test_spool_keeps_the_order_of_more_packets_than_one_file_holds(tmp_path):
+    packets = [b"\x45\0\0\x08" + index.to_bytes(4) for index in range(3 * SLOT_COUNT)]
+    spool = PacketSpool(tmp_path, "migration")
+    spool.create()
+    spool.add_packets(packets[:-1])
+    spool.discard_packets(10)
+    reader, writer = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    with reader, writer:
+        writer.send(packets[-1])
+        assert spool.read_packets(reader.fileno(), 5) == 1
+    spool = PacketSpool(tmp_path, "migration")
+    spool.open()
+    assert spool.get_packets() == packets[10:]
+    assert spool.get_packets(SLOT_COUNT - 20, 30) == packets[SLOT_COUNT - 10 : SLOT_COUNT + 20]
+    spool.delete()
+    assert list(tmp_path.iterdir()) == []

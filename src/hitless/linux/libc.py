@@ -30,7 +30,7 @@ _MESSAGE_HEADER = struct.Struct("16xPN24x")  # msghdr: msg_iov and msg_iovlen.
 MESSAGE_LENGTH_OFFSET = _MESSAGE_HEADER.size  # Of msg_len in mmsghdr.
 
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
-_FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x3
+_FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x1, 0x3
 
 
 class _IoVector(ctypes.Structure):
@@ -90,8 +90,16 @@ def send_message(descriptor: int, content: bytes, header: memoryview) -> None:
 
 def punch_hole(descriptor: int, offset: int, length: int) -> None:
     """Free the pages of a range of a file and keep its size."""
-    arguments = map(ctypes.c_int64, (offset, length))
-    result = library.fallocate64(descriptor, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE, *arguments)
+    _call_fallocate(descriptor, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE, offset, length)
+
+
+def reserve_space(descriptor: int, offset: int, length: int) -> None:
+    """Allocate a range of a file and keep its size, so that appending there cannot fail."""
+    _call_fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, offset, length)
+
+
+def _call_fallocate(descriptor: int, mode: int, offset: int, length: int) -> None:
+    result = library.fallocate64(descriptor, mode, *map(ctypes.c_int64, (offset, length)))
     check_result(result, f"fallocate(offset={offset}, length={length})")
 
 

@@ -129,15 +129,11 @@ def cancel_repair(connection: socket.socket) -> None:
 
 
 def restore_connection(
-    connection: socket.socket,
-    state: Connection,
-    local: Address,
-    peer: Address,
-    inject: Callable[[bytes], None],
+    connection: socket.socket, state: Connection, local: Address, peer: Address
 ) -> None:
-    """Give a new socket `state`. Its buffers must have room for the queues.
+    """Give a new socket `state`. It sends nothing before `resume_connection`, which must follow.
 
-    `inject` passes a packet to the socket's namespace, and returns once it has been processed.
+    Its buffers must have room for the queues until then.
     """
     _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
     for queue, sequence in (
@@ -164,6 +160,16 @@ def restore_connection(
     if state.local_fin in ("sent", "acknowledged"):
         connection.shutdown(socket.SHUT_WR)
     _leave_repair_mode(connection, reuse=0)
+
+
+def resume_connection(
+    connection: socket.socket,
+    state: Connection,
+    local: Address,
+    peer: Address,
+    inject: Callable[[bytes], None],
+) -> None:
+    """`inject` passes a packet to the socket's namespace, and returns once it is processed."""
     _fill_queue(connection, state.unsent)
     if state.local_fin == "unsent":
         connection.shutdown(socket.SHUT_WR)

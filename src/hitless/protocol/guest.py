@@ -5,7 +5,9 @@ as its last argument, descriptors 0 to 2 open, and the descriptors below. All st
 survive a migration lives in its RAM and its IPv4 TCP and UDP sockets.
 
 A program that can migrate maps its RAM once, shared, and then opens a userfaultfd as
-`USERFAULT_DESCRIPTOR`, through which the hypervisor tracks its writes. It obeys these messages:
+`USERFAULT_DESCRIPTOR`, through which the hypervisor tracks its writes. A migration copies all RAM
+again after `pwrite` or MADV_REMOVE, and while any page of the process is pinned for io_uring.
+The program obeys these messages, and is parked for a moment in each round of the copy:
 
     source         PARK   ->   finishes its volume requests, and starts no other
                           <-   PARKED, with the same number; then it only reads control messages

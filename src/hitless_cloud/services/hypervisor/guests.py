@@ -251,9 +251,13 @@ class GuestTable:
             "HITLESS_NODE": self.context.service.node,
             **environment,
         }
-        with contextlib.closing(pending):
+        # The file that `memfd_create` opened causes no inotify events, which a migration needs.
+        with (
+            contextlib.closing(pending),
+            io.FileIO(f"/proc/self/fd/{guest.memory}", "r+") as memory,
+        ):
             endpoints = {number: end.fileno() for number, end in pending.endpoints.items()}
-            inherited = {MEMORY_DESCRIPTOR: guest.memory, **endpoints, **descriptors}
+            inherited = {MEMORY_DESCRIPTOR: memory.fileno(), **endpoints, **descriptors}
             await execute_command(pending.channel, command, variables, inherited)
 
     async def _delete_interfaces(self, guest: Guest) -> None:
@@ -292,6 +296,12 @@ class GuestTable:
     def _handle_exit(self, guest: Guest) -> None:
         self.poller.unregister(guest.pidfd)
         guest.exited.set()
+        self.record_exit(guest)
+
+    def record_exit(self, guest: Guest) -> None:
+        """Act on an exit, if any. Call this also when `guest` becomes "running"."""
+        if not guest.exited.is_set():
+            return
         if guest.state == "running" and not guest.deleting:
             _log.warning("guest %s (PID %d) exited", guest.spec.guest_id, guest.pid)
             guest.state = "exited"

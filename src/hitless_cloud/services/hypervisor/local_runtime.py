@@ -69,10 +69,10 @@ class LocalRuntime:
         except Exception:
             await table.destroy(guest)
             raise
-        guest.state = "exited" if guest.exited.is_set() else "running"
+        guest.state = "running"
         table.save(guest)
-        if guest.state == "running":
-            guest.release_packets()
+        guest.release_packets()
+        table.record_exit(guest)
 
     async def delete_guest(self, guest_id: str) -> None:
         if (guest := self._table.guests.get(guest_id)) is not None:

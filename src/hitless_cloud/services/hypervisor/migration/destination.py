@@ -53,6 +53,7 @@ def start_incoming_guest(table: GuestTable, method: MigrationMethod, merger: Pac
     method.resume_guest(guest)
     guest.outbound.release()
     merger.hold()
+    table.record_exit(guest)
 
 
 def _receive_packets(stream: Stream, guest: Guest) -> tuple[list[bytes], bool]:

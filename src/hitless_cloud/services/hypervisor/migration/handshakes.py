@@ -52,6 +52,17 @@ def select_pending(entries: Iterable[TableEntry]) -> list[TableEntry]:
     return [item for item in pending if item.retry_count < _ABANDONED_HANDSHAKE_RETRIES]
 
 
+@functools.cache
+def get_pending_limit() -> int:
+    """Return how many connections can move. Without io_uring, a crash would reset one."""
+    try:
+        AcceptRing().close()
+    except OSError as error:
+        _log.warning("a migration must wait until its guest accepts each connection: %s", error)
+        return 0
+    return MAX_PENDING_COUNT
+
+
 class Handshakes:
     """Of a parked guest whose inbound packets are held."""
 
@@ -72,6 +83,7 @@ class Handshakes:
         This also rebuilds the connections that a dead hypervisor had taken.
         """
         try:
+            self._log.reserve_space(entries)
             self._open_ring()
             self._take_accept_queues(listeners)
             for entry in entries:

@@ -124,6 +124,7 @@ class Orphans:
             for entry in entries
             if not entry.has_descriptor and entry.state in tcp_diag.CLOSING_STATES
         ]
+        self._log.reserve_space(orphans)
         self._tasks = [asyncio.create_task(self._replace_orphan(entry)) for entry in orphans]
         outcomes = await asyncio.shield(asyncio.gather(*self._tasks))
         self._keep_replacements(

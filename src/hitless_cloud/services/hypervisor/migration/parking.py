@@ -8,8 +8,10 @@ from collections.abc import Iterator
 
 from hitless.protocol.guest import ControlKind, encode_control
 from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.migration.messages import MigrationError
 
 _THROTTLE_PERIOD_S = 0.05
+_VOLUME_TIMEOUT_S = 15.0
 
 
 async def park_guest(guest: Guest) -> None:
@@ -27,6 +29,21 @@ async def park_guest(guest: Guest) -> None:
 def resume_guest(guest: Guest) -> None:
     with contextlib.suppress(OSError):  # The guest has exited, or never reads the socket.
         guest.control.send(encode_control(ControlKind.RESUME))
+
+
+async def wait_for_volume_requests(guest: Guest) -> None:
+    """Return once each volume request that the guest has begun is finished. It then runs on.
+
+    Only the guest knows them all: the kernel pins a read's pages before it queues the request.
+    """
+    try:
+        async with asyncio.timeout(_VOLUME_TIMEOUT_S):
+            await park_guest(guest)
+    except TimeoutError:
+        detail = f"the guest did not park in {_VOLUME_TIMEOUT_S:g} s; its volume may be stalled"
+        raise MigrationError("failed", detail) from None
+    finally:
+        resume_guest(guest)
 
 
 class Throttle:

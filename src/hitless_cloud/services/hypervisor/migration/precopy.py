@@ -13,7 +13,7 @@ from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.dirty import MIB, WriteTracker
 from hitless_cloud.services.hypervisor.migration.link import Link
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError
-from hitless_cloud.services.hypervisor.migration.parking import Throttle
+from hitless_cloud.services.hypervisor.migration.parking import Throttle, wait_for_volume_requests
 from hitless_cloud.services.hypervisor.migration.stream import Stream, gather_or_cancel
 
 _SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size made no progress.
@@ -88,6 +88,8 @@ class Precopy:
     async def _copy_round(self) -> int:
         # The reset precedes the copy, so a page that changes while it is read is sent again.
         ranges = await self._stream.run(lambda: self._tracker.scan(reset=True))
+        # A volume read that began before the reset fills its pages without a page fault.
+        await wait_for_volume_requests(self._guest)
         if not self.copied_size:
             ranges = PackedRanges([(0, self._guest.spec.memory_mib * MIB)])
         start_time, start_size = time.monotonic(), self.copied_size

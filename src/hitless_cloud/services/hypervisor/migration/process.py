@@ -56,7 +56,8 @@ class ProcessMethod:
         tracker.reserved = True
         try:
             stream = await source.connect()
-            await stream.run(functools.partial(_check_tracking, tracker))
+            await stream.run(functools.partial(_start_tracking, tracker, guest))
+            await stream.run(functools.partial(sockets.check_socket_count, guest))
             processes = await source.start_copy_processes(
                 _choose_process_count(guest.spec.memory_mib, spec.link_mib_per_s)
             )
@@ -82,6 +83,8 @@ class ProcessMethod:
                 await asyncio.sleep(_ATTEMPT_INTERVAL_S)
                 await precopy.converge(max_ratio)
         finally:
+            if (watch := tracker.unwatch_file()) is not None:
+                self._table.kernel_path.close_later(watch)
             tracker.reserved = False
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
@@ -164,7 +167,8 @@ def _choose_process_count(memory_mib: int, link_mib_per_s: float) -> int:
     return 1 if is_slow_link or memory_mib < _SECOND_STREAM_MIN_MEMORY_MIB else 2
 
 
-def _check_tracking(tracker: WriteTracker) -> None:
+def _start_tracking(tracker: WriteTracker, guest: Guest) -> None:
+    tracker.watch_file(guest.memory)
     try:
         tracker.get_written_size()
     except OSError as error:

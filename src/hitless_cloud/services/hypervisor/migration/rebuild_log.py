@@ -5,16 +5,21 @@ hypervisor can finish the work. The file is in the runtime directory, and is nev
 """
 
 import contextlib
+import logging
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
+from hitless.linux import libc
 from hitless.linux.packets import Address, Segment
-from hitless.linux.tcp_diag import SendQueue
+from hitless.linux.tcp_diag import SendQueue, TableEntry
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
 
 ConnectionKey = tuple[Address, Address]  # The local and the peer's address.
+_CONNECTION_OVERHEAD_BYTES = 4096
+_log = logging.getLogger(__name__)
 
 
 class Rebuild(msgspec.Struct, omit_defaults=True):
@@ -41,8 +46,17 @@ class RebuildLog:
         try:
             with open(os.open(self._path, os.O_WRONLY | os.O_APPEND), "wb") as file:
                 file.write(len(content).to_bytes(4) + content)
-        except OSError:
+        except OSError as error:
+            if self._path.exists():
+                _log.error("a crash can reset connections: cannot write %s: %s", self._path, error)
             self.delete()
+
+    def reserve_space(self, entries: Sequence[TableEntry]) -> None:
+        """Call before the connections `entries` are destroyed. A full disk raises OSError."""
+        # The data is logged as it arrives and with the final state, in many small entries at worst.
+        if size := sum(3 * entry.queued_size + _CONNECTION_OVERHEAD_BYTES for entry in entries):
+            with self._path.open("r+b") as file:
+                libc.reserve_space(file.fileno(), file.seek(0, os.SEEK_END), size)
 
     def create(self) -> None:
         self._path.touch(0o600)

@@ -1,6 +1,7 @@
 """Reads the sockets of a parked guest, and recreates them for its copy. These functions block."""
 
 import contextlib
+import fcntl
 import functools
 import itertools
 import os
@@ -9,6 +10,8 @@ import stat
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
+
+import msgspec
 
 from hitless.linux import libc, packets, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
@@ -23,8 +26,11 @@ from hitless.protocol.guest import (
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
 
+MAX_SOCKET_COUNT = 2048  # Each takes about 0.17 ms of the pause, which ends after 350 ms.
 _SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
-_IP_PKTINFO = 8
+_SO_MEMINFO, _IP_PKTINFO, _SIOCGSKNS = 55, 8, 0x894C
+# In `options`: an earlier descriptor of the same socket. A build that does not know it refuses.
+_DUPLICATE_OPTION = "duplicate_of"
 _MIN_DATAGRAM_OVERHEAD_BYTES = 256  # The kernel charges a receive buffer at least this much more.
 _MAX_WINDOW_BYTES = 0xFFFF << 14
 _COMMON_OPTIONS = {
@@ -109,12 +115,47 @@ def read_sockets(
 ) -> list[SocketState]:
     """Return `orphans`, then the sockets of a parked guest by ascending descriptor."""
     states: list[SocketState] = []
+    states_by_inode: dict[int, SocketState] = {}
     unnumbered = ((None, orphan) for orphan in orphans)
     for descriptor, connection in itertools.chain(unnumbered, _iterate_sockets(guest)):
         if time.monotonic() > deadline:
             raise TimeoutError(f"the deadline passed after {len(states)} sockets")
-        states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
+        inode = os.fstat(connection.fileno()).st_ino
+        if (original := states_by_inode.get(inode)) is not None:
+            states.append(_describe_duplicate(descriptor, original))
+        else:
+            states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
+            states_by_inode[inode] = states[-1]
+    check_local_connections(states, guest.spec.address)
     return states
+
+
+def _describe_duplicate(descriptor: int | None, original: SocketState) -> SocketState:
+    options = {_DUPLICATE_OPTION: msgspec.msgpack.encode(original.descriptor)}
+    return SocketState(
+        descriptor, original.protocol, False, original.local, None, options, (0, 0), 0
+    )
+
+
+def is_local_host(host: str, guest_address: str) -> bool:
+    """Return whether packets between `host` and the guest stay on its loopback interface."""
+    return host == guest_address or host.startswith("127.")
+
+
+def check_local_connections(states: Sequence[SocketState], guest_address: str) -> None:
+    """Loopback packets are not held, so one may pass between the reads of its two sockets."""
+    connections = {
+        (state.local, state.peer): state.connection
+        for state in states
+        if state.peer and state.connection and is_local_host(state.peer[0], guest_address)
+    }
+    for (local, peer), sender in connections.items():
+        receiver = connections.get((peer, local))
+        if receiver is None or "reset" in (sender.peer_ending, receiver.peer_ending):
+            continue
+        receive_end = receiver.receive_sequence + len(receiver.unread)
+        if (receive_end - sender.send_sequence) % 2**32 > len(sender.unacknowledged):
+            raise NotTransferableError(f"a loopback connection of port {local[1]} is sending")
 
 
 def open_listeners(guest: Guest) -> list[socket.socket]:
@@ -190,40 +231,63 @@ def cancel_reading(guest: Guest) -> None:
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
+    originals = [state for state in states if _DUPLICATE_OPTION not in state.options]
+    address, inject = guest.spec.address, guest.inbound.inject
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
             connections = [
                 stack.enter_context(
                     socket.socket(type=_TYPES[state.protocol] | socket.SOCK_NONBLOCK)
                 )
-                for state in states
+                for state in originals
             ]
         # Listeners come first: only a socket in repair mode may share a port unconditionally.
-        pairs = sorted(zip(states, connections, strict=True), key=lambda pair: bool(pair[0].peer))
+        pairs = sorted(
+            zip(originals, connections, strict=True), key=lambda pair: bool(pair[0].peer)
+        )
         for state, connection in pairs:
-            restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
+            if state.peer is None:
+                restore_socket(connection, state, address, inject)
+            else:
+                _begin_restore(connection, state)
+        for state, connection in pairs:
+            if state.peer is not None:  # Its other end may be local, and must exist by now.
+                _finish_restore(connection, state, address, inject)
         listeners = [connection for state, connection in pairs if state.backlog is not None]
         for state in states:
             replay_handshake(guest, listeners, state)
         # The others are closed at the end of this block, and then deliver their data as orphans.
-        descriptors = [
-            (state.descriptor, connection.fileno())
-            for state, connection in zip(states, connections, strict=True)
-            if state.descriptor is not None
-        ]
+        numbers = {state.descriptor: connection.fileno() for state, connection in pairs}
+        for state in states:
+            if (original := state.options.get(_DUPLICATE_OPTION)) is not None:
+                numbers[state.descriptor] = numbers[msgspec.msgpack.decode(original, type=int)]
+        descriptors = sorted(pair for pair in numbers.items() if pair[0] is not None)
         for start in range(0, len(descriptors), MAX_INSTALL_COUNT):
             targets, attached = zip(*descriptors[start : start + MAX_INSTALL_COUNT], strict=True)
             socket.send_fds(guest.control, [encode_control(ControlKind.INSTALL, targets)], attached)
 
 
-def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
-    directory = f"/proc/{guest.pid}/fd"
+def check_socket_count(guest: Guest) -> None:
+    """Refuse a running guest whose sockets cannot move within the pause."""
+    if (count := len(_list_socket_descriptors(guest))) > MAX_SOCKET_COUNT:
+        detail = f"it has {count} sockets, and at most {MAX_SOCKET_COUNT} can move in one pause"
+        raise MigrationError("not_migratable", detail)
+
+
+def _list_socket_descriptors(guest: Guest) -> list[int]:
+    directory, descriptors = f"/proc/{guest.pid}/fd", []
     for descriptor in sorted(map(int, os.listdir(directory))):
-        if descriptor <= USERFAULT_DESCRIPTOR:
-            continue
-        if os.readlink(f"{directory}/{descriptor}").startswith("socket:"):
-            with socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection:
-                yield descriptor, connection
+        with contextlib.suppress(FileNotFoundError):  # A running guest has closed it.
+            is_own = descriptor > USERFAULT_DESCRIPTOR
+            if is_own and os.readlink(f"{directory}/{descriptor}").startswith("socket:"):
+                descriptors.append(descriptor)
+    return descriptors
+
+
+def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
+    for descriptor in _list_socket_descriptors(guest):
+        with socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection:
+            yield descriptor, connection
 
 
 def get_protocol(descriptor: int | None, connection: socket.socket) -> Literal["tcp", "udp"]:
@@ -299,11 +363,32 @@ def _peek_datagrams(connection: socket.socket) -> tuple[tuple[Address, bytes], .
 def restore_socket(
     connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
 ) -> None:
+    _begin_restore(connection, state)
+    _finish_restore(connection, state, address, inject)
+
+
+def _begin_restore(connection: socket.socket, state: SocketState) -> None:
     send_size, receive_size = state.buffer_sizes
     # The queues can exceed the buffer sizes, and take more memory in another layout.
     _set_buffer_sizes(connection, 2 * send_size + (1 << 20), 2 * receive_size + (1 << 20))
     if state.connection is not None and state.peer is not None:
-        tcp_repair.restore_connection(connection, state.connection, state.local, state.peer, inject)
+        tcp_repair.restore_connection(connection, state.connection, state.local, state.peer)
+
+
+def _finish_restore(
+    connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
+) -> None:
+    def inject_from(host: str, packet: bytes) -> None:
+        if is_local_host(host, address):
+            _inject_local_packet(connection, packet)
+        else:
+            inject(packet)
+
+    if state.connection is not None and (peer := state.peer) is not None:
+        inject_segment = functools.partial(inject_from, peer[0])
+        tcp_repair.resume_connection(
+            connection, state.connection, state.local, peer, inject_segment
+        )
     if state.initial_sequence is not None:
         tcp_repair.set_initial_sequence(connection, state.initial_sequence)
     for name, value in state.options.items():
@@ -311,9 +396,15 @@ def restore_socket(
     if state.connection is None and state.local[1]:
         connection.bind(state.local)
     for sender, payload in state.datagrams if state.protocol == "udp" else ():
-        host = address if state.local[0] == "0.0.0.0" else state.local[0]
-        inject(packets.build_udp_datagram(sender, (host, state.local[1]), payload))
-    _set_buffer_sizes(connection, send_size, receive_size)
+        host = state.local[0]
+        if host == "0.0.0.0":
+            host = sender[0] if is_local_host(sender[0], address) else address
+        queued_size = _get_queued_size(connection)
+        inject_from(sender[0], packets.build_udp_datagram(sender, (host, state.local[1]), payload))
+        # With SO_REUSEPORT, another socket of the port may have received it.
+        if _get_queued_size(connection) == queued_size and "reuse_port" not in state.options:
+            raise OSError(f"the socket {state.local} did not queue a datagram from {sender}")
+    _set_buffer_sizes(connection, *state.buffer_sizes)
     if state.backlog is not None:
         # Recent kernels derive it from the buffer's size. It would change the window scale.
         connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 0)
@@ -324,6 +415,23 @@ def restore_socket(
         with contextlib.suppress(BlockingIOError):  # A TCP socket repeats its SYN.
             connection.connect(state.peer)
     connection.setblocking(state.blocking)
+
+
+def _inject_local_packet(connection: socket.socket, packet: bytes) -> None:
+    """Send `packet` in the namespace of `connection`. A TUN drops a local source address."""
+    namespace = fcntl.ioctl(connection, _SIOCGSKNS)
+    try:
+        with enter_network_namespace(namespace):
+            sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
+    finally:
+        os.close(namespace)
+    with sender:
+        sender.sendto(packet, (socket.inet_ntoa(packet[16:20]), 0))
+
+
+def _get_queued_size(connection: socket.socket) -> int:
+    """Return the memory of the receive queue, which an empty datagram also increases."""
+    return connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO)
 
 
 def _set_buffer_sizes(connection: socket.socket, send_size: int, receive_size: int) -> None:

@@ -106,7 +106,7 @@ class Source:
                 await asyncio.sleep(_CONNECT_INTERVAL_S)
         self._streams.append(stream)
         await stream.run(self.decision.create)
-        await stream.run(self.spool.open)
+        await stream.run(self.spool.create)
         await stream.run(self.rebuild_log.create)
         self._limit_rate(stream, 1)
         return stream

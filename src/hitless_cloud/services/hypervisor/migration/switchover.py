@@ -84,7 +84,7 @@ class Switchover:
         self._interceptor = Interceptor(guest, spool)
         self._orphans = Orphans(table, guest, self._interceptor, log)
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
-        self._queued_size = 0
+        self._queued_size = self._connection_count = 0
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
 
@@ -107,6 +107,7 @@ class Switchover:
             }
             if not retry_reason and (not earlier or elapsed_s > _HANDSHAKE_TIMEOUT_S):
                 self._queued_size = sum(entry.queued_size for entry in entries)
+                self._connection_count = len(entries)
                 return time.monotonic() - wait_start_time > 2 * _SETTLE_INTERVAL_S
             await asyncio.sleep(_SETTLE_INTERVAL_S)
             entries = await self._list_connections()
@@ -140,7 +141,8 @@ class Switchover:
                 await self._guest.volume.disconnect()  # The storage may admit one writer.
                 await self._stream.run(lambda: self._send_checkpoint(deadline))
         except TimeoutError:
-            raise TimeoutError(f"the switchover took over {PAUSE_TIMEOUT_S} s") from None
+            detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
+            raise TimeoutError(f"the switchover took {detail}") from None
 
     def list_first_packets(self) -> list[bytes]:
         """Return the packets that the destination must inject ahead of the held ones."""
@@ -164,14 +166,16 @@ class Switchover:
         """Replace the orphans among `entries`, and describe what cannot move yet."""
         if remaining := await self._orphans.replace(entries):
             return f"a closed connection of port {remaining[0].local[1]} has unknown data in flight"
-        pending, limit = handshakes.select_pending(entries), handshakes.MAX_PENDING_COUNT
-        if len(pending) > limit:
+        pending = handshakes.select_pending(entries)
+        if pending and len(pending) > (limit := handshakes.get_pending_limit()):
             self._interceptor.holds_connection_requests = True
             return f"{len(pending)} connections wait to be accepted, and at most {limit} can move"
-        if not self._stream.is_extended():
-            for entry in pending:
-                if entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES:
-                    return f"a connection of port {entry.local[1]} waits to be accepted"
+        is_extended = self._stream.is_extended()
+        for entry in pending:
+            is_too_large = not is_extended and entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES
+            # The interceptor cannot keep a replayed handshake from a local peer.
+            if is_too_large or sockets.is_local_host(entry.peer[0], self._guest.spec.address):
+                return f"a connection of port {entry.local[1]} waits to be accepted"
         return ""
 
     async def _read_connections_without_descriptor(self) -> None:

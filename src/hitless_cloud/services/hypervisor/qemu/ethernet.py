@@ -36,7 +36,7 @@ _SOL_PACKET, _PACKET_IGNORE_OUTGOING, _ETH_P_ALL = 263, 23, 3
 # Classic BPF: load the mark, compare it, accept the whole frame, or accept nothing.
 _MARK_FILTER = ((0x20, 0, 0, -0x1000 + 20), (0x15, 0, 1, QUEUED_MARK), (6, 0, 0, -1), (6, 0, 0, 0))
 _SOCKET_BUFFER_BYTES = 2 << 20
-_LOG_LENGTH = 8192  # More frames than the link holds.
+_LOG_LENGTH = 32_767  # More frames than the link and QEMU's two queues of 10,000 hold.
 
 
 def create_socket_link() -> tuple[int, int]:

@@ -158,7 +158,7 @@ class QemuRuntime(LocalRuntime):
             spare = await self._machines.create_emulator(machine)
             spool = self._get_spool(read_pid(spare.pidfd))
             try:
-                await asyncio.to_thread(spool.open)
+                await asyncio.to_thread(spool.create)
                 spare = await self._move_guest(machine, spare, spool)
             finally:
                 spool.delete()

@@ -1,0 +1,204 @@
+"""Guest state that bypasses the page tables or the guest's interface still moves."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from hitless_cloud.services.config import HypervisorConfig
+from hitless_cloud.services.hypervisor.migration.sockets import MAX_SOCKET_COUNT
+from tests.migration import scripted_guest
+from tests.migration.cluster import run_cluster
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.waiting import wait_until
+
+SCRIPTED_GUESTS = HypervisorConfig(
+    ("/usr/bin/python3", "-S", "-c", Path(scripted_guest.__file__).read_text())
+)
+# Delays the switchover, so the first round of the copy has ended when the marker disappears.
+WAIT_BEFORE_SWITCHOVER = """
+import asyncio
+from hitless_cloud.services.hypervisor.migration.switchover import Switchover
+settle = Switchover.settle
+async def wait_and_settle(self):
+    if os.path.exists(MARKER):
+        os.unlink(MARKER)
+        while not os.path.exists(MARKER + "-continue"):
+            await asyncio.sleep(0.01)
+    return await settle(self)
+Switchover.settle = wait_and_settle
+"""
+
+
+async def execute(spec, statements, timeout_s=120):
+    loop = asyncio.get_running_loop()
+    with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as client:
+        client.connect((spec.address, scripted_guest.PORT))
+        client.send(statements.encode())
+        return json.loads(await asyncio.wait_for(loop.sock_recv(client, 1 << 16), timeout_s))
+
+
+@contextlib.asynccontextmanager
+async def run_scripted_guest(patches=("", "")):
+    async with run_cluster(None, patches=patches, config=SCRIPTED_GUESTS) as cluster:
+        spec = await cluster.start_guest(4)
+
+        async def is_answering():
+            with contextlib.suppress(OSError):
+                return await execute(spec, "result = True", 1)
+
+        await wait_until(is_answering)
+        yield cluster, spec
+
+
+async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, "result = os.pwrite(5, b'disk' * 1024, 0)") == 4096
+        cluster.storage.send_signal(signal.SIGSTOP)
+        statement = "result = os.preadv(5, [memoryview(ram)[:4096]], 0)"
+        read = asyncio.create_task(execute(spec, statement))
+        await asyncio.sleep(0.2)
+        migration = await cluster.start_migration(spec)
+        await asyncio.sleep(0.5)  # A copy of the RAM takes 40 ms.
+        cluster.storage.send_signal(signal.SIGCONT)
+        assert await read == 4096
+        assert (await migration.finish()).status == "switched"
+        assert await execute(spec, "result = ram[:4096].decode()") == "disk" * 1024
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("os.pwrite(3, b'new', 0)", "new"),
+        ("ram.madvise(mmap.MADV_REMOVE, 0, 4096)", "\0\0\0"),
+        ("ram[:3] = b'new'; ram.madvise(mmap.MADV_DONTNEED)", "new"),
+    ],
+)
+async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
+    statement, expected
+):
+    async with run_scripted_guest((WAIT_BEFORE_SWITCHOVER, "")) as (cluster, spec):
+        source = cluster.hosts[0]
+        assert await execute(spec, "ram[:3] = b'old'") is None
+        source.arm_patch()
+        migration = await cluster.start_migration(spec)
+        await wait_until(lambda: not source.is_patch_armed())
+        assert await execute(spec, statement) is None
+        (source.directory / "armed-continue").touch()
+        assert (await migration.finish()).status == "switched"
+        assert await execute(spec, "result = ram[:3].decode()") == expected
+
+
+CREATE_LOCAL_SOCKETS = """
+for target, host in enumerate(("127.0.0.1", os.environ["HITLESS_GUEST_ADDRESS"], ""), 101):
+    receiver = bind_udp((host, 9000 + target))
+    for size in (10, 0, 30):
+        receiver.sendto(bytes(size), (host or "127.0.0.1", 9000 + target))
+    move_socket(receiver, target)
+client, server = connect_pair()
+client.sendall(bytes(100))
+client.close()
+move_socket(server, 104)
+client, server = connect_pair()
+client.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 1)
+client.sendall(bytes(7))
+client.shutdown(socket.SHUT_WR)
+move_socket(client, 105)
+move_socket(server, 106)
+"""
+
+
+async def test_queues_of_loopback_sockets_move():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LOCAL_SOCKETS) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        sizes = await execute(spec, "result = [read_sizes(n) for n in (101, 102, 103, 104, 106)]")
+        assert sizes == [[10, 0, 30]] * 3 + [[100, 0], [7, 0]]
+        assert await execute(spec, "os.write(106, b'reply'); result = read_sizes(105)") == [5]
+
+
+CREATE_UNACCEPTED_CONNECTION = """
+listener = socket.create_server(("127.0.0.1", 0))
+client = socket.create_connection(listener.getsockname())
+client.sendall(bytes(100))
+move_socket(listener, 101)
+move_socket(client, 102)
+"""
+
+
+async def test_migration_waits_until_the_guest_has_accepted_its_own_connection():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_UNACCEPTED_CONNECTION) is None
+        migration = await cluster.start_migration(spec)
+        await asyncio.sleep(1.5)
+        statements = "s = open_socket(101); s.settimeout(2); move_socket(s.accept()[0], 103)"
+        assert await execute(spec, statements) is None
+        assert (await migration.finish()).status == "switched"
+        assert await execute(spec, "os.write(102, b'x'); result = sum(read_sizes(103))") == 101
+
+
+CREATE_DUPLICATES = """
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+receiver.bind(("", 9000))
+move_socket(receiver, 101)
+os.dup2(101, 102)
+move_socket(socket.create_server(("", 9000)), 103)
+os.dup2(103, 104)
+"""
+
+
+async def test_duplicated_descriptors_stay_one_socket():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_DUPLICATES) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        inodes = await execute(spec, "result = [os.fstat(n).st_ino for n in range(101, 105)]")
+        assert inodes[0] == inodes[1] != inodes[2] == inodes[3]
+        socket.create_connection((spec.address, 9000), 5).close()
+
+
+KILL_INCOMING_GUEST = """
+import asyncio
+deliver = destination.Receiver._deliver_packets
+async def kill_and_deliver(self, stream, guest):
+    guest.send_signal(signal.SIGKILL)
+    await guest.exited.wait()
+    await deliver(self, stream, guest)
+destination.Receiver._deliver_packets = kill_and_deliver
+"""
+
+
+async def test_guest_that_dies_on_the_destination_before_it_resumes_is_reported_as_exited():
+    async with run_scripted_guest(("", KILL_INCOMING_GUEST)) as (cluster, spec):
+        migration = await cluster.start_migration(spec)
+        assert (await migration.wait_for_outcome()).status == "switched"
+        await migration.advance("switched")
+        assert (await migration.destination.get_report(spec)).state == "exited"
+
+
+OPEN_SOCKETS = """
+for _ in range({count}):
+    socket.socket().detach()
+"""
+
+
+async def test_guest_with_too_many_sockets_is_refused_before_its_pause():
+    async with run_scripted_guest((WAIT_BEFORE_SWITCHOVER, "")) as (cluster, spec):
+        assert await execute(spec, OPEN_SOCKETS.format(count=MAX_SOCKET_COUNT)) is None
+        cluster.hosts[0].arm_patch()
+        outcome = await cluster.migrate(spec)
+        assert outcome.reason == "not_migratable"
+        assert f"it has {MAX_SOCKET_COUNT + 1} sockets" in outcome.detail
+
+
+@mark_known_issue("migration-socket-limit")
+async def test_guest_with_thousands_of_sockets_migrates():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, OPEN_SOCKETS.format(count=8000)) is None
+        outcome = await cluster.migrate(spec)
+        with expect_known_issue():
+            assert outcome.status == "switched"
