@@ -16,6 +16,7 @@ import time
 from collections.abc import AsyncIterator
 from typing import Any
 
+from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError
 from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME
 from hitless_cloud.services.hypervisor.qemu.machines import (
@@ -97,6 +98,7 @@ class Sender:
         self._pause_timeout_s = pause_timeout_s
         self._outcome = Outcome()
         self._first_index = 0
+        self._has_suspended = False
         self._timeout = asyncio.timeout(None)
 
     @contextlib.asynccontextmanager
@@ -113,6 +115,7 @@ class Sender:
             "downtime-limit": _DOWNTIME_MS_BY_PASS[1],
         }
         await monitor.execute("migrate-set-parameters", limits)
+        await self._wake_guest()
         await self._start_logging()
         await monitor.execute("object-add", _FRAME_BUFFER)
         if local:
@@ -126,8 +129,11 @@ class Sender:
                 if local:  # The conductor aborts a remote copy that makes no progress.
                     self._timeout.reschedule(asyncio.get_running_loop().time() + _STEP_TIMEOUT_S)
                 with monitor.subscribe(self._handle_event):
+                    self._has_suspended |= await self._is_suspended()
+                    self._check_awake()
                     await monitor.execute("migrate", {"uri": "fd:migration"})
                     yield
+                    self._check_awake()
         except TimeoutError:
             if not self._timeout.expired():
                 raise
@@ -153,6 +159,24 @@ class Sender:
         self._machine.inbound.set_logging(False)
         self._table.continue_machine(self._machine)
         self._machine.release_packets()
+
+    async def _is_suspended(self) -> bool:
+        return bool((await self._machine.monitor.execute("query-status"))["status"] == "suspended")
+
+    async def _wake_guest(self) -> None:
+        """QEMU 7.2 saves a guest that is suspended to RAM as running, so it would never wake."""
+        monitor, woken = self._machine.monitor, asyncio.Event()
+        with monitor.subscribe(lambda name, _: woken.set() if name == "WAKEUP" else None):
+            if not await self._is_suspended():
+                return
+            with contextlib.suppress(OSError):  # It has woken by itself meanwhile.
+                await monitor.execute("system_wakeup")
+            if not await wait_for_event(woken, _STEP_TIMEOUT_S):
+                raise TimeoutError(f"QEMU did not wake the guest in {_STEP_TIMEOUT_S:g} s")
+
+    def _check_awake(self) -> None:
+        if self._has_suspended:
+            raise MigrationError("failed", "the guest suspended to RAM while its state was saved")
 
     async def _start_logging(self) -> None:
         """Wait for a guest that is booting. One that never receives has no packets to lose."""
@@ -184,6 +208,7 @@ class Sender:
 
     def _handle_event(self, name: str, data: dict[str, Any]) -> None:
         self._outcome.handle_event(name, data)
+        self._has_suspended |= name == "SUSPEND"
         if self._timeout.expired():
             return
         now = asyncio.get_running_loop().time()
