@@ -1,5 +1,8 @@
 """The storage node's NBD servers, which stand in for the customer's SAN."""
 
+import sys
+
+from hitless_cloud.deployment import nbdkit_start
 from hitless_cloud.services.hypervisor.priority import WORKER_PRIORITY
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.launcher.node_init import NODE_MOUNT
@@ -7,23 +10,20 @@ from hitless_lab.launcher.topology import list_nbd_ports
 from hitless_lab.launcher.units import Unit, is_partitioned
 
 _VOLUME_DIRECTORY = f"{NODE_MOUNT}/disk/volumes"
+_RECORD_DIRECTORY = f"{NODE_MOUNT}/disk/volume-records"
 _EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
 
-BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY)
+BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY, _RECORD_DIRECTORY)
 
 
 def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:
-    """Each server has one thread for each connection, which keeps 9,000 within the PID limit."""
-    server = ["nbdkit", "--foreground", "--threads=1", f"--ipaddr={node.addresses['storage']}"]
+    server = [sys.executable, "-IS", nbdkit_start.__file__, node.addresses["storage"]]
     # A real SAN does not wait for the hosts' real-time threads.
     host_count = len(description.get_local_nodes("host"))
     if is_partitioned(host_count) and not description.scenario.fleet.control_groups:
         server = ["chrt", "--rr", str(WORKER_PRIORITY), *server]
-    plugin = (
-        *("ondemand", f"dir={_VOLUME_DIRECTORY}", f"size={_EXPORT_SIZE}"),
-        'command=exec truncate -s $size "$disk"',
-    )
+    exports = (_VOLUME_DIRECTORY, _RECORD_DIRECTORY, f"size={_EXPORT_SIZE}")
     return [
-        Unit(f"nbdkit-{port}", (*server, f"--port={port}", *plugin))
+        Unit(f"nbdkit-{port}", (*server, str(port), *exports))
         for port in list_nbd_ports(description.scenario)
     ]

@@ -1,9 +1,9 @@
 """An NBD client that never fails a request: it reconnects and replays until the server answers.
 
 A request is replayed only after the server has closed the previous connection, so an old write
-cannot land on top of a newer one. The stream never ends inside a request: a server may then send
-its FIN while other writes are still in progress, as nbdkit does. The connection opens at the first
-request.
+cannot land on top of a newer one. After a reset or a timeout, the server's lock on the export
+ensures that. The stream never ends inside a request: a server may then send its FIN while other
+writes are still in progress, as nbdkit does. The connection opens at the first request.
 """
 
 import asyncio

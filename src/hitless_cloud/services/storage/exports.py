@@ -14,6 +14,7 @@ from hitless_cloud.services.messages import BYTES_PER_GB, VolumeSpec
 _TIMEOUT_S = 10.0  # For each reply.
 _TRIM_BYTES = 1 << 31  # A command's length has 32 bits.
 _ALIGNMENT_BYTES = 1 << 20
+_DISCONNECT_REQUEST = wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -27,9 +28,25 @@ async def verify_server(volume: VolumeSpec) -> None:
 
 
 async def verify_export(volume: VolumeSpec) -> None:
-    """Raise OSError unless the export is large enough and supports durable writes."""
-    async with _open_export(volume, wire.EXPORT_FLUSH | wire.EXPORT_FUA):
-        pass
+    """Raise OSError unless the export is large enough, supports durable writes and has a lock.
+
+    After a reset, only that lock keeps a write of the old connection from landing on a newer one.
+    """
+    async with _open_export(volume, wire.EXPORT_FLUSH | wire.EXPORT_FUA) as (stream, _):
+        if await _is_second_client_admitted(volume):
+            raise OSError("it admits two connections at once; the server must lock each export")
+        await _run_command(stream, wire.FLUSH, 0, 0)  # The refusal was not the server's exit.
+
+
+async def _is_second_client_admitted(volume: VolumeSpec) -> bool:
+    async with _connect(volume) as (reader, writer):
+        writer.write(wire.pack_option(wire.OPTION_EXPORT_NAME, volume.export_name.encode()))
+        try:
+            await _receive(reader, wire.EXPORT)
+        except ConnectionError:
+            return False
+        writer.write(_DISCONNECT_REQUEST)
+        return True
 
 
 async def erase_export(volume: VolumeSpec) -> None:
@@ -68,7 +85,7 @@ async def _open_export(
         if flags & (required_flags | wire.EXPORT_READ_ONLY) != required_flags:
             raise OSError(f"flags={flags:#x} are read-only or lack {required_flags:#x}")
         yield (reader, writer), size
-        writer.write(wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0))
+        writer.write(_DISCONNECT_REQUEST)
 
 
 async def _receive(reader: asyncio.StreamReader, layout: struct.Struct) -> tuple[Any, ...]:
@@ -76,7 +93,7 @@ async def _receive(reader: asyncio.StreamReader, layout: struct.Struct) -> tuple
         async with asyncio.timeout(_TIMEOUT_S):
             return layout.unpack(await reader.readexactly(layout.size))
     except EOFError:
-        raise OSError(
+        raise ConnectionError(
             "the server closed the connection; another client may hold the export"
         ) from None
 

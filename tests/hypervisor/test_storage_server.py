@@ -1,0 +1,122 @@
+"""The shipped storage server, with clients that vanish and with exports that are lost."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from hitless_cloud.deployment import nbdkit_start
+from hitless_cloud.services import nbd_protocol as wire
+from hitless_cloud.services.storage.exports import verify_export
+from tests.hypervisor.host import NBD_PORT, build_spec
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.waiting import wait_until
+
+SPEC = build_spec(0)
+SHORT_TIMEOUT_PROGRAM = f"""
+import sys
+import {nbdkit_start.__name__} as server
+server.CLIENT_TIMEOUT_S, server._KEEPALIVE_IDLE_S, server._KEEPALIVE_INTERVAL_S = 2, 1, 1
+server.main(*sys.argv[1:])
+"""
+
+
+def restart_storage(host):
+    host.kill_storage()
+    (host.directory / "records").mkdir(exist_ok=True)
+    directories = (host.directory / "volumes", host.directory / "records")
+    arguments = ("127.0.0.1", str(NBD_PORT), *directories, "size=2G")
+    host.storage = subprocess.Popen([sys.executable, "-c", SHORT_TIMEOUT_PROGRAM, *arguments])
+
+
+async def is_attachable():
+    with contextlib.suppress(OSError):
+        await verify_export(SPEC.volume)
+        return True
+    return False
+
+
+async def open_export():
+    with contextlib.suppress(OSError, EOFError):
+        reader, writer = await asyncio.open_connection("127.0.0.1", NBD_PORT)
+        greeting = wire.GREETING.unpack(await reader.readexactly(wire.GREETING.size))
+        writer.write(wire.answer_greeting(*greeting))
+        writer.write(wire.pack_option(wire.OPTION_EXPORT_NAME, SPEC.volume.export_name.encode()))
+        await reader.readexactly(wire.EXPORT.size)
+        return writer
+    return None
+
+
+def drop_packets(field, port):
+    rule = "add table ip test; add chain ip test in { type filter hook input priority 0; }; "
+    subprocess.run(["nft", f"{rule} add rule ip test in tcp {field} {port} drop"], check=True)
+
+
+@pytest.mark.parametrize("has_unacknowledged_reply", [False, True])
+async def test_lock_of_a_client_without_power_ends(host, has_unacknowledged_reply):
+    restart_storage(host)
+    with contextlib.closing(await wait_until(open_export)) as writer:
+        assert not await is_attachable()
+        host.suspend_storage()
+        if has_unacknowledged_reply:
+            writer.write(wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.READ, 0, 0, 512))
+        for field in ("sport", "dport"):
+            drop_packets(field, writer.get_extra_info("sockname")[1])
+        host.resume_storage()
+        await wait_until(is_attachable)
+
+
+async def test_guest_continues_after_the_server_has_ended_its_connection(host):
+    restart_storage(host)
+    guest = await host.start_guest(SPEC)
+    await guest.call("write", 0, "data")
+    drop_packets("dport", NBD_PORT)
+    write = asyncio.create_task(guest.call("write", 4, "next"))
+    command = ["ss", "-Htn", "state", "established", f"sport = {NBD_PORT}"]
+    await wait_until(lambda: not subprocess.check_output(command))
+    subprocess.run(["nft", "delete table ip test"], check=True)
+    assert await write == 4
+    assert await guest.call("read", 0, 8) == "datanext"
+
+
+@pytest.mark.parametrize("creator", ["an earlier server", "this server"])
+async def test_guest_of_a_lost_export_waits_until_it_is_restored(host, creator):
+    if creator == "this server":
+        restart_storage(host)
+    guest = await host.start_guest(SPEC)
+    await guest.call("write", 0, "data")
+    if creator != "this server":
+        restart_storage(host)
+        await wait_until(is_attachable)
+    path = host.directory / "volumes" / SPEC.volume.export_name
+    backup_path = path.rename(host.directory / "backup")
+    restart_storage(host)
+    read = asyncio.create_task(guest.call("read", 0, 4))
+    await asyncio.wait([read], timeout=2)
+    backup_path.rename(path)
+    assert await read == "data"
+
+
+@mark_known_issue("lost-export")
+async def test_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
+    restart_storage(host)
+    guest = await host.start_guest(SPEC)
+    await guest.call("write", 0, "data")
+    host.kill_storage()
+    (host.directory / "volumes" / SPEC.volume.export_name).unlink()
+    shutil.rmtree(host.directory / "records")
+    restart_storage(host)
+    read = asyncio.create_task(guest.call("read", 0, 4))
+    await asyncio.wait([read], timeout=30)
+    with expect_known_issue():
+        assert read.cancel(), f"the guest read {read.result()!r}"
+
+
+async def test_export_without_a_lock_is_refused(host):
+    host.start_parallel_storage(SPEC)
+    (await wait_until(open_export)).close()
+    with pytest.raises(OSError, match="the server must lock each export"):
+        await verify_export(SPEC.volume)
