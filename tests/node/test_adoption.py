@@ -13,6 +13,10 @@ async def list_processes(node, release):
     return [process for process in status.processes if process.release == release]
 
 
+def read_holder_pid(node):
+    return json.loads((node.directory / "run/holder.json").read_text())[0]
+
+
 async def test_process_that_exited_without_a_node_agent_is_retired(node):
     """Otherwise it stays registered, and blocks the activation or the rollback."""
     switch = asyncio.create_task(
@@ -57,6 +61,7 @@ async def test_stopped_process_with_the_only_descriptors_is_not_killed(node):
     await node.increment_counters()
     processes = await node.wait_until_settled()
     node.kill_agent()
+    os.kill(read_holder_pid(node), signal.SIGKILL)
     os.kill(processes["handed"].pid, signal.SIGSTOP)
     await node.start()
     await asyncio.sleep(3)  # Longer than the watchdog's timeout.
@@ -64,4 +69,36 @@ async def test_stopped_process_with_the_only_descriptors_is_not_killed(node):
     os.kill(processes["handed"].pid, signal.SIGCONT)
     await asyncio.sleep(1)  # It reconnects, and no missed ping from before counts.
     assert await node.wait_until_settled() == processes
+    assert await node.increment_counters() == [2, 2, 2]
+
+
+async def test_stopped_process_is_replaced_from_the_descriptors_of_the_holder(node):
+    await node.increment_counters()
+    pid = (await node.wait_until_settled())["handed"].pid
+    os.kill(pid, signal.SIGSTOP)
+    node.kill_agent()
+    await node.start()
+
+    async def is_replaced():
+        return (await node.wait_until_settled())["handed"].pid != pid
+
+    await wait_until(is_replaced)
+    assert await node.increment_counters() == [2, 2, 2]
+
+
+async def test_holder_that_started_without_the_descriptors_is_no_copy(node):
+    await node.increment_counters()
+    processes = await node.wait_until_settled()
+    node.kill_agent()
+    os.kill(read_holder_pid(node), signal.SIGKILL)
+    os.kill(processes["handed"].pid, signal.SIGSTOP)
+    await node.start()
+    await node.client.stage(node.name, node.build_bundle("2"))
+    await node.client.prepare(node.name, "2")  # The successor's connection starts a holder.
+    node.kill_agent()
+    await node.start()
+    await asyncio.sleep(3)  # Longer than the watchdog's timeout.
+    os.kill(processes["handed"].pid, signal.SIGCONT)
+    await asyncio.sleep(1)
+    assert (await node.wait_until_settled())["handed"] == processes["handed"]
     assert await node.increment_counters() == [2, 2, 2]

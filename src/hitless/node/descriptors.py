@@ -13,6 +13,7 @@ class DescriptorStore:
         self.on_change: Callable[[str, StoredEntry | None], None] = lambda key, entry: None
         # Inherited from the descriptor holder, which may have missed their `drop`.
         self.unconfirmed_keys: set[str] = set()
+        self.is_complete = False  # It has had every entry of the component's processes.
 
     def update(self, key: str, entry: StoredEntry | None) -> None:
         """Replace the entry of `key`, or drop it if `entry` is None."""

@@ -27,6 +27,9 @@ SOCKET_NAME = "holder.sock"
 RECORD_NAME = "holder.json"  # The holder's PID and start time.
 _HANDOVER_TIMEOUT_S = 2.0
 _MIN_START_INTERVAL_S = 1.0
+# In place of a component, so that a holder of any version keeps it. Its keys are the components
+# whose stores are complete, and each follows the entries of that store.
+_COMPLETE_STORES = "/complete"
 _log = logging.getLogger(__name__)
 
 
@@ -60,6 +63,9 @@ class HolderClient:
 
         def receive(payload: bytes, descriptors: list[int]) -> None:
             match msgspec.msgpack.decode(payload, type=holder.HolderMessage):
+                case holder.Update(component, key) if component == _COMPLETE_STORES:
+                    self._mirrored_components.add(key)
+                    self.get_store(key).is_complete = True
                 case holder.Update(component, key, bytes(metadata)):
                     self._mirrored_components.add(component)
                     self.get_store(component).update(key, StoredEntry(metadata, descriptors))
@@ -96,6 +102,12 @@ class HolderClient:
         channel.consumes_after_delivery = True
         channel.closed.add_done_callback(lambda _: self._detach(channel))
         self._supervision = self._supervision or self._tasks.spawn(self._supervise_holder())
+
+    def mark_complete(self, component: str) -> None:
+        """Call once each process of `component` has sent its entries."""
+        self.get_store(component).is_complete = True
+        if component in self._mirrored_components:
+            self._send(holder.Update(_COMPLETE_STORES, component, b""))
 
     def _detach(self, channel: Channel) -> None:
         if (message := self._attached.pop(channel, None)) is not None:
@@ -142,6 +154,8 @@ class HolderClient:
         for component, store in self._stores.items():
             for key, entry in store.entries.items():
                 self._mirror_change(component, key, entry)
+            if store.is_complete:
+                self.mark_complete(component)
         record = msgspec.json.encode((child.pid, read_start_time(child.pid)))
         write_file(self._directory / RECORD_NAME, record, sync=False)
 

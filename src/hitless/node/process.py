@@ -138,7 +138,7 @@ class ServiceProcess:
 
     @property
     def has_unstored_descriptors(self) -> bool:
-        """An adopted process has not sent its store yet, so killing it would end its guests."""
+        """An adopted process has not sent its store to this node agent yet."""
         return self.record.component.switch == "handoff" and not self.connected.is_set()
 
     def describe(self) -> str:

@@ -107,6 +107,8 @@ class ComponentManager:
             if not (is_rollback and isinstance(supervisor, ProcessSupervisor)):
                 return StepOutcome("unresponsive", name, str(error))
             if serving := supervisor.get_serving():
+                if not supervisor.can_recover(serving):
+                    return StepOutcome("unresponsive", name, str(error))
                 _log.error("killing %s before its rollback: %s", serving.describe(), error)
                 await serving.kill()
         return None
@@ -232,7 +234,7 @@ class ComponentManager:
             if process is supervisor.get_serving():
                 supervisor.release = self._releases.get_release(process.record.release)
         process.channel = channel
-        channel.on_message = functools.partial(_receive, supervisor, process)
+        channel.on_message = functools.partial(_receive, self._holder, supervisor, process)
         if (component := process.record.component).switch == "handoff":
             self._holder.attach(component.name, hello.incarnation, channel)
 
@@ -247,7 +249,11 @@ def _decode_message(payload: bytes) -> supervision.ServiceMessage | None:
 
 
 def _receive(
-    supervisor: ProcessSupervisor, process: ServiceProcess, payload: bytes, descriptors: list[int]
+    holder: HolderClient,
+    supervisor: ProcessSupervisor,
+    process: ServiceProcess,
+    payload: bytes,
+    descriptors: list[int],
 ) -> None:
     match _decode_message(payload):
         case supervision.Reply() as reply:
@@ -259,4 +265,6 @@ def _receive(
             supervisor.descriptors.update(key, None)
         case supervision.Synchronized():
             process.connected.set()
+            if not any(item.has_unstored_descriptors for item in supervisor.processes):
+                holder.mark_complete(process.record.component.name)
     close_descriptors(descriptors)

@@ -127,6 +127,10 @@ class ProcessSupervisor:
     def get_serving(self) -> ServiceProcess | None:
         return next((item for item in reversed(self.processes) if item.phase == "serving"), None)
 
+    def can_recover(self, process: ServiceProcess) -> bool:
+        """Whether the guests of `process` would survive its exit."""
+        return not process.has_unstored_descriptors or self.descriptors.is_complete
+
     async def get_statuses(self) -> list[ProcessStatus]:
         if self._cleanup is not None and not self._cleanup.done():
             await asyncio.wait([self._cleanup], timeout=_CLEANUP_WAIT_S)
@@ -372,7 +376,7 @@ class ProcessSupervisor:
             serving = self.get_serving()
             if serving is not watched:
                 missed_count, answered_count, watched = 0, 0, serving
-            if serving is None or not serving.is_supervised or serving.has_unstored_descriptors:
+            if serving is None or not serving.is_supervised or not self.can_recover(serving):
                 await asyncio.sleep(interval_s)
                 continue
             ping = serving.send_command("ping")
