@@ -11,6 +11,7 @@ from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.node_api import StepOutcome
 
 RETAINED_STEP_COUNT = 1000
+_MAX_APPEND_LINE_COUNT = 2  # A step's outcome, after the selection.
 
 
 class Header(msgspec.Struct, tag=True, forbid_unknown_fields=True):
@@ -68,7 +69,11 @@ class NodeState:
 
     def _replay(self, content: bytes) -> None:
         # What follows the last newline is an append that a power loss cut short.
-        for line_number, line in enumerate(content.split(b"\n")[:-1], start=1):
+        lines = content.split(b"\n")[:-1]
+        for line_number, line in enumerate(lines, start=1):
+            # A sector of that append which missed the disk reads as zeros, which no record has.
+            if b"\0" in line and line_number > max(1, len(lines) - _MAX_APPEND_LINE_COUNT):
+                return
             try:
                 self.apply(msgspec.json.decode(line, type=Header if line_number == 1 else _Record))
             except (ValueError, RecursionError) as error:
