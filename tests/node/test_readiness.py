@@ -3,11 +3,14 @@
 import subprocess
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from hitless.node import certificates
+from hitless.protocol.certificates import CERTIFICATES_QUERY, CertificateStatus
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
+from hitless.protocol.usage import NODE_AGENT
 from tests.support.waiting import wait_until
 
 DAY_S = 86400
@@ -53,6 +56,24 @@ async def test_expiry_of_the_authority_is_reported(node):
     write_certificate(node, node.name)
     problems = await find_problems(node, valid_for_s=2 * DAY_S)
     assert f"{node.config.tls.authority} expires at" in problems
+
+
+@pytest.mark.parametrize("name", ["server.toml", "server/server.toml", "database/database.toml"])
+async def test_invalid_certificate_file_of_another_daemon_is_reported(node, name):
+    tls = node.issue_certificate("daemon", "control")
+    document = {"tls": tls, "name": "daemon"}
+    (path := node.directory / name).parent.mkdir(exist_ok=True)
+    path.write_bytes(msgspec.toml.encode({"server": document} if "server" in name else document))
+
+    async def list_invalid_locations():
+        reply = await node.client.query(node.name, NODE_AGENT, CERTIFICATES_QUERY)
+        statuses = msgspec.msgpack.decode(reply, type=list[CertificateStatus])
+        return [status.location for status in statuses if status.error]
+
+    assert (await find_problems(node), await list_invalid_locations()) == ("", [])
+    Path(tls.certificate).write_bytes(Path(tls.certificate).read_bytes()[:300])
+    assert tls.certificate in await find_problems(node)
+    assert await list_invalid_locations() == [tls.certificate]
 
 
 async def test_certificates_of_services_are_verified_too(stopped_node):

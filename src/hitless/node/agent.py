@@ -19,6 +19,7 @@ import msgspec
 from hitless.linux.notify import notify_ready
 from hitless.node.certificate_keeper import CertificateKeeper
 from hitless.node.commands import run_command, run_exclusive_command
+from hitless.node.daemon_certificates import list_daemon_tls_configs
 from hitless.node.installation_steps import InstallationSteps
 from hitless.node.installations import InstallationError
 from hitless.node.process import ServiceError
@@ -238,7 +239,8 @@ class NodeAgent:
             if isinstance(supervisor, ProcessSupervisor) and (process := supervisor.get_serving())
         ]
         diagnostics = await asyncio.gather(*(process.get_diagnostics() for process in serving))
-        return [config for item in diagnostics for config in item.tls_configs]
+        tls_configs = [config for item in diagnostics for config in item.tls_configs]
+        return tls_configs + list_daemon_tls_configs(self._config)
 
     async def _query(self, request: NodeRequest) -> bytes:
         if (request.component, request.name) == (NODE_AGENT, CERTIFICATES_QUERY):
