@@ -7,6 +7,7 @@ import pytest
 
 from hitless.drivers.static import health
 from hitless.orchestrator.driver import BlockedError
+from tests.drivers.static_fleet import NAMES
 from tests.drivers.test_static import POLICY, wait_for_state
 
 pytestmark = pytest.mark.timeout(120)
@@ -53,6 +54,20 @@ async def test_dead_node_does_not_count_as_in_service(fleet, elect_leader):
     with pytest.raises(BlockedError, match="last node of role host that serves"):
         await driver.cordon("node-1", "upgrade")
     assert fleet.list_events("node-1") == []
+
+
+@pytest.mark.parametrize(("owner", "kept_owner"), [("operator", "operator"), ("upgrade", "failed")])
+async def test_removed_node_returns_with_its_cordon(fleet, elect_leader, owner, kept_owner):
+    driver = await elect_leader()
+    await driver.cordon(fleet.node, owner)
+    for expected_cordons in ((kept_owner,), ()):
+        fleet.write_inventory(["node-1"])
+        await driver.remove_host(fleet.node, powered_off=False)
+        fleet.write_inventory(NAMES)
+        driver = await elect_leader()
+        assert (await driver.get_host(fleet.node)).cordons == expected_cordons
+        await driver.uncordon(fleet.node, kept_owner)
+        assert not await fleet.is_cordoned()
 
 
 async def test_only_node_is_uncordoned_although_health_url_needs_it(fleet, start_orchestrator):

@@ -9,13 +9,9 @@ import collections
 
 from hitless.drivers.static.commands import RoleAction, RoleCommands
 from hitless.drivers.static.fleet import Fleet, is_serving
-from hitless.drivers.static.state import NodeRecord, State, StateStore
-from hitless.orchestrator import maintenance
+from hitless.drivers.static.state import MAINTENANCE_OWNERS, NodeRecord, State, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.jobs import runner
 from hitless.protocol.node_api import NodeStatus
-
-_MAINTENANCE_OWNERS = frozenset((maintenance.CORDON_OWNER, runner.CORDON_OWNER))
 
 
 class Cordons:
@@ -66,7 +62,7 @@ class Cordons:
         """Whether a maintenance has cordoned the only node of a role."""
         state = self._store.state
         return any(
-            _MAINTENANCE_OWNERS.intersection(record.cordons) and not _list_peers(state, name)
+            MAINTENANCE_OWNERS.intersection(record.cordons) and not _list_peers(state, name)
             for name, record in state.nodes.items()
         )
 

@@ -9,6 +9,7 @@ from hitless.drivers.discovery import (
     DriverTable,
     convert_driver_config,
 )
+from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.attempts import discard_attempts, list_outdated_steps
 from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
@@ -16,7 +17,7 @@ from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
 from hitless.drivers.static.health import HealthProbe, create_health_context
 from hitless.drivers.static.schema import SchemaRunner
-from hitless.drivers.static.state import NodeRecord, State, StateStore
+from hitless.drivers.static.state import NodeRecord, RemovedNodes, State, StateStore
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -51,7 +52,12 @@ class StaticDriver:
         initial_state = State(1, CloudVersion(release, release, release))
         self._database = Database(context.journal)
         self._store = StateStore(self._database, "static_driver_state", initial_state)
-        self._fleet = Fleet(config.inventory, self._store, context.nodes, context.get_bundle)
+        self._removed_store = DocumentStore(
+            self._database, "static_driver_removed_nodes", RemovedNodes(1)
+        )
+        self._fleet = Fleet(
+            config.inventory, self._store, self._removed_store, context.nodes, context.get_bundle
+        )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
         self._cordons = Cordons(self._store, self._fleet, self._commands)
         self._schema = SchemaRunner(self._store, self._fleet, context.nodes)
@@ -69,6 +75,7 @@ class StaticDriver:
 
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
+        await self._removed_store.fence(epoch)
         await self._fleet.list_nodes()
 
     async def list_nodes(self) -> list[Node]:

@@ -7,11 +7,13 @@ outdated file cannot overlook a node that still runs the old release.
 import os
 from collections.abc import Callable, Collection
 
+from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
-from hitless.drivers.static.state import State, StateStore
+from hitless.drivers.static.state import MAINTENANCE_OWNERS, RemovedNodes, State, StateStore
 from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
@@ -24,12 +26,14 @@ class Fleet:
         self,
         inventory_path: str,
         store: StateStore,
+        removed_store: DocumentStore[RemovedNodes],
         nodes: NodeApi,
         get_bundle: Callable[[str], Bundle],
     ) -> None:
         self._get_bundle = get_bundle
         self._path = inventory_path
         self._store = store
+        self._removed_store = removed_store
         self._nodes = nodes
         self._inventory = Inventory(())
         self._file_identity: tuple[int, ...] = ()
@@ -43,7 +47,10 @@ class Fleet:
         if changed := [node for node in self._inventory.nodes if node not in registered]:
             async with self._store.edit() as state:
                 for node in changed:
+                    is_new = node.name not in state.nodes
                     state.set_node(node)
+                    if is_new and (owners := self._removed_store.state.cordons.get(node.name)):
+                        state.set_cordons(node.name, set(owners))
         return [record.node for _, record in sorted(self._store.state.nodes.items())]
 
     async def get_status(self, node: str) -> NodeStatus:
@@ -86,8 +93,18 @@ class Fleet:
             raise BlockedError(Blocker("precondition_failed", name, detail))
         async with self._store.edit() as state:
             if name in state.nodes:
+                await self._save_removed_cordons(name, set(state.nodes[name].cordons))
                 self._set_releases(state, name, {})
                 del state.nodes[name]
+
+    async def _save_removed_cordons(self, name: str, owners: set[str]) -> None:
+        """The effect of ROLE.cordon outlasts the removal, and a maintenance cannot undo it then."""
+        if owners & MAINTENANCE_OWNERS:
+            owners = (owners - MAINTENANCE_OWNERS) | {FAILURE_CORDON_OWNER}
+        async with self._removed_store.edit() as removed:
+            removed.cordons.pop(name, None)
+            if owners:
+                removed.cordons[name] = tuple(sorted(owners))
 
     async def find_inventory_blockers(self) -> list[Blocker]:
         blockers = [

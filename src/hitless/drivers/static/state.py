@@ -6,7 +6,9 @@ import msgspec
 
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.config import InventoryNode
+from hitless.orchestrator import maintenance
 from hitless.orchestrator.driver import CloudVersion
+from hitless.orchestrator.jobs import runner
 
 
 class NodeRecord(msgspec.Struct, forbid_unknown_fields=True):
@@ -41,4 +43,12 @@ class State(msgspec.Struct, forbid_unknown_fields=True):
             record.cordons, record.revision = tuple(sorted(owners)), self.revision
 
 
+class RemovedNodes(msgspec.Struct, forbid_unknown_fields=True):
+    """A document of its own, since servers of hitless 0.2.0 refuse unknown fields in `State`."""
+
+    format_version: Literal[1]
+    cordons: dict[str, tuple[str, ...]] = {}  # By node: the owners at its latest removal.
+
+
 StateStore = DocumentStore[State]
+MAINTENANCE_OWNERS = frozenset((maintenance.CORDON_OWNER, runner.CORDON_OWNER))  # Of cordons.
