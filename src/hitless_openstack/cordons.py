@@ -5,8 +5,10 @@ import time
 from collections.abc import Awaitable, Callable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
 from hitless_openstack.nova import Nova, Server
 from hitless_openstack.occupancy import Occupancies
+from hitless_openstack.server_locks import ServerLocks
 from hitless_openstack.state import StateStore
 
 DISABLED_REASON = "cordoned by hitless"
@@ -31,6 +33,7 @@ class Cordons:
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
+        self._locks = ServerLocks(nova)
         self._scheduling_deadlines: dict[str, float] = {}  # By the ID of a build with no host.
 
     async def cordon(self, host: str, owner: str) -> None:
@@ -51,17 +54,37 @@ class Cordons:
         for service in await self._nova.list_compute_services(host):
             if not owners and service.disabled_reason == DISABLED_REASON:
                 await self._nova.update_service(service, {"status": "enabled"})
+        # A leader can crash before `finish_restart`. An operator can uncordon during a switch.
+        if owner != OPERATOR_CORDON_OWNER:
+            await self.finish_restart(host)
 
-    async def wait_for_migrations(self, host: str) -> None:
-        """Wait for the live migrations from and to `host`, which its cordon lets continue."""
+    async def prepare_restart(self, host: str) -> None:
+        """Refuse new actions on the servers of `host`, and wait for every task and migration."""
+        locked_ids: set[str] = set()
 
-        async def list_migrations() -> list[str]:
+        async def list_tasks() -> list[str]:
             occupancy = await self._occupancies.load_occupancy(host)
-            servers = occupancy.resident + occupancy.arriving
-            ids = {server.id for server in servers if server.task_state == "migrating"}
-            return [f"server {key} is still migrating" for key in ids | occupancy.departing_ids]
+            while server_ids := {server.id for server in occupancy.resident} - locked_ids:
+                await self._locks.lock_servers(host, server_ids)
+                locked_ids.update(server_ids)
+                occupancy = await self._occupancies.load_occupancy(host)
+            if not any(s.state == "up" for s in await self._nova.list_compute_services(host)):
+                return []  # Only the restart can end the tasks of a service that is down.
+            busy = [s for s in occupancy.resident if s.task_state or _has_task(s)]
+            return [
+                *map(_describe_task, busy + occupancy.arriving),
+                *(f"server {key} is still migrating" for key in occupancy.departing_ids),
+            ]
 
-        await _wait_until_empty(host, list_migrations)
+        try:
+            await _wait_until_empty(host, list_tasks)
+        except BlockedError:
+            await self.finish_restart(host)
+            raise
+
+    async def finish_restart(self, host: str) -> None:
+        await self._nova.list_services(host)  # Fails with a cell, which the locks' listing omits.
+        await self._locks.unlock_servers(host)
 
     async def _wait_for_tasks(self, host: str) -> None:
         # The scheduler may have chosen this host for a build that has no allocation yet.

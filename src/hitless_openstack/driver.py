@@ -181,6 +181,14 @@ class OpenStackDriver:
         async with self._store.edit() as state:
             state.preferred = set(hosts)
 
+    async def prepare_switch(self, node: str) -> None:
+        if self._hosts.is_host(node):
+            await self._cordons.prepare_restart(node)
+
+    async def finish_switch(self, node: str) -> None:
+        if self._hosts.is_host(node):
+            await self._cordons.finish_restart(node)
+
     async def prepare_reboot(self, node: str) -> None:
         if not self._hosts.is_host(node):
             return
@@ -316,13 +324,17 @@ class OpenStackDriver:
 
     async def _unpin_node(self, node: str, release: str) -> None:
         await self.cordon(node, _UNPIN_OWNER)
-        if self._hosts.is_host(node):
-            await self._cordons.wait_for_migrations(node)
         if node not in self._unpin_baselines:
             self._unpin_baselines[node] = await self.record_baseline(node)
+        await self.prepare_switch(node)
         self._unpinning_nodes.add(node)
         try:
-            await self._run_command(node, release, UNPIN_COMMAND, f"{release}/{UNPIN_COMMAND}")
+            try:
+                await self._run_command(node, release, UNPIN_COMMAND, f"{release}/{UNPIN_COMMAND}")
+            except BlockedError:
+                await self.finish_switch(node)
+                raise
+            await self.finish_switch(node)
             blockers = await self.check_node(node, self._unpin_baselines[node])
             del self._unpin_baselines[node]  # A resume accepts the guests as they are now.
             if blockers:

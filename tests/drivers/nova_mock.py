@@ -42,6 +42,8 @@ class Server:
     is_guest_running: bool = True  # What the hypervisor would answer.
     actions: list = dataclasses.field(default_factory=list)  # The newest first.
     extra_specs: dict = dataclasses.field(default_factory=dict)
+    locked: bool = False
+    locked_reason: str | None = None
 
     def __setattr__(self, name, value):
         time = datetime.datetime.fromtimestamp(60 * next(_MINUTES), datetime.UTC)
@@ -53,6 +55,7 @@ class Server:
             "status": self.status,
             "flavor": {"ram": self.resources["MEMORY_MB"], "extra_specs": self.extra_specs},
             "updated": self.updated,
+            "locked_reason": self.locked_reason,
             "OS-EXT-SRV-ATTR:host": self.host,
             "OS-EXT-STS:task_state": self.task_state,
             "OS-EXT-STS:power_state": self.power_state,
@@ -80,6 +83,7 @@ class NovaMock:
         self.failing_listings = set()  # Paths whose query alone fails.
         self.statuses = {}  # Replace the reply, by method and path.
         self.requests = []
+        self.on_request = lambda request, body: None
         self._lock = threading.Lock()
         for host in hosts:
             self.add_host(host)
@@ -146,6 +150,7 @@ class NovaMock:
         request = f"{method} /{path}"
         with self._lock:
             self.requests.append(request)
+            self.on_request(request, body)
             if request in self.statuses:
                 raise StatusError(self.statuses[request])
             if service == "network":
@@ -213,6 +218,12 @@ class NovaMock:
                 self.arrive(server)
                 self.clean_up_source(server)
                 return {}
+            case "POST", "action" if "lock" in body:
+                server.locked, server.locked_reason = True, body["lock"]["locked_reason"]
+                return {}
+            case "POST", "action" if "unlock" in body:
+                server.locked, server.locked_reason = False, None
+                return {}
             case "POST", "action" if "migrate" in body:
                 self.start_move(server, body["migrate"]["host"], "VERIFY_RESIZE", None)
                 self.migrations[-1] |= {"migration_type": "migration", "status": "finished"}
@@ -240,6 +251,7 @@ class NovaMock:
             if server.status != "SOFT_DELETED"
             and query.get("host", server.host) == server.host
             and query.get("status", server.status) == server.status
+            and (server.locked or "locked" not in query)
             and query.get("uuid", server.id) == server.id
             and query.get("changes-since", "") <= server.updated
         ]

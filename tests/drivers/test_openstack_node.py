@@ -30,6 +30,7 @@ password = secret
 UNIT = """LoadState=loaded
 Restart=on-failure
 KillMode=process
+TimeoutStopUSec=10min
 ExecStart=/usr/bin/env $HITLESS_RUN program
 EnvironmentFiles=/units/NAME.env
 EnvironmentFiles=/units/unpinned.env
@@ -89,24 +90,24 @@ def test_drain_waits_for_requests_and_keeps_the_last_replica(lab, tmp_path):
         client.sendall(b"GET /slow HTTP/1.0\r\n\r\n")
         while not lab.api.requests:
             time.sleep(0.01)
-        drain = pool.submit(proxy.drain_replica, lab.sockets, "api", "a")
+        drain = pool.submit(proxy.drain_replica, lab.sockets, "api", "a", 60)
         finished = concurrent.futures.wait([drain], timeout=0.5).done
         lab.api.may_reply.set()
         drain.result()
         assert not finished
         assert b" 200 " in client.recv(100)
     with pytest.raises(CommandError, match="b is the only server of api"):
-        proxy.drain_replica(lab.sockets, "api", "b")
+        proxy.drain_replica(lab.sockets, "api", "b", 60)
     assert list_serving(lab) == ["b"]
 
 
 def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
     files = [tmp_path / "api.conf"]
-    proxy.drain_replica(lab.sockets, "api", "a")
+    proxy.drain_replica(lab.sockets, "api", "a", 60)
     with pytest.raises(CommandError, match="/missing: HTTP 404"):
-        proxy.enable_replica(lab.sockets, "api", "a", "http", "/missing", files)
+        proxy.enable_replica(lab.sockets, "api", "a", "http", "/missing", files, "api")
     assert list_serving(lab) == ["b"]
-    proxy.enable_replica(lab.sockets, "api", "a", "http", "/ports", files)
+    proxy.enable_replica(lab.sockets, "api", "a", "http", "/ports", files, "api")
     assert ("/ports", "token") in lab.api.requests
     assert list_serving(lab) == ["a", "b"]
 
@@ -123,6 +124,7 @@ def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
         ("password = secret", "secret", "is not an INI file"),
         ("=loaded", "=not-found", "does not exist"),
         ("on-failure", "always", "Restart=on-failure"),
+        ("=10min", "=9min 59s", "needs TimeoutStopSec=600"),
         ("=process", "=mixed", "KillMode=process"),
         ("$HITLESS_RUN", "", "so it stays old"),
         ("unpinned.env", "", "lacks EnvironmentFile=-/units/unpinned.env"),
@@ -161,6 +163,7 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
     for module in (preflight, ovn):
         monkeypatch.setattr(module, "run_program", run_program)
     common = {"backend": "", "is_rpc_server": True, "has_warm_up": True, "config_files": [path]}
+    common["stop_timeout_s"] = 600
     names = ("nova-conductor", "neutron-api", "libvirtd", "ovn-controller")
     facts = {
         "node": "a",

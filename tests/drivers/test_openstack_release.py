@@ -114,3 +114,15 @@ def test_bad_site_file_names_the_cause(nova, tmp_path, old, new, expected_messag
     result = generate_files(nova, tmp_path, SITE.replace(old, new))
     assert result.exit_code == 1
     assert expected_message in result.output
+
+
+def test_services_finish_their_tasks_before_they_stop(nova, tmp_path):
+    names = ["cinder-volume", "cinder-backup"]
+    site = f"{SITE}\n[nodes.storage-0]\ncomponents = {names}\n"
+    assert generate_files(nova, tmp_path, site).exit_code == 0
+    manifest = load_toml(tmp_path / "2025.2/manifest.toml", Manifest)
+    components = {item.name: item for item in manifest.components}
+    functions = [components[name].pre_stop_command[3] for name in ("glance-api", *names)]
+    assert functions == ["drain_image_api", "wait_for_volume_tasks", "wait_for_backup_tasks"]
+    for name in ("nova-conductor", "nova-compute", *names):
+        assert components[name].environment["OS_DEFAULT__GRACEFUL_SHUTDOWN_TIMEOUT"] == "600"

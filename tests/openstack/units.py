@@ -60,7 +60,7 @@ def _build_component(name, command, user="root", variables=(), **options):
         *_PROJECT_VARIABLES.get(user, []),
         *variables,
     ]
-    options = {"User": user, "KillMode": "mixed", "TimeoutStopSec": 200, "RestartSec": 1} | options
+    options = {"User": user, "KillMode": "mixed", "TimeoutStopSec": 600, "RestartSec": 1} | options
     return {name: _build_unit(f"$HITLESS_RUN {command}", **options)}
 
 

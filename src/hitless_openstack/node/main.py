@@ -4,7 +4,7 @@ import json
 import sys
 from collections.abc import Callable
 
-from hitless_openstack.node import containers, ovn, platform, preflight, proxy
+from hitless_openstack.node import containers, ovn, platform, preflight, proxy, tasks
 from hitless_openstack.node.programs import CommandError
 
 PROBLEM_PREFIX = "problem: "
@@ -16,6 +16,9 @@ _FUNCTIONS: list[Callable[..., None]] = [
     preflight.check_node,
     proxy.drain_replica,
     proxy.enable_replica,
+    tasks.drain_image_api,
+    tasks.wait_for_backup_tasks,
+    tasks.wait_for_volume_tasks,
 ]
 
 

@@ -1,17 +1,25 @@
 """Reads a project's oslo.config files."""
 
 import configparser
-from collections.abc import Iterable
+from collections.abc import Sequence
+from pathlib import Path
 
 from hitless_openstack.node.programs import CommandError
 
 Options = dict[tuple[str, str], str]  # By section and name.
 
 
-def load_options(paths: Iterable[str]) -> Options:
+def load_options(paths: Sequence[str], program: str) -> Options:
+    """As in oslo.config, the project's and then the program's `.conf.d` override `paths`."""
+    overrides = [
+        str(override)
+        for path in paths[:1]
+        for name in (program.partition("-")[0], program)
+        for override in sorted(Path(path).parent.glob(f"{name}.conf.d/[!.]*.conf"))
+    ]
     # In oslo.config, no section inherits from [DEFAULT].
     parser = configparser.RawConfigParser(strict=False, default_section="")
-    for path in paths:
+    for path in (*paths, *overrides):
         try:
             with open(path, encoding="utf-8-sig") as file:
                 parser.read_file(file)

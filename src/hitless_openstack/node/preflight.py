@@ -1,6 +1,7 @@
 """Names each setting of this node that would turn an upgrade into an outage."""
 
 import functools
+import math
 import re
 import urllib.parse
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -15,6 +16,8 @@ from hitless_openstack.node.programs import CommandError, run_program
 
 RELEASE_PORTS_HOOK = "/etc/libvirt/hooks/qemu.d/release-ports"  # From deploy/openstack.
 _CELL0_ID = "00000000-0000-0000-0000-000000000000"
+_TIME_UNITS_S = {"us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600, "d": 86400}
+_TIME_UNITS_S |= {"w": 604800, "month": 2629800, "y": 31557600}
 
 
 class ComponentFacts(TypedDict):
@@ -23,6 +26,7 @@ class ComponentFacts(TypedDict):
     backend: str  # Empty without a proxy.
     is_rpc_server: bool
     has_warm_up: bool
+    stop_timeout_s: float
     config_files: Sequence[str]
 
 
@@ -58,7 +62,7 @@ def check_node(facts: NodeFacts) -> None:
 
 def _check_unit(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
     unit = component["unit"]
-    names = "LoadState,EnvironmentFiles,ExecStart,ExecStartPre,Restart,KillMode"
+    names = "LoadState,EnvironmentFiles,ExecStart,ExecStartPre,Restart,KillMode,TimeoutStopUSec"
     properties = run_program("systemctl", "show", f"--property={names}", "--", unit)
     if "LoadState=loaded" not in properties:
         yield f"{unit} does not exist: set components.{name}.unit, or the node's components"
@@ -73,6 +77,18 @@ def _check_unit(facts: NodeFacts, name: str, component: ComponentFacts) -> Itera
         yield f"{unit} needs KillMode=process, or its restart can kill the guests"
     if name == "ovn-controller" and re.search("Restart=(always|on-success)", properties):
         yield f"{unit} needs Restart=on-failure, or a second stop deletes its flows"
+    timeout_s = component["stop_timeout_s"]
+    if component["is_rpc_server"] and _parse_stop_timeout_s(properties) < timeout_s:
+        yield f"{unit} needs TimeoutStopSec={timeout_s:g}, or a stop kills the requests in progress"
+
+
+def _parse_stop_timeout_s(properties: str) -> float:
+    """systemctl prints a time span such as "3min 20s", or "infinity"."""
+    span = properties.partition("TimeoutStopUSec=")[2].partition("\n")[0]
+    if span == "infinity":
+        return math.inf
+    parts = re.findall(r"([\d.]+)([a-z]+)", span)
+    return sum(float(count) * _TIME_UNITS_S[unit] for count, unit in parts)
 
 
 def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
@@ -85,7 +101,7 @@ def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> It
 
 
 def _check_options(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
-    options = load_options(component["config_files"])
+    options = load_options(component["config_files"], name)
     for problem in _list_option_problems(name, component, options):
         yield f"{component['project']} needs {problem}"
 
@@ -135,7 +151,7 @@ def _check_cells(facts: NodeFacts) -> Iterator[str]:
     if (conductor := facts["components"].get("nova-conductor")) is None:
         return
     covered = {
-        _get_database_name(load_options(paths).get(("database", "connection"), ""))
+        _get_database_name(load_options(paths, "nova-manage").get(("database", "connection"), ""))
         for paths in (conductor["config_files"], *facts["cell_config_files"])
     }
     files = (f"--config-file={path}" for path in conductor["config_files"])

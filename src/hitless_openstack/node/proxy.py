@@ -21,8 +21,9 @@ _POLL_INTERVAL_S = 0.05
 _WARM_UP_REQUEST_COUNT = 20
 
 
-def drain_replica(sockets: Sequence[str], backend: str, server: str) -> None:
+def drain_replica(sockets: Sequence[str], backend: str, server: str, timeout_s: float) -> None:
     """Return once the replica has no request. The last replica that serves is not drained."""
+    deadline = time.monotonic() + timeout_s
     for address in sockets:
         servers = list_servers(address, backend, server)
         if list_serving(servers) == [server]:
@@ -30,7 +31,11 @@ def drain_replica(sockets: Sequence[str], backend: str, server: str) -> None:
     for address in sockets:
         _set_server(address, f"{backend}/{server} state drain")
     for address in sockets:
-        while int(list_servers(address, backend, server)[server]["scur"]):
+        while count := int(list_servers(address, backend, server)[server]["scur"]):
+            if time.monotonic() > deadline:
+                raise CommandError(
+                    f"{backend}/{server} still has {count} sessions at the end of stop_timeout_s"
+                )
             time.sleep(_POLL_INTERVAL_S)
 
 
@@ -41,10 +46,11 @@ def enable_replica(
     scheme: str,
     warm_up_path: str,
     config_files: Sequence[str],
+    program: str,
 ) -> None:
     """A new Neutron replica answers its first concurrent requests with 404, hence the warm-up."""
     url = f"{scheme}://{list_servers(sockets[0], backend, server)[server]['addr']}"
-    options = load_options(config_files)
+    options = load_options(config_files, program)
     _send_request(options, f"{url}/", {})
     if warm_up_path:
         headers = {"X-Auth-Token": _create_token(options)}

@@ -2,12 +2,13 @@
 
 import importlib.resources
 import json
+import math
 import posixpath
 import shlex
 from collections.abc import Callable
 
 from hitless.protocol.manifest import Component, Requirements
-from hitless_openstack.node import containers, ovn, proxy
+from hitless_openstack.node import containers, ovn, proxy, tasks
 from hitless_openstack.release.projects import COMPONENT_TYPES, PROJECTS, ProjectName
 from hitless_openstack.release.site import ComponentSettings, ProjectSettings, Site
 
@@ -21,6 +22,12 @@ _STABLE_UNIT_SCRIPT = (
     'show() { systemctl show -p InvocationID -- "$0"; }; first=$(show); sleep 5;'
     ' systemctl is-active -- "$0" && [ "$first" = "$(show)" ]'
 )
+# Of stop_timeout_s. A pre-stop command names what it has waited for before the node agent kills it.
+_WAIT_RATIO = 0.9
+_TASK_WAITS = {
+    "cinder-volume": tasks.wait_for_volume_tasks,
+    "cinder-backup": tasks.wait_for_backup_tasks,
+}
 _READINESS_COMMANDS = {
     "libvirtd": "virsh -c qemu:///system version",
     "ovn-nb": "ovsdb-client -t 30 wait unix:/var/run/ovn/ovnnb_db.sock OVN_Northbound connected",
@@ -99,6 +106,9 @@ class ComponentBuilder:
     def _build_environment(self, name: str) -> dict[str, str]:
         project = COMPONENT_TYPES[name][0]
         installation, options = self._release.projects[project], self._build_options(project)
+        if COMPONENT_TYPES[name][1].topic:  # By default, it exits in mid-request after 60 s.
+            timeout_s = math.ceil(self.get_settings(name).stop_timeout_s)
+            options["OS_DEFAULT__GRACEFUL_SHUTDOWN_TIMEOUT"] = str(timeout_s)
         pin_prefix: tuple[str, ...] = ()
         if project == "nova" and (pin := self._release.compute_rpc_pin):
             script = (
@@ -137,10 +147,18 @@ class ComponentBuilder:
         return options
 
     def _build_pre_stop_command(self, name: str) -> tuple[str, ...]:
-        site = self._site
+        site, timeout_s = self._site, self.get_settings(name).stop_timeout_s * _WAIT_RATIO
+        files = self.get_config_files(COMPONENT_TYPES[name][0])
         if backend := self.get_backend(name):
+            replica = {"sockets": site.proxy_sockets, "backend": backend, "server": "{node}"}
+            if name == "glance-api":
+                return build_tool_command(
+                    tasks.drain_image_api, **replica, config_files=files, timeout_s=timeout_s
+                )
+            return build_tool_command(proxy.drain_replica, **replica, timeout_s=timeout_s)
+        if name in _TASK_WAITS:
             return build_tool_command(
-                proxy.drain_replica, sockets=site.proxy_sockets, backend=backend, server="{node}"
+                _TASK_WAITS[name], node="{node}", config_files=files, timeout_s=timeout_s
             )
         if name == "ovn-controller":
             return build_tool_command(
@@ -160,6 +178,7 @@ class ComponentBuilder:
                 scheme=self._site.backend_scheme,
                 warm_up_path=component.warm_up_path,
                 config_files=config_files,
+                program=name,
             )
         if component.topic:
             timeout_s = str(self.get_settings(name).start_timeout_s / 4)

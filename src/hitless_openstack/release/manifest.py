@@ -224,6 +224,7 @@ class ManifestBuilder:
                 backend=builder.get_backend(name),
                 is_rpc_server=bool(component.topic),
                 has_warm_up=bool(component.warm_up_path),
+                stop_timeout_s=builder.get_settings(name).stop_timeout_s,
                 config_files=builder.get_config_files(project),
             )
             for name, (project, component) in COMPONENT_TYPES.items()

@@ -27,7 +27,7 @@ class ComponentSettings(Strict, frozen=True):
     image: str = ""  # Replaces {component} in its project's `image`.
     expected_duration_s: Seconds | None = None
     start_timeout_s: Seconds = 180
-    stop_timeout_s: Seconds = 600  # Also limits an API's drain, which waits for image uploads.
+    stop_timeout_s: Seconds = 600  # Also limits the wait for uploads, imports and volume tasks.
 
 
 class ProjectSettings(Strict, frozen=True):
