@@ -155,10 +155,9 @@ async def test_host_that_fails_after_its_wave_is_restored_without_soaks(monkeypa
 @on_virtual_loop
 async def test_new_leader_does_not_switch_a_host_whose_hook_has_failed():
     async with Cloud() as cloud:
-        hooks = ScriptedHooks(cloud)
-        hooks.failing_calls.update((kind, "host-0", "2") for kind in ("before_host", "after_host"))
+        ScriptedHooks(cloud).failing_calls.add(("before_host", "host-0", "2"))
         await cloud.apply()
-        await cloud.wait_for_state("paused")
+        await cloud.wait_until(lambda: cloud.list_records(records.Paused), interval_s=0.001)
         cloud.leaders.kill()  # Its successor has no hooks.
         await asyncio.sleep(60)
         assert cloud.list_changed_hosts() == []

@@ -50,10 +50,12 @@ async def check_step_is_applied_after_undone_correction(session: Session) -> Non
     await session.run_schema_steps(driver, "expand")
     session.bundle = session.harness.create_corrected_bundle()
     await session.run_schema_steps(driver, "expand")
+    count = await session.harness.count_expansions()
     await _undo_steps(session, driver)
     session.bundle = original
     await session.run_schema_steps(await session.elect_leader(), "expand")
-    require(await session.harness.count_expansions(), "an undone step is done without its effect")
+    has_effect = await session.harness.count_expansions() >= count
+    require(has_effect, "an undone step is done without its effect")
 
 
 async def check_step_without_undo_is_not_repeated(session: Session) -> None:
