@@ -40,6 +40,13 @@ class DrainContext(Protocol):
     def hosts_in_maintenance(self) -> Collection[str]: ...
 
     @property
+    def has_active_maintenance(self) -> bool:
+        """Whether one of `hosts_in_maintenance` is neither deferred nor suspended."""
+
+    @property
+    def deferred_hosts(self) -> Collection[str]: ...
+
+    @property
     def wave_remaining_count(self) -> int:
         """The hosts of this wave that have not started, the one being selected included."""
 
@@ -48,6 +55,8 @@ class DrainContext(Protocol):
 
     def create_migration_id(self) -> str:
         """Return an ID that no leader has used."""
+
+    def is_of_this_leader(self, migration_id: str) -> bool: ...
 
     async def wait_until_running(self) -> None:
         """Block while the operation is paused. Call it before starting each migration."""
@@ -84,14 +93,15 @@ class DrainPlanner(Protocol):
     async def release(self, host: str) -> None:
         """Cancel the reservations and migrations that empty `host`, and wait until they end.
 
-        Called for every host given to `reserve` or `drain`, right after its uncordon.
+        Called for every host given to `reserve` or `drain`, right after its uncordon. A migration
+        that does not end in time is left to `run`, and blocks only the drains of its two hosts.
         """
 
     async def rebalance(self) -> None:
         """Migrate guests until no move evens out a pool. Raises BlockedError."""
 
     async def cancel_orphans(self) -> None:
-        """Release the reservations whose source is not cordoned. `run` begins with this."""
+        """Release the reservations that no drain will start. `run` begins with this."""
 
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
         """How long `drain` is expected to take, for the host that `select_host` returned."""

@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable, Collection, Mapping
 
 from hitless.orchestrator import records
+from hitless.orchestrator.decisions.limits import get_occupancy
 from hitless.orchestrator.drain_protocol import DrainPlanner
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.policy import Policy
@@ -34,7 +35,6 @@ class DrainSupport:
 
     @functools.cached_property
     def planner(self) -> DrainPlanner:
-        """Created at its first use, with the policy of that time."""
         return self._environment.create_drain_planner(self)
 
     @property
@@ -51,6 +51,14 @@ class DrainSupport:
         return {node for node, item in maintenances.items() if item.start.runs_guests}
 
     @property
+    def has_active_maintenance(self) -> bool:
+        return get_occupancy(self._recorder.state, "", runs_guests=True).active_count > 0
+
+    @property
+    def deferred_hosts(self) -> Collection[str]:
+        return self._recorder.state.deferred_hosts
+
+    @property
     def wave_remaining_count(self) -> int:
         operation = self._operation
         if operation is None or not operation.plan.wave_sizes:
@@ -64,6 +72,9 @@ class DrainSupport:
 
     def create_migration_id(self) -> str:
         return f"{self._prefix}-{next(self._counter)}"
+
+    def is_of_this_leader(self, migration_id: str) -> bool:
+        return migration_id.split("-")[-3:-2] == [str(self._recorder.epoch)]
 
     async def wait_until_running(self) -> None:
         while self._is_halted():

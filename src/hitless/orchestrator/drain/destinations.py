@@ -107,6 +107,8 @@ def describe_shortage(fleet: Fleet, source: Host, plan: DrainPlan) -> Blocker:
         detail += f"tenants would keep less than the reserve of {reserve} for creates"
     if plan.is_search_incomplete:
         detail += "; not every rearrangement of the other guests was searched"
+    if names := fleet.list_unavailable_hosts(source.pool):
+        detail += f"; unreachable or deferred: {', '.join(names[:5])}"
     return Blocker("insufficient_capacity", source.pool, detail)
 
 

@@ -6,9 +6,14 @@ import dataclasses
 import heapq
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import replace
+
 from hitless.orchestrator.drain.refusals import Refusals
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import find_occupied_domains, get_failure_domain, get_free_mib
+
+# Stands for a cordon on a host that is unreachable or deferred. The cloud never sees it.
+UNAVAILABLE_OWNER = "unavailable"
 
 
 @dataclasses.dataclass
@@ -35,6 +40,7 @@ class Fleet:
         self.revisions: dict[str, int] = {}
         self.pools: dict[str, Pool] = {}
         self.refusals = Refusals()
+        self._unavailable_names: frozenset[str] = frozenset()
         self._hosts_by_group: dict[str, set[str]] = collections.defaultdict(set)
         self._changed_hosts: dict[str, None] = {}  # An ordered set, for reproducible plans.
 
@@ -42,6 +48,8 @@ class Fleet:
         """Apply a reply of `Driver.list_hosts`. A host older than the known one is ignored."""
         self._add_pools([host for host in changes.values() if host and host.pool not in self.pools])
         for name, host in changes.items():
+            if host and not host.cordons and name in self._unavailable_names:
+                host = replace(host, cordons=(UNAVAILABLE_OWNER,))
             if previous := self.hosts.get(name):
                 if host and (host.revision < previous.revision or host == previous):
                     continue
@@ -51,6 +59,17 @@ class Fleet:
                 self.hosts[name], self.revisions[name] = host, host.revision
                 self._index_host(host, 1)
             self._changed_hosts[name] = None
+
+    def set_unavailable_hosts(self, names: frozenset[str]) -> None:
+        changed_names, self._unavailable_names = names ^ self._unavailable_names, names
+        for host in filter(None, map(self.hosts.get, sorted(changed_names))):
+            cordons = tuple(owner for owner in host.cordons if owner != UNAVAILABLE_OWNER)
+            self.update({host.name: replace(host, cordons=cordons)})
+
+    def list_unavailable_hosts(self, pool: str) -> list[str]:
+        """Return those that would otherwise take guests."""
+        hosts = filter(None, map(self.hosts.get, sorted(self._unavailable_names)))
+        return [h.name for h in hosts if (h.pool, h.cordons) == (pool, (UNAVAILABLE_OWNER,))]
 
     def pop_changed_hosts(self) -> list[str]:
         names, self._changed_hosts = list(self._changed_hosts), {}

@@ -1,7 +1,7 @@
 """What it takes to migrate one guest: time, bandwidth, or a remedy for its dirty rate."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from hitless.orchestrator.drain.links import find_path, get_drain_rate, get_path_rate
@@ -101,8 +101,8 @@ class BusyGuests:
     It first gets `QUIET_WAIT_S` to slow down, and is throttled after that if its pool allows it.
     """
 
-    def __init__(self, max_throttle_ratios: Mapping[str, float]) -> None:
-        self._max_throttle_ratios = max_throttle_ratios
+    def __init__(self, get_throttle_ratios: Callable[[], Mapping[str, float]]) -> None:
+        self._get_throttle_ratios = get_throttle_ratios  # An operator can change them at any time.
         self._first_seen_times: dict[str, float] = {}
         self._pending_times: dict[str, float] = {}
         self._refusals: dict[str, _Refusal] = {}
@@ -121,7 +121,7 @@ class BusyGuests:
     def get_throttle_ratio(self, guest: Guest, now: float) -> float:
         if now - self._first_seen_times.get(guest.guest_id, now) < QUIET_WAIT_S:
             return 0
-        return self._max_throttle_ratios.get(guest.pool, 0)
+        return self._get_throttle_ratios().get(guest.pool, 0)
 
     def find_blocker(self, guest: Guest, host: Host, now: float) -> Blocker | None:
         """A guest that is being created or deleted blocks only once that takes too long."""

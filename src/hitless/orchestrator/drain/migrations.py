@@ -21,6 +21,8 @@ from hitless.placement.model import Guest
 # reported progress.
 _TIMEOUT_FACTOR = 20
 _TIMEOUT_BASE_S = 25.0
+# A cancelled migration is overdue after this time without progress, since its end needs both hosts.
+_CANCELLATION_TIMEOUT_S = 20.0
 # Of its rate, a migration keeps this for forwarded packets from its switchover to its completion.
 # That also bounds how many guests depend on forwarding while a network node is silent.
 _FORWARDING_RATE_RATIO = 0.25
@@ -38,6 +40,10 @@ class Transfer:
     copied_mib: float = 0
     has_switched: bool = False
     deadline: float = float("inf")
+    cancellation_deadline: float = float("inf")
+
+    def is_overdue(self) -> bool:
+        return asyncio.get_running_loop().time() > self.cancellation_deadline
 
 
 @dataclasses.dataclass
@@ -110,7 +116,7 @@ class Migrations:
         """Give free bandwidth to reserved migrations, and wake the drains that must start them."""
         admitted: dict[Link, float] = collections.defaultdict(float)
         for transfer in self.transfers.values():
-            if transfer.link_mib_per_s:
+            if transfer.link_mib_per_s and not transfer.is_overdue():
                 ratio = _FORWARDING_RATE_RATIO if transfer.has_switched else 1
                 _add_rate(admitted, transfer.path, transfer.link_mib_per_s * ratio)
         for name, drain in self.drains.items():
@@ -137,7 +143,10 @@ class Migrations:
         for transfer in transfers:
             if transfer.state != "cancelling":
                 await self._context.driver.cancel_migration(transfer.move.migration_id)
-                transfer.state = "cancelling"
+                self._mark_cancelling(transfer)
+
+    def list_overdue_transfers(self) -> list[Transfer]:
+        return [transfer for transfer in self.transfers.values() if transfer.is_overdue()]
 
     def _admit_drain(self, transfers: Sequence[Transfer], admitted: dict[Link, float]) -> bool:
         waiting = [item for item in transfers if item.state == "reserved" and item.path]
@@ -187,6 +196,10 @@ class Migrations:
         timeout_s = _TIMEOUT_BASE_S + _TIMEOUT_FACTOR * copy_s
         transfer.state, transfer.deadline = "running", asyncio.get_running_loop().time() + timeout_s
 
+    def _mark_cancelling(self, transfer: Transfer) -> None:
+        transfer.state = "cancelling"
+        transfer.cancellation_deadline = asyncio.get_running_loop().time() + _CANCELLATION_TIMEOUT_S
+
     def _observe_progress(self, migration: Migration) -> None:
         transfer = self.transfers[migration.move.migration_id]
         transfer.has_switched = migration.has_switched
@@ -194,6 +207,9 @@ class Migrations:
         if transfer.state == "running" and has_progressed:
             transfer.copied_mib = migration.copied_mib
             self._mark_running(transfer)
+        elif transfer.state == "cancelling" and has_progressed:
+            transfer.copied_mib = migration.copied_mib
+            self._mark_cancelling(transfer)
 
     async def _adopt(self, migration: Migration) -> None:
         move = migration.move

@@ -13,7 +13,7 @@ from hitless.orchestrator.drain.destinations import (
     plan_drain,
 )
 from hitless.orchestrator.drain.early_start import EarlyStarts
-from hitless.orchestrator.drain.fleet import Fleet
+from hitless.orchestrator.drain.fleet import UNAVAILABLE_OWNER, Fleet
 from hitless.orchestrator.drain.guests import (
     QUIET_WAIT_S,
     BusyGuests,
@@ -21,12 +21,12 @@ from hitless.orchestrator.drain.guests import (
     estimate_drain_s,
     list_guests,
 )
-from hitless.orchestrator.drain.migrations import Drain, Migrations
+from hitless.orchestrator.drain.migrations import Drain, Migrations, Transfer
 from hitless.orchestrator.drain.rebalance import plan_rebalance
 from hitless.orchestrator.drain.search import search_drain
 from hitless.orchestrator.drain.selection import HostSelector
 from hitless.orchestrator.drain_protocol import DrainContext, DrainPlanner, DrainScope
-from hitless.orchestrator.driver import BlockedError, Blocker, Move, ReservationRefusedError
+from hitless.orchestrator.driver import BlockedError, Blocker, Member, Move, ReservationRefusedError
 from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.placement.model import Host
 from hitless.rpc.tasks import wait_for_event
@@ -47,11 +47,12 @@ class Planner:
     def __init__(self, context: DrainContext) -> None:
         self._context = context
         self._fleet = Fleet(context.policy.create_reserve_ratio)
-        self._busy_guests = BusyGuests(context.policy.max_throttle_ratios)
+        self._busy_guests = BusyGuests(lambda: context.policy.max_throttle_ratios)
         self._migrations = Migrations(context, self._fleet, self._busy_guests)
         self._early_starts = EarlyStarts(self._fleet)
         self._selector = HostSelector(context, self._fleet, self._busy_guests, self._early_starts)
         self._refresh_lock = asyncio.Lock()
+        self._unreachable_members: list[Member] = []
         self._stall_time: float | None = None  # Since when only busy guests are left to move.
         self._refusal_counts: dict[str, collections.Counter[tuple[str, ...]]] = {}  # By host, plan.
 
@@ -69,13 +70,17 @@ class Planner:
     async def select_host(
         self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
     ) -> str | None:
-        is_idle = not self._context.hosts_in_maintenance
+        is_idle = not self._context.has_active_maintenance
         await self._synchronize()
+        overdue = self._migrations.list_overdue_transfers()
+        blocking = [item for item in overdue if candidates.keys() & _list_hosts(item)]
+        if stuck_hosts := {name for item in blocking for name in _list_hosts(item)}:
+            candidates = {name: candidates[name] for name in candidates if name not in stuck_hosts}
         self._selector.update(candidates)
         backlog_mib = self._migrations.compute_backlog_mib()
         if host := self._selector.find_host(candidates, full_racks, backlog_mib):
             return host
-        if not is_idle or self._migrations.transfers:
+        if not is_idle or len(self._migrations.transfers) > len(overdue):
             return None
         result = await self._selector.search_all_hosts(candidates)
         if isinstance(result, str):
@@ -83,10 +88,24 @@ class Planner:
         now = asyncio.get_running_loop().time()
         self._fleet.refusals.expire_in_pause(now)
         self._stall_time = now if self._stall_time is None else self._stall_time
-        is_waiting = result.has_busy_guest and now - self._stall_time < QUIET_WAIT_S
-        if is_waiting or result.has_pending_host or not result.list_blockers():
+        # After a database failover, hosts are unreachable for some seconds.
+        absent_members = [
+            member
+            for pool in result.shortages
+            for name in self._fleet.list_unavailable_hosts(pool)
+            for member in self._unreachable_members
+            if member.node == name and name not in self._context.deferred_hosts
+        ]
+        may_recover = result.has_busy_guest or absent_members
+        if result.has_pending_host or (may_recover and now - self._stall_time < QUIET_WAIT_S):
             return None
-        raise BlockedError(*result.list_blockers())
+        blockers = result.list_blockers()
+        if absent_members:
+            detail = "its host's memory is needed for a drain"
+            blockers = [*_describe_members(absent_members, detail), *result.guests]
+        if blockers := [*blockers, *self._describe_overdue(blocking)]:
+            raise BlockedError(*blockers)
+        return None
 
     async def reserve(self, host: str, scope: DrainScope) -> bool:
         if await self._reserve_host(host, scope) or not self._is_cordoned(host):
@@ -109,7 +128,7 @@ class Planner:
         await self._migrations.poll()
         await self._migrations.cancel(self._migrations.list_transfers(host))
         with self._register_drain(host) as drain:
-            while self._migrations.list_transfers(host):
+            while not all(item.is_overdue() for item in self._migrations.list_transfers(host)):
                 await _wait_for_change(drain)
         await self._migrations.poll()  # Returns once the outcomes are in the journal.
 
@@ -117,20 +136,33 @@ class Planner:
         rounds = asyncio.create_task(self._run_rebalance_rounds())
         try:
             while not (await asyncio.wait([rounds], timeout=_POLL_INTERVAL_S))[0]:
-                self._check_cancellations()
+                await self._check_cancellations(self._migrations.transfers.values())
         finally:
             rounds.cancel()
             await asyncio.wait([rounds])
         rounds.result()
 
-    def _check_cancellations(self) -> None:
-        """An abort needs both hosts, and no health check reports them outside an operation."""
-        now = asyncio.get_running_loop().time()
-        for transfer in self._migrations.transfers.values():
-            if now > transfer.deadline + QUIET_WAIT_S:
-                move = transfer.move
-                detail = f"or {move.destination} does not end the migration of {move.guest_id}"
-                raise BlockedError(Blocker("member_unreachable", move.source, detail))
+    async def _check_cancellations(self, transfers: Iterable[Transfer]) -> None:
+        """No health check runs outside an operation, and it exempts some hosts within one."""
+        if overdue := [item for item in transfers if item.is_overdue()]:
+            await self._synchronize()
+            if blockers := self._describe_overdue(
+                item for item in overdue if item.move.migration_id in self._migrations.transfers
+            ):
+                raise BlockedError(*blockers)
+
+    def _describe_overdue(self, transfers: Iterable[Transfer]) -> list[Blocker]:
+        """A migration's end needs both hosts, and also other nodes, such as the network's."""
+        blockers = []
+        for transfer in transfers:
+            move, unreachable = transfer.move, self._unreachable_members
+            members = [item for item in unreachable if item.node in _list_hosts(transfer)]
+            members = members or [i for i in unreachable if i.node not in self._fleet.hosts]
+            detail = f"does not end the migration of {move.guest_id}"
+            blockers += _describe_members(members, detail) or [
+                Blocker("member_unreachable", move.source, f"or {move.destination} {detail}")
+            ]
+        return blockers
 
     async def _run_rebalance_rounds(self) -> None:
         for _ in range(_MAX_REBALANCE_ROUND_COUNT):
@@ -139,8 +171,7 @@ class Planner:
             while any(item.state != "reserved" for item in self._migrations.transfers.values()):
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 await self._synchronize()
-            members = await self._context.driver.list_members(unreachable_only=True)
-            excluded_hosts = {member.node for member in members}
+            excluded_hosts = {member.node for member in self._unreachable_members}
             plans: dict[str, DrainPlan] = collections.defaultdict(DrainPlan)
             for move in plan_rebalance(self._fleet, excluded_hosts):
                 plans[move.destination].evictions.append(move)
@@ -169,8 +200,13 @@ class Planner:
     async def _synchronize(self) -> None:
         # In this order, so that a migration that has finished is never missing from both views.
         await self._migrations.poll()
+        context, fleet = self._context, self._fleet
         async with self._refresh_lock:
-            self._fleet.update(await self._context.driver.list_hosts(self._fleet.revisions))
+            self._unreachable_members = await context.driver.list_members(unreachable_only=True)
+            names = (member.node for member in self._unreachable_members)
+            fleet.set_unavailable_hosts(frozenset((*names, *context.deferred_hosts)))
+            fleet.create_reserve_ratio = context.policy.create_reserve_ratio
+            fleet.update(await context.driver.list_hosts(fleet.revisions))
 
     async def cancel_orphans(self) -> None:
         await self._migrations.poll()
@@ -178,7 +214,12 @@ class Planner:
             if transfer.state == "reserved" and transfer.drained_host == transfer.move.source:
                 await self._migrations.refresh_host(transfer.move.source)
                 source = self._fleet.hosts.get(transfer.move.source)
-                if source is None or not source.cordons:
+                # A manual drain is not journaled, so only its own leader knows of it.
+                has_drain = source is not None and (
+                    source.name in self._context.hosts_in_maintenance
+                    or self._context.is_of_this_leader(transfer.move.migration_id)
+                )
+                if not (has_drain and source and set(source.cordons) - {UNAVAILABLE_OWNER}):
                     await self._migrations.cancel([transfer])
 
     @contextlib.contextmanager
@@ -302,8 +343,10 @@ class Planner:
         with self._register_drain(host) as drain:
             self._migrations.admit()
             while transfers := self._migrations.list_transfers(host):
-                if all(item.state == "reserved" for item in self._migrations.transfers.values()):
+                others = self._migrations.transfers.values()
+                if all(item.state == "reserved" or item.is_overdue() for item in others):
                     await self._migrations.cancel(transfers)  # They have become busy.
+                await self._check_cancellations(transfers)
                 await self._start_admitted(host)
                 await _wait_for_change(drain)
         return drain
@@ -313,12 +356,17 @@ class Planner:
         migrations, loop = self._migrations, asyncio.get_running_loop()
         progress_time, completed_count = loop.time(), 0
         while True:
+            await self._check_cancellations(
+                item for item in migrations.transfers.values() if host in _list_hosts(item)
+            )
             is_moving = any(item.state != "reserved" for item in migrations.list_transfers(host))
             if drain.has_aborted or not is_moving or host in self._early_starts.waiting_hosts:
                 drain.has_aborted = False
                 await self._context.wait_until_running()
                 await migrations.refresh_host(host)
                 source = self._fleet.hosts.get(host)
+                if source is None and self._context.owner != CORDON_OWNER:
+                    return [Blocker("member_unreachable", host, "an operator removed it")]
                 if source is None or not (list_guests(source, scope) or source.incoming):
                     self._stall_time = None
                     self._early_starts.waiting_hosts.discard(host)
@@ -401,6 +449,14 @@ class Planner:
         for result in results:
             if isinstance(result, BaseException):
                 raise result
+
+
+def _list_hosts(transfer: Transfer) -> set[str]:
+    return {transfer.move.source, transfer.move.destination}
+
+
+def _describe_members(members: Iterable[Member], detail: str) -> list[Blocker]:
+    return [Blocker("member_unreachable", f"{m.node}/{m.component}", detail) for m in members]
 
 
 async def _wait_for_change(drain: Drain) -> None:

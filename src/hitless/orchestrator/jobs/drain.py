@@ -18,7 +18,7 @@ async def empty_host(environment: Environment, host: str, cordon_owner: str) -> 
     async with _run_planner(DrainSupport(environment, None, cordon_owner).planner) as planner:
         try:
             await _drain(planner, host)
-        except BlockedError:
+        except Exception:
             await call_with_retry(lambda: planner.release(host))
             raise
 
