@@ -56,7 +56,11 @@ class NodeFiles:
     def list_files(self, node: Node) -> Files:
         if node.role == "storage":
             unit = self._units["nbdkit.service"].decode().format(address=node.addresses["storage"])
-            return {f"{_UNIT_DIRECTORY}/nbdkit.service": unit.encode()}
+            program = Path(__file__).with_name("nbdkit_start.py")
+            return {
+                f"{_UNIT_DIRECTORY}/nbdkit.service": unit.encode(),
+                f"/usr/local/lib/hitless/{program.name}": program.read_bytes(),
+            }
         inventory, tls = self._inventory, describe_tls(_CONFIG_DIRECTORY)
         agent = describe_node_agent(node, _CONFIG_DIRECTORY, tls)
         files: Files = {

@@ -45,6 +45,7 @@ DAEMON_RELOAD_MARKER = ".daemon-reload"
 DEFERRED_CHANGES = {
     "cloud.toml": "each service reads it at its next start, at the latest in the next upgrade",
     "nbdkit.service": "nbdkit was not restarted, because it serves the guests' volumes",
+    "nbdkit_start.py": "it takes effect at the next `systemctl restart nbdkit`",
 }
 # Running guests, the node's state or the database's majority depend on these.
 FIXED_KEYS = {
