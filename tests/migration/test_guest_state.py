@@ -34,6 +34,17 @@ Switchover.settle = wait_and_settle
 """
 
 
+WRITE_IN_CHILD = """
+import contextlib, signal
+signal.signal(signal.SIGCHLD, signal.{disposition})
+if not os.fork():
+    ram[:3] = b"new"
+    os._exit(0)
+with contextlib.suppress(ChildProcessError):
+    os.wait()
+"""
+
+
 async def execute(spec, statements, timeout_s=120):
     loop = asyncio.get_running_loop()
     with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as client:
@@ -43,9 +54,9 @@ async def execute(spec, statements, timeout_s=120):
 
 
 @contextlib.asynccontextmanager
-async def run_scripted_guest(patches=("", "")):
+async def run_scripted_guest(patches=("", ""), memory_mib=4):
     async with run_cluster(None, patches=patches, config=SCRIPTED_GUESTS) as cluster:
-        spec = await cluster.start_guest(4)
+        spec = await cluster.start_guest(memory_mib)
 
         async def is_answering():
             with contextlib.suppress(OSError):
@@ -76,7 +87,11 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
         ("os.pwrite(3, b'new', 0)", "new"),
         ("ram.madvise(mmap.MADV_REMOVE, 0, 4096)", "\0\0\0"),
         ("ram[:3] = b'new'; ram.madvise(mmap.MADV_DONTNEED)", "new"),
+        (WRITE_IN_CHILD.format(disposition="SIG_DFL"), "new"),
+        (WRITE_IN_CHILD.format(disposition="SIG_IGN"), "new"),
+        ("import builtins; builtins.second = mmap.mmap(3, 0); second[:3] = b'new'", "new"),
     ],
+    ids=["pwrite", "remove", "dontneed", "child", "child that the kernel reaps", "second mapping"],
 )
 async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
     statement, expected
@@ -91,6 +106,24 @@ async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
         (source.directory / "armed-continue").touch()
         assert (await migration.finish()).status == "switched"
         assert await execute(spec, "result = ram[:3].decode()") == expected
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_reason"),
+    [
+        ("import signal; signal.signal(signal.SIGCHLD, signal.SIG_IGN)", ""),
+        ("os.posix_spawn('/usr/bin/sleep', ['sleep', '600'], {})", ""),
+        ("os.fork() or select.select([], [], [])", "not_migratable"),
+    ],
+    ids=["no child", "child with another program", "child with the RAM"],
+)
+async def test_large_guest_is_refused_only_while_a_child_can_write_its_ram(
+    statement, expected_reason
+):
+    async with run_scripted_guest(memory_mib=32) as (cluster, spec):
+        assert await execute(spec, statement) is None
+        migration = await cluster.start_migration(spec)
+        assert (await migration.wait_for_outcome()).reason == expected_reason
 
 
 CREATE_LOCAL_SOCKETS = """

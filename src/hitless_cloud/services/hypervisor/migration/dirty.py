@@ -11,10 +11,11 @@ from concurrent.futures import Executor
 from pathlib import Path
 from typing import NamedTuple
 
-from hitless.linux import inotify, libc, userfaultfd
+from hitless.linux import libc, userfaultfd
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.untracked import UntrackedWrites
 from hitless_cloud.services.hypervisor.priority import start_real_time_executor
 
 MIB = 1 << 20
@@ -58,23 +59,23 @@ class WriteTracker:
         self._inode = str(os.fstat(guest.memory).st_ino)
         self._address: int | None = None
         self._lock = threading.RLock()
-        self._file_watch: int | None = None
-        self._has_untracked_writes = False
+        self._untracked: UntrackedWrites | None = None
+        self.untracked_cause = ""  # Why the last scan returned all of the RAM.
 
-    def watch_file(self, memory: int) -> None:
-        """Until `unwatch_file`, a write that bypasses the page tables counts as one to all RAM."""
+    def watch_untracked_writes(self, memory: int) -> None:
+        """From now on, a write that bypasses the tracked mapping counts as one to all RAM."""
         with self._lock:
-            self._file_watch = inotify.watch_modifications(memory)
+            self._untracked = UntrackedWrites(self._pid, memory, self._get_address())
 
-    def unwatch_file(self) -> int | None:
+    def end_watch(self) -> int | None:
         """Return the descriptor to close. Call this when no migration scans."""
-        watch, self._file_watch = self._file_watch, None
-        return watch
+        untracked, self._untracked = self._untracked, None
+        return None if untracked is None else untracked.watch
 
     def scan(self, *, reset: bool) -> userfaultfd.PackedRanges:
         """Return the ranges written since the last reset. Raises OSError if that is unknown."""
         with self._lock:
-            address = self._address = self._address or self._find_mapping()
+            address = self._get_address()
             try:
                 ranges = userfaultfd.scan_written_pages(self._pid, address, self._size, reset=reset)
             except PermissionError:
@@ -82,10 +83,10 @@ class WriteTracker:
                 ranges = userfaultfd.scan_written_pages(self._pid, address, self._size, reset=reset)
             if reset:
                 self.reset_time = time.monotonic()
-            if self._file_watch is not None and self._detect_untracked_writes(
-                self._file_watch, reset
-            ):
-                return userfaultfd.PackedRanges([(0, self._size)])
+            if self._untracked is not None:
+                self.untracked_cause = self._untracked.find_cause(reset=reset)
+                if self.untracked_cause:
+                    return userfaultfd.PackedRanges([(0, self._size)])
             return ranges
 
     def get_written_size(self) -> int:
@@ -101,15 +102,9 @@ class WriteTracker:
                     return time.monotonic() - start_time, written_mib
         return None
 
-    def _detect_untracked_writes(self, watch: int, reset: bool) -> bool:
-        """`pwrite` and MADV_REMOVE change the file, and io_uring writes to pages that it pinned."""
-        status = Path(f"/proc/{self._pid}/status").read_bytes()
-        has_pinned_pages = status.partition(b"\nVmPin:")[2].split()[:1] != [b"0"]
-        is_detected = (
-            inotify.consume_events(watch) or has_pinned_pages or self._has_untracked_writes
-        )
-        self._has_untracked_writes = has_pinned_pages if reset else is_detected
-        return is_detected
+    def _get_address(self) -> int:
+        self._address = self._address or self._find_mapping()
+        return self._address
 
     def _find_mapping(self) -> int:
         for line in Path(f"/proc/{self._pid}/maps").read_text(errors="replace").splitlines():

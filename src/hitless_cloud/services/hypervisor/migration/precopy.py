@@ -71,6 +71,11 @@ class Precopy:
                 self.throttle.ratio, stalled_count = max_throttle_ratio, 0
             if stalled_count == _MAX_STALLED_ROUNDS:
                 break
+        if remaining_s > MAX_FINAL_COPY_S and (cause := self._tracker.untracked_cause):
+            detail = (
+                f"{cause}, and copying all of its RAM would pause it {remaining_s * 1000:.0f} ms"
+            )
+            raise MigrationError("not_migratable", detail)
         if remaining_s > MAX_FINAL_COPY_S:
             raise MigrationError(
                 "not_converging",

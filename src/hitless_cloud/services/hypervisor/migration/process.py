@@ -83,7 +83,7 @@ class ProcessMethod:
                 await asyncio.sleep(_ATTEMPT_INTERVAL_S)
                 await precopy.converge(max_ratio)
         finally:
-            if (watch := tracker.unwatch_file()) is not None:
+            if (watch := tracker.end_watch()) is not None:
                 self._table.kernel_path.close_later(watch)
             tracker.reserved = False
 
@@ -168,11 +168,11 @@ def _choose_process_count(memory_mib: int, link_mib_per_s: float) -> int:
 
 
 def _start_tracking(tracker: WriteTracker, guest: Guest) -> None:
-    tracker.watch_file(guest.memory)
     try:
         tracker.get_written_size()
     except OSError as error:
         raise MigrationError("not_migratable", f"cannot track its writes: {error}") from None
+    tracker.watch_untracked_writes(guest.memory)
 
 
 def _receive_state(stream: Stream, guest: Guest) -> None:
