@@ -62,6 +62,12 @@ class DriverAdapter:
     async def record_baseline(self, node: str) -> bytes:
         return b""
 
+    async def prepare_switch(self, node: str) -> None:
+        pass
+
+    async def finish_switch(self, node: str) -> None:
+        pass
+
     async def check_cloud(self) -> list[Blocker]:
         return []
 

@@ -318,6 +318,12 @@ class Driver(
     async def record_baseline(self, node: str) -> bytes:
         """Observe what works before maintenance. The result is opaque, and can be journaled."""
 
+    async def prepare_switch(self, node: str) -> None:
+        """Return once a restart of the cordoned host's services would lose no accepted request."""
+
+    async def finish_switch(self, node: str) -> None:
+        """Undo `prepare_switch` after the switch, whether it has succeeded or not."""
+
     async def check_cloud(self) -> list[Blocker]:
         """Check what is not specific to a node, such as API health."""
 

@@ -182,6 +182,12 @@ class SimulatedDriver:
 
         await self._write("set_preferred", replace_preferences)
 
+    async def prepare_switch(self, node: str) -> None:
+        pass
+
+    async def finish_switch(self, node: str) -> None:
+        pass
+
     async def prepare_reboot(self, node: str) -> None:
         def require_empty() -> None:
             if (host := self._ledger.hosts.get(node)) and (host.guests or host.incoming):
