@@ -17,5 +17,9 @@ A network canary is not restored for lost packets until a silent host is back or
 
 **Test.** `tests/orchestrator/test_noisy_evidence.py`, on simulated samples. The run at Morrow's size was not repeated.
 
+**Measured.** In one lab run of a good release at a load average of about 100 on 32 cores, the API's 90th percentile had
+a median of 93 ms, and the criterion held in 1 of 170 intervals. In another, the expansion's soak lasted over 200 s
+without a cause, which was not recorded; since then the 60 s also run while the causes alternate.
+
 **Rejected.** A limit on the latency itself would stop every upgrade of a cloud that is steadily slow. Members that miss
 heartbeats on a starved machine still pause a good release, as they must.

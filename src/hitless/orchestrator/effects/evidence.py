@@ -99,10 +99,11 @@ class EvidenceCollector:
         self._missing_since_s = {
             key: self._missing_since_s.get(key, now_s) for key in self._analyzer.list_missing()
         }
-        self._inconclusive_since_s = {
-            key: self._inconclusive_since_s.get(key, now_s)
-            for key in self._analyzer.list_inconclusive()
-        }
+        keys = self._analyzer.list_inconclusive()
+        if keys or self._analyzer.is_undecided():  # Alternating causes must not defer the pause.
+            self._inconclusive_since_s = dict.fromkeys(keys, now_s) | self._inconclusive_since_s
+        else:
+            self._inconclusive_since_s = {}
         if self._missing_since_s and self._environment.recorder.state.removed_nodes:
             await self._load_inventory()
         return Evidence(
