@@ -33,7 +33,9 @@ METRICS = [
     API_WRITE_ERRORS := _define_ratio("api.write_errors", _CONTROL, 0.002, is_required=True),
     API_LIFECYCLE_ERRORS := _define_ratio("api.lifecycle_errors", _CONTROL, 0.02),
     API_RESOURCE_ERRORS := _define_ratio("api.resource_errors", _CONTROL, 0.05),
-    API_READ_LATENCY := _define_latency("api.read_latency", _CONTROL, 20),
+    API_READ_LATENCY := replace(
+        _define_latency("api.read_latency", _CONTROL, 20), gross_effect=150
+    ),
     API_WRITE_LATENCY := _define_latency("api.write_latency", _CONTROL, 30),
     CONDUCTOR_ERRORS := _define_ratio("conductor.errors", _CONTROL, 0.005),
     CONDUCTOR_LATENCY := _define_latency("conductor.latency", _CONTROL, 100),
