@@ -167,6 +167,30 @@ async def test_unconverted_row_stops_the_commit(cloud, driver, session, assignme
     assert await session.fetchval("SELECT label_key || '=' || label_value FROM servers") == "a=b"
 
 
+async def test_lock_timeout_names_the_holder_of_a_table_that_the_file_does_not_name(
+    driver, session, monkeypatch
+):
+    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 3)
+    await session.execute(
+        "CREATE FUNCTION change_table() RETURNS void LANGUAGE sql AS 'ALTER TABLE groups ADD a int'"
+    )
+    bundle = create_bundle(2, {EXPAND.file: b"SELECT change_table()"})
+    await session.execute("BEGIN; SELECT FROM groups")
+
+    with pytest.raises(BlockedError, match=f"groups is locked by PID {session.get_server_pid()}"):
+        await driver.advance_schema_step(bundle, EXPAND)
+
+
+async def test_settings_of_a_schema_file_end_with_its_step(driver):
+    bundle = create_bundle(2, {EXPAND.file: b"SET lock_timeout = 0"})
+
+    await driver.advance_schema_step(bundle, EXPAND)
+
+    for connection in driver._database._finder.primary.idle:
+        assert await connection.fetchval("SHOW lock_timeout") == "1s"
+        assert (await connection.fetchval("SHOW search_path")).count("driver_v1") == 1
+
+
 async def test_lock_timeout_names_the_holder_and_leaves_rollback_possible(
     cloud, driver, session, monkeypatch
 ):

@@ -1,11 +1,14 @@
 """The database interface that a release must keep for the driver."""
 
+import contextlib
+
 import pytest
 
 from hitless.orchestrator.driver import BlockedError, CloudVersion, Move
 from hitless_cloud.driver import interface
 from hitless_cloud.services.store import probes
 from tests.control.test_contract import BUNDLE, CONTRACT, EXPAND, activate_release
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.releases import create_bundle
 from tests.support.renamed_columns import PIN_FUNCTIONS_SQL, list_interface_columns
 
@@ -82,6 +85,20 @@ async def test_contract_that_breaks_the_interface_is_refused(
         await driver.commit_contract(bundle)
 
     assert await driver.get_version() == CloudVersion("2", "2", "1")
+
+
+@mark_known_issue("interface-value-meaning")
+async def test_expansion_that_changes_the_unit_of_a_column_is_refused(cloud, create_driver):
+    driver = await create_driver(1)
+    await cloud.add_node("host-0", memory_mib=100)
+    bundle = extend_step(EXPAND, "UPDATE nodes SET memory_mib = memory_mib * 1024")
+
+    with contextlib.suppress(BlockedError):
+        await driver.advance_schema_step(bundle, EXPAND)
+
+    host = await driver.get_host("host-0")
+    with expect_known_issue():
+        assert host.memory_mib == 100
 
 
 async def test_expansion_that_breaks_the_interface_is_refused(cloud, create_driver):

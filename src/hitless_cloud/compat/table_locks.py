@@ -42,3 +42,9 @@ async def stop_vacuums(connection: Connection, sql: str) -> None:
 async def list_lock_holders(connection: Connection, sql: str) -> dict[str, str]:
     """Describe each lock on a table of `sql`, under a key that lasts as long as its transaction."""
     return {row[0]: row[1] for row in await connection.fetch(_HOLDERS_SQL, sql)}
+
+
+async def list_awaited_tables(connection: Connection, pid: int) -> list[str]:
+    """Return the table whose lock the session `pid` is waiting for, if any."""
+    sql = "SELECT relname::text FROM pg_locks JOIN pg_class ON oid = relation"
+    return [row[0] for row in await connection.fetch(f"{sql} WHERE pid = $1 AND NOT granted", pid)]

@@ -1,7 +1,7 @@
 """Paces schema steps so that tenants do not notice them."""
 
 import asyncio
-import functools
+import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -14,8 +14,9 @@ from hitless.database.config import LockTimeoutError
 from hitless.orchestrator.driver import BlockedError, Blocker, SchemaProgress
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
+from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat import release_names, schema, table_locks
-from hitless_cloud.driver.interface import USE_TABLES_SQL, verify_interface
+from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL, verify_interface
 from hitless_cloud.driver.trigger_references import verify_triggers
 from hitless_cloud.releases.build import format_verification
 
@@ -28,6 +29,7 @@ _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 200, 20_000
 _API_LATENCY_LIMIT_S = 0.010
 _TRANSACTION_TIMEOUT_S = 3 * schema.STATEMENT_TIMEOUT_S
 _VALIDATION_TIMEOUT_S = 3600.0
+_LOCK_POLL_INTERVAL_S = schema.LOCK_TIMEOUT_MS / 6 / 1000
 _COMMIT_STEP = "commit_contract"
 
 T = TypeVar("T")
@@ -42,7 +44,10 @@ class SchemaRunner:
         measure_api_latency: Callable[[], Awaitable[float | None]],
     ) -> None:
         self._database = database
-        self._transaction = functools.partial(fenced_transaction, _TRANSACTION_TIMEOUT_S)
+        self._fenced_transaction = fenced_transaction
+        self._session_pid = 0  # Of the latest transaction.
+        # Those that the current step has waited for. CASCADE or a function hides their names.
+        self._awaited_tables: set[str] = set()
         self._measure_api_latency = measure_api_latency
         self._batch_size = _MIN_BATCH_SIZE
 
@@ -114,6 +119,37 @@ class SchemaRunner:
                 )
 
     @asynccontextmanager
+    async def _transaction(self) -> AsyncIterator[Connection]:
+        async with self._fenced_transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            self._session_pid = connection.get_server_pid()
+            if self._awaited_tables:
+                await table_locks.stop_vacuums(connection, " ".join(self._awaited_tables))
+            yield connection
+            # A SET in a release's file would otherwise stay on the pool's connection.
+            await connection.execute(f"RESET ROLE; RESET ALL; {USE_INTERFACE_SQL}")
+
+    @asynccontextmanager
+    async def _record_awaited_tables(self) -> AsyncIterator[None]:
+        """A lock timeout does not name its table, so another session watches the block."""
+        is_done = asyncio.Event()
+
+        async def poll_locks() -> None:
+            with contextlib.suppress(ConnectionError):
+                async with self._begin_unfenced(_TRANSACTION_TIMEOUT_S) as connection:
+                    while not await wait_for_event(is_done, _LOCK_POLL_INTERVAL_S):
+                        tables = await table_locks.list_awaited_tables(
+                            connection, self._session_pid
+                        )
+                        self._awaited_tables.update(tables)
+
+        task = asyncio.create_task(poll_locks())
+        try:
+            yield
+        finally:
+            is_done.set()
+            await task
+
+    @asynccontextmanager
     async def _begin_unfenced(
         self, timeout_s: float = OPERATION_TIMEOUT_S
     ) -> AsyncIterator[Connection]:
@@ -124,18 +160,21 @@ class SchemaRunner:
     async def _run_with_lock_retries(
         self, subject: str, sql: str, attempt: Callable[[], Awaitable[T]]
     ) -> T:
-        """`sql` names the tables that `attempt` locks."""
+        """`sql` names the tables that `attempt` is known to lock."""
         deadline = time.monotonic() + LOCK_RETRY_DURATION_S
         holders: dict[str, str] = {}
+        self._awaited_tables, is_retry = set(), False
         while True:
             try:
-                return await attempt()
+                async with self._record_awaited_tables() if is_retry else contextlib.nullcontext():
+                    return await attempt()
             except (asyncpg.PostgresError, schema.SchemaStepError) as error:
                 raise BlockedError(Blocker("step_failed", subject, str(error))) from None
             except LockTimeoutError:
-                previous = holders
+                previous, is_retry = holders, True
+                names = " ".join([sql, *self._awaited_tables])
                 async with self._begin_unfenced() as connection:
-                    holders = await table_locks.list_lock_holders(connection, sql)
+                    holders = await table_locks.list_lock_holders(connection, names)
             if time.monotonic() > deadline:
                 break
             await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
@@ -151,7 +190,7 @@ class SchemaRunner:
         deadline = time.monotonic() + _SLICE_DURATION_S
         while True:
             started_at = time.monotonic()
-            async with self._transaction() as connection:
+            async with self._fenced_transaction(_TRANSACTION_TIMEOUT_S) as connection:
                 position, conversion_s = await schema.migrate_batch(
                     connection, bundle, step, self._batch_size
                 )
