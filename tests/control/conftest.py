@@ -31,9 +31,9 @@ async def create_driver(database_config, tmp_path):
     (tmp_path / "driver").mkdir()
     tls = ControlPlane(database_config, tmp_path / "driver").issue_certificate("a", "orchestrator")
 
-    async def create_fenced_driver(epoch):
+    async def create_fenced_driver(epoch, nodes=None):
         config = BuiltinConfig("builtin", database_config, "https://127.0.0.1:1/unused")
-        drivers.append(BuiltinDriver(config, None, tls))
+        drivers.append(BuiltinDriver(config, nodes, tls))
         await drivers[-1].fence(epoch)
         return drivers[-1]
 

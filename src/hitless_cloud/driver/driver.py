@@ -39,6 +39,7 @@ from hitless_cloud.driver.bundle_checks import find_bundle_problems
 from hitless_cloud.driver.checks import GateChecks
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL
+from hitless_cloud.driver.leftover_members import LeftoverMembers
 from hitless_cloud.driver.probes.collector import ProbeCollector
 from hitless_cloud.driver.probes.gate import GuestGate
 from hitless_cloud.driver.probes.measurements import METRICS
@@ -88,6 +89,7 @@ class BuiltinDriver:
             self._change, operations.MigrationLimits, operations.start_migrations
         )
         self._cordons = Batcher(self._change_cordons)
+        self._leftovers = LeftoverMembers(self._database, nodes, self._change)
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
@@ -135,7 +137,11 @@ class BuiltinDriver:
             " WHERE NOT (reachable AND $1) ORDER BY 1, 2",
             unreachable_only,
         )
-        return [Member(*row) for row in rows]
+        members = [Member(*row) for row in rows]
+        if all(member.reachable for member in members):
+            return members
+        retired = await self._leftovers.retire_members()
+        return [member for member in members if member.incarnation not in retired]
 
     async def get_version(self) -> CloudVersion:
         [names] = await self._database.fetch(release_names.NAMES_SQL)
