@@ -14,6 +14,8 @@ from hitless_cloud.services.compute.agent import ComputeAgent
 from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
+    REVISION_STEP,
+    UNLISTED_MARKER,
     Acknowledgement,
     GuestReport,
     GuestSpec,
@@ -124,6 +126,30 @@ async def host(tmp_path, nbd_address):
     await created.storage.stop()
     for listener in created.listeners:
         listener.close()
+
+
+async def test_unlisted_guest_is_reported_with_its_spec_after_a_restart(host):
+    await host.create_guest()
+    await host.compute.stop()
+    host.conductor.update_state(guests=())
+
+    await host.start_compute_agent(1)
+
+    report = await wait_until(lambda: host.list_reports()[-1].migration)
+    assert report.migration_id == UNLISTED_MARKER
+    assert msgspec.json.decode(report.detail, type=GuestSpec) == host.build_guest("starting")
+
+
+async def test_reports_are_repeated_after_the_database_has_lost_commits(host):
+    await host.create_guest()
+    host.guests["guest"] = GuestReport("guest", "exited")
+    await host.wait_for_report("exited")
+    host.conductor.reports.clear()
+
+    host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=REVISION_STEP)
+    host.set_desired("running")
+
+    await host.wait_for_report("exited")
 
 
 async def test_create_delete_and_erase(host):

@@ -1,6 +1,10 @@
 import asyncio
 import collections
 
+import pytest
+
+from hitless.orchestrator.driver import Move
+from hitless_cloud.compat import cap
 from hitless_cloud.services.scheduler import Scheduler
 from hitless_cloud.services.store import operations, scheduling
 from tests.support.control_plane import cordon_node, get_guests, uncordon_node
@@ -88,3 +92,21 @@ async def test_unreachable_host_gets_no_new_guest(cloud):
     await cloud.add_node("healthy")
     await cloud.database.execute("UPDATE members SET exited = true WHERE node = 'silent'")
     assert await place_server(cloud) == "healthy"
+
+
+@pytest.mark.parametrize("removed_component", ["compute_agent", None])
+async def test_host_with_a_removed_member_gets_no_guest(cloud, removed_component):
+    guest_id = await cloud.run_server(await cloud.add_node("source"), memory_mib=100)
+    await cloud.add_node("host-0")
+    await cloud.database.execute(
+        """WITH added AS (
+            INSERT INTO members SELECT name, name, 'compute_agent', 1, 1 FROM nodes
+            WHERE role = 'host' RETURNING incarnation)
+        INSERT INTO heartbeats SELECT incarnation, now() + interval '1 hour' FROM added"""
+    )
+
+    await cloud.run_operation(cap.remove_members, "host-0", removed_component)
+
+    assert await place_server(cloud) is None
+    moves = [Move("move", guest_id, "source", "host-0")]
+    assert not await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")

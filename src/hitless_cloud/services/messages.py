@@ -13,6 +13,11 @@ from hitless_cloud.compat.codec import Request
 
 WATCH_TIMEOUT_S = 10.0
 BYTES_PER_GB = 10**9
+# The `migration_id` in the report of a running guest that the desired state does not list. Its
+# `detail` is the guest's GuestSpec as JSON, if known. An older conductor ignores such a report.
+UNLISTED_MARKER = "unlisted"
+# After the database has lost commits, revisions jump by about this much: more than they ever count.
+REVISION_STEP = 1 << 32
 
 
 class Acknowledgement(Strict, frozen=True):

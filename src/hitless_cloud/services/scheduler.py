@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import random
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from hitless.database.client import Connection, Database
 from hitless.placement.model import Guest
@@ -11,7 +11,7 @@ from hitless.protocol.service import StoredEntry
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.checks import PROBE_QUERY
 from hitless_cloud.services.service import ControlBase
-from hitless_cloud.services.store import migrations, routes, scheduling
+from hitless_cloud.services.store import expiry, migrations, routes, scheduling
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL, change_ledger
 
 RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification was lost.
@@ -69,10 +69,25 @@ async def _commit_round(
     return is_accepted
 
 
+async def _repeat_periodically(action: Callable[[], Awaitable[None]], interval_s: float) -> None:
+    while True:
+        await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
+        try:
+            await action()
+        except ConnectionError as error:
+            _log.debug("%s is delayed: %s", action.__name__, error)  # Scheduling logs the outage.
+        except Exception:
+            _log.exception("%s failed", action.__name__)
+
+
 class Scheduler(ControlBase):
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        self._view = scheduling.FleetView()
         self.tasks.spawn(self._schedule_forever())
-        self.tasks.spawn(self._prune_keys_forever())
+        pruner = expiry.KeyPruner(self.database)
+        self.tasks.spawn(_repeat_periodically(pruner.prune_keys, _PRUNE_INTERVAL_S))
+        self.tasks.spawn(_repeat_periodically(self._correct_times, RECHECK_INTERVAL_S))
+        self.tasks.spawn(_repeat_periodically(self._find_slow_starts, RECHECK_INTERVAL_S))
 
     async def stop(self) -> None:
         await self.tasks.cancel()
@@ -81,12 +96,12 @@ class Scheduler(ControlBase):
         return b"" if name == PROBE_QUERY else await super().answer_query(name, argument)
 
     async def _schedule_forever(self) -> None:
-        work_arrived, view = asyncio.Event(), scheduling.FleetView()
+        work_arrived = asyncio.Event()
         self.database.listen(SCHEDULER_CHANNEL, lambda _: work_arrived.set())
         while True:
             work_arrived.clear()
             try:
-                await schedule_guests(self.database, self.context.node, view)
+                await schedule_guests(self.database, self.context.node, self._view)
             except ConnectionError as error:
                 _log.warning("scheduling is delayed: %s", error)
             except Exception:
@@ -94,10 +109,8 @@ class Scheduler(ControlBase):
             await asyncio.sleep(_ROUND_INTERVAL_S)
             await wait_for_event(work_arrived, RECHECK_INTERVAL_S)
 
-    async def _prune_keys_forever(self) -> None:
-        while True:
-            await asyncio.sleep(_PRUNE_INTERVAL_S * random.uniform(0.5, 1.5))
-            try:
-                await self.database.execute(scheduling.PRUNE_KEYS_SQL)
-            except ConnectionError as error:
-                _log.warning("pruning idempotency keys is delayed: %s", error)
+    async def _correct_times(self) -> None:
+        await self.database.execute(expiry.CORRECT_TIMES_SQL)
+
+    async def _find_slow_starts(self) -> None:
+        self._view.record_starting_guests(await self.database.fetch(scheduling.STARTING_GUESTS_SQL))

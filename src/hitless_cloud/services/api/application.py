@@ -25,6 +25,7 @@ from hitless_cloud.services.api.draining import DrainMonitor
 from hitless_cloud.services.api.openapi import build_document
 from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Error, ErrorDetail, IdempotencyKey
+from hitless_cloud.services.api.tenant_queues import TenantQueues
 
 MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the same limit.
 MAX_CONCURRENT_REQUESTS = 1024
@@ -97,6 +98,7 @@ class Application:
     ) -> None:
         self._database = database
         self._batches = StatementBatches(database)
+        self._queues = TenantQueues()
         self._membership = membership
         self.access = AccessControl(database, admin_token)
         self._drain = drain
@@ -173,6 +175,9 @@ class Application:
 
         if operation.access == "public":  # A health check reports an outage at once.
             return await call_handler()
+        if operation.is_expensive and not is_admin:
+            async with self._queues.admit_request(tenant):
+                return await self._drain.retry_during_switchover(call_handler)
         return await self._drain.retry_during_switchover(call_handler)
 
 

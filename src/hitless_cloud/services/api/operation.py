@@ -16,6 +16,7 @@ import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.config import OutcomeUnknownError
+from hitless.protocol.escaping import escape_json
 from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api.batches import StatementBatches
 from hitless_cloud.services.api.resources import ErrorDetail, NoParameters, PageQuery
@@ -38,6 +39,7 @@ ERROR_STATUSES = {
     "outcome_unknown": 503,
 }
 
+MAX_PAGE_BYTES = 320 << 10  # Holds the largest server, and fits the proxy's buffer.
 _Execute = Callable[..., Awaitable[list[asyncpg.Record]]]
 _RESOLUTION_TIMEOUT_S = 3.5  # Of a write with an unknown outcome; the proxy waits 4 s.
 
@@ -124,14 +126,20 @@ class Call:
     async def read_page(self, sql: str) -> str:
         """Run `sql`, which selects (body, id) for the IDs after $2, in order and limited by $3.
 
-        The last bodies may be NULL, which ends the page early.
+        The page ends before the body that exceeds `MAX_PAGE_BYTES`, so `sql` may end with it.
         """
         query: PageQuery = self.query
         rows = await self.database.fetch(sql, self.tenant, query.after, query.limit + 1)
-        page = [row for row in rows[: query.limit] if row[0] is not None]
-        next_id = f'"{page[-1][1]}"' if len(rows) > len(page) else "null"
-        items = ",".join([row[0] for row in page])
-        return f'{{"items":[{items}],"next":{next_id}}}'
+        items: list[str] = []
+        byte_count = 0
+        for row in rows[: query.limit]:
+            item = escape_json(row[0])
+            byte_count += len(item.encode())
+            if items and byte_count > MAX_PAGE_BYTES:
+                break
+            items.append(item)
+        next_id = f'"{rows[len(items) - 1][1]}"' if len(rows) > len(items) else "null"
+        return f'{{"items":[{",".join(items)}],"next":{next_id}}}'
 
     async def write(
         self,
@@ -231,3 +239,4 @@ class ApiOperation:
     id_type: Any = UUID
     access: Literal["public", "tenant", "admin"] = "tenant"
     gate: Gate | None = None
+    is_expensive: bool = False  # It runs long, or takes a lock that tenants share.

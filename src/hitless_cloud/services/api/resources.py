@@ -7,7 +7,7 @@ from uuid import UUID
 from msgspec import UNSET, Meta, UnsetType
 
 from hitless.protocol.configuration import Name, Strict
-from hitless_cloud.services.limits import MAX_MEMORY_MIB, MAX_RULE_COUNT
+from hitless_cloud.services.limits import MAX_MEMORY_MIB, MAX_RULE_COUNT, MAX_VOLUME_SIZE_GB
 
 T = TypeVar("T")
 NO_NUL = r"\A[^\x00]*\Z"  # PostgreSQL text cannot hold NUL.
@@ -17,7 +17,7 @@ Label = Annotated[str, Meta(pattern=r"\A([A-Za-z0-9_.-]{1,63}=[^\x00]{0,255})?\Z
 IdempotencyKey = Annotated[str, Meta(pattern=r"\A[!-~]{1,128}\Z")]
 Priority = Annotated[int, Meta(ge=0, le=2**31 - 1)]
 PortNumber = Annotated[int, Meta(ge=0, le=65535)]
-SizeGb = Annotated[int, Meta(ge=1, le=65536)]
+SizeGb = Annotated[int, Meta(ge=1, le=MAX_VOLUME_SIZE_GB)]
 Status = Literal["pending", "starting", "running", "exited", "lost"]
 
 

@@ -12,6 +12,7 @@ from hitless.database.client import Database, add_barrier
 from hitless_cloud.services.api import resources
 from hitless_cloud.services.api.batches import render_batch_read
 from hitless_cloud.services.api.operation import (
+    MAX_PAGE_BYTES,
     ApiError,
     ApiOperation,
     Call,
@@ -20,14 +21,15 @@ from hitless_cloud.services.api.operation import (
     render_write,
 )
 from hitless_cloud.services.api.rows import RowFormat
-from hitless_cloud.services.api.volumes import explain_unusable_volume
+from hitless_cloud.services.api.volumes import explain_unusable_volume, find_recovery_error
 from hitless_cloud.services.config import NetworkConfig
+from hitless_cloud.services.limits import MAX_PENDING_SERVER_COUNT, MAX_VOLUME_SIZE_GB
+from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
 
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
 _NOTIFY_INTERVAL_S = 0.05
-MAX_PAGE_RULE_COUNT = 100_000  # About 9 MB.
 
 # After a switchover, packets pass the source's rules until every network node has the new route.
 # `host` shows the switchover, since a locked guest's row can be newer than the snapshot.
@@ -44,11 +46,13 @@ _SERVER_JSON = render_json(f"""
 
 _CREATE_SQL = """
 request AS (
-    SELECT $2::uuid AS id WHERE $6::uuid IS NULL
-        OR EXISTS (SELECT FROM groups WHERE id = $6 AND tenant = $1 FOR KEY SHARE)
+    SELECT $2::uuid AS id WHERE {is_admitted} AND ($6::uuid IS NULL
+        OR EXISTS (SELECT FROM groups WHERE id = $6 AND tenant = $1 FOR KEY SHARE))
 ), attached_volume AS (
     UPDATE volumes SET server_id = request.id FROM request
-    WHERE volumes.id = $7 AND tenant = $1 AND server_id IS NULL AND NOT deleted RETURNING volumes.id
+    WHERE volumes.id = $7 AND tenant = $1 AND server_id IS NULL AND NOT deleted
+      AND size_gb <= {max_size_gb}
+    RETURNING volumes.id
 ), new_volume AS (
     INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id, delete_with_server)
     SELECT gen_random_uuid(), $1, '', $8, $9, id, true FROM request WHERE $7 IS NULL RETURNING id
@@ -66,12 +70,15 @@ request AS (
     RETURNING {select_list}
 ), result AS (SELECT {server_json} AS body FROM s, g)"""
 
+_LIVE_GUEST = "tenant = $1 AND id = $2 AND NOT deleted"
+# An unlisted guest has no server. The count only locks the server first.
 _DELETE_SQL = f"""
 s AS (UPDATE servers SET deleted_at = now() WHERE {LIVE_SERVERS} AND id = $2 RETURNING id),
-g AS (UPDATE guests SET deleted = true FROM s WHERE guests.id = s.id RETURNING host, spare_host),
-result AS (SELECT '' AS body, advance_revisions(ARRAY[host, spare_host], NULL) FROM g)"""
+g AS (
+    UPDATE guests SET deleted = true WHERE {_LIVE_GUEST} AND (SELECT count(*) FROM s) >= 0
+    RETURNING host, spare_host
+), result AS (SELECT '' AS body, advance_revisions(ARRAY[host, spare_host], NULL) FROM g)"""
 
-_LIVE_GUEST = "tenant = $1 AND id = $2 AND NOT deleted"
 _GET_RULES_SQL = f"SELECT {render_json(_RULE_COLUMNS)} FROM guests WHERE {_LIVE_GUEST}"
 _REPLACE_RULES_SQL = f"""
 g AS (
@@ -82,6 +89,24 @@ g AS (
     FROM g
 )"""
 
+# One server at a time, so that it reads no rules beyond the page: its lock on `servers` must end
+# within the time that a schema step waits.
+_LIST_SQL = f"""
+WITH RECURSIVE page (body, id, row_count, byte_count) AS (
+    SELECT NULL::text, $2::uuid, 0, 0
+    UNION ALL
+    SELECT item.body, item.id, row_count + 1, byte_count + coalesce(octet_length(item.body), 0)
+    FROM page, LATERAL (
+        SELECT (SELECT {_SERVER_JSON} FROM guests g WHERE g.id = s.id) AS body, s.id FROM (
+            SELECT {{}} FROM servers WHERE {LIVE_SERVERS} AND id > page.id ORDER BY id LIMIT 1
+        ) s OFFSET 0
+    ) item
+    WHERE row_count < $3 AND byte_count <= {MAX_PAGE_BYTES}
+) SELECT body, id FROM page WHERE body IS NOT NULL ORDER BY row_count"""
+
+_PENDING_COUNT = """(
+    SELECT count(*) FROM guests
+    WHERE host IS NULL AND state = 'pending' AND NOT deleted AND tenant = $1)"""
 _GROUP_SQL = "SELECT FROM groups WHERE tenant = $1 AND id = $2"
 
 
@@ -91,15 +116,15 @@ class _Statements:
     def __init__(self, row_format: RowFormat) -> None:
         select_list = f"id, name, revision, {row_format.get_select_list()}"
         assignments = row_format.get_assignments("$4::text", "$5::integer")
-        read = f"SELECT {{}} FROM (SELECT {select_list} FROM servers WHERE {{}}) s"
-        read += " JOIN guests g USING (id) ORDER BY s.id"
-        self.get = read.format(_SERVER_JSON, f"{LIVE_SERVERS} AND id = $2")
-        rule_count = "sum(jsonb_array_length(rules)) OVER (ORDER BY s.id)"
-        self.list = read.format(
-            f"CASE WHEN {rule_count} <= {MAX_PAGE_RULE_COUNT} THEN {_SERVER_JSON} END, s.id",
-            f"{LIVE_SERVERS} AND id > $2 ORDER BY id LIMIT $3",
-        )
+        self.get = f"""
+            SELECT {_SERVER_JSON}
+            FROM (SELECT {select_list} FROM servers WHERE {LIVE_SERVERS} AND id = $2) s
+            JOIN guests g USING (id)"""
+        self.list = _LIST_SQL.format(select_list)
+        has_quota = f"{_PENDING_COUNT} < {MAX_PENDING_SERVER_COUNT}"
         self.create = _CREATE_SQL.format(
+            is_admitted=f"NOT {IS_RECOVERING_SQL} AND {has_quota}",
+            max_size_gb=MAX_VOLUME_SIZE_GB,
             columns=", ".join(assignments),
             values=", ".join(assignments.values()),
             select_list=select_list,
@@ -135,16 +160,27 @@ class Servers:
         return [
             ApiOperation("GET", path, self.get_server, server),
             ApiOperation("PATCH", path, self.update_server, server, 200, resources.ServerUpdate),
-            ApiOperation("DELETE", path, delete_server, None, 204),
+            ApiOperation("DELETE", path, delete_server, None, 204, is_expensive=True),
             ApiOperation(
-                "GET", "/v1/servers", self.list_servers, page, query_type=resources.PageQuery
+                "GET",
+                "/v1/servers",
+                self.list_servers,
+                page,
+                query_type=resources.PageQuery,
+                is_expensive=True,
             ),
             ApiOperation(
                 "POST", "/v1/servers", self.create_server, server, 202, resources.ServerCreation
             ),
             ApiOperation("GET", f"{path}/rules", get_rules, rule_set),
             ApiOperation(
-                "PUT", f"{path}/rules", replace_rules, rule_set, 200, resources.RulesUpdate
+                "PUT",
+                f"{path}/rules",
+                replace_rules,
+                rule_set,
+                200,
+                resources.RulesUpdate,
+                is_expensive=True,
             ),
         ]
 
@@ -210,9 +246,14 @@ async def _explain_refused_creation(call: Call) -> ApiError:
     server: resources.ServerCreation = call.body
     if server.group_id and not await call.database.fetch(_GROUP_SQL, call.tenant, server.group_id):
         return ApiError("not_found", f"group {server.group_id} does not exist")
+    pending_count = await call.database.fetch_value(f"SELECT {_PENDING_COUNT}", call.tenant)
+    if pending_count >= MAX_PENDING_SERVER_COUNT:
+        message = f"tenant {call.tenant} has {pending_count} pending servers, which is the limit"
+        return ApiError("rate_limited", message)
     if server.volume_id:
-        return await explain_unusable_volume(call, server.volume_id)
-    return build_collision_error()  # Two creates drew the last address.
+        return await explain_unusable_volume(call, server.volume_id, MAX_VOLUME_SIZE_GB)
+    # Otherwise two creates drew the last address.
+    return await find_recovery_error(call) or build_collision_error()
 
 
 async def delete_server(call: Call) -> str:
@@ -242,4 +283,4 @@ async def write_server_column(call: Call, column: str) -> str:
     sql = f"""result AS (
         UPDATE servers SET {column} = $3 WHERE {LIVE_SERVERS} AND id = $2
         RETURNING {render_json(column)} AS body)"""
-    return await call.write(sql, call.resource_id, getattr(call.body, column))
+    return await call.write(sql, call.resource_id, getattr(call.body, column), is_batched=True)

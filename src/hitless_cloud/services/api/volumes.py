@@ -1,11 +1,13 @@
 """Volumes."""
 
+import math
 import random
 from collections.abc import Sequence
 from uuid import UUID
 
 from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Page, PageQuery, Volume, VolumeCreation
+from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 
 _VOLUME_JSON = render_json("id, name, size_gb, server_id")
 # A deleted server holds its volume until its guest has stopped, which a tenant does not see.
@@ -15,13 +17,14 @@ _VISIBLE_VOLUMES = """(
     WHERE v.tenant = $1 AND NOT v.deleted AND NOT (delete_with_server AND g.deleted IS TRUE)
 ) volumes"""
 _READ_SQL = f"SELECT {_VOLUME_JSON}, id FROM {_VISIBLE_VOLUMES}"
-_HOLDER_SQL = f"SELECT server_id FROM {_VISIBLE_VOLUMES} WHERE id = $2"
+_HOLDER_SQL = f"SELECT server_id, size_gb FROM {_VISIBLE_VOLUMES} WHERE id = $2"
 _CREATE_SQL = f"""result AS (
     INSERT INTO volumes (id, tenant, name, size_gb, server_address)
     VALUES (gen_random_uuid(), $1, $2, $3, $4) RETURNING {_VOLUME_JSON} AS body)"""
-_DELETE_SQL = """result AS (
+_DELETE_SQL = f"""result AS (
     UPDATE volumes SET deleted = true
-    WHERE tenant = $1 AND id = $2 AND NOT deleted AND server_id IS NULL RETURNING '' AS body)"""
+    WHERE tenant = $1 AND id = $2 AND NOT deleted AND server_id IS NULL AND NOT {IS_RECOVERING_SQL}
+    RETURNING '' AS body)"""
 
 
 def list_operations(storage_addresses: Sequence[str]) -> list[ApiOperation]:
@@ -58,10 +61,24 @@ async def delete_volume(call: Call) -> str:
     )
 
 
-async def explain_unusable_volume(call: Call, volume_id: UUID) -> ApiError:
+async def explain_unusable_volume(
+    call: Call, volume_id: UUID, max_size_gb: float = math.inf
+) -> ApiError:
     """Return why a statement could not attach or delete the volume."""
     if not (rows := await call.database.fetch(_HOLDER_SQL, call.tenant, volume_id)):
         return ApiError("not_found", f"volume {volume_id} does not exist")
     if server_id := rows[0]["server_id"]:
         return ApiError("conflict", f"volume {volume_id} is attached to server {server_id}")
-    return ApiError("unavailable", f"volume {volume_id} is still being detached")
+    if (size_gb := rows[0]["size_gb"]) > max_size_gb:  # Older releases accepted it.
+        message = f"volume {volume_id} has size_gb={size_gb}; the storage holds {max_size_gb}"
+        return ApiError("conflict", message)
+    detaching = ApiError("unavailable", f"volume {volume_id} is still being detached")
+    return await find_recovery_error(call) or detaching
+
+
+async def find_recovery_error(call: Call) -> ApiError | None:
+    if await call.database.fetch_value(f"SELECT {IS_RECOVERING_SQL}"):
+        return ApiError(
+            "unavailable", "the database was restored; hosts are reporting their guests"
+        )
+    return None

@@ -1,21 +1,25 @@
 """The compute agent's service: it follows the conductor and the hypervisor, and reports changes.
 
-It keeps nothing on disk. A guest that the desired state does not list is left as it is.
+It keeps nothing on disk. A guest that the desired state does not list keeps running and is
+reported.
 """
 
 import asyncio
 from collections.abc import Mapping
 
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.checks import CONVERGENCE_TIMEOUT_S, GUESTS_QUERY, answer_check
 from hitless_cloud.services.compute.guest import GuestController
+from hitless_cloud.services.compute.guest_specs import GuestSpecFiles
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import WatchGuests
 from hitless_cloud.services.messages import (
+    REVISION_STEP,
     GuestReport,
     HostState,
     ReportGuests,
@@ -25,6 +29,8 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.retry import repeat_forever
 from hitless_cloud.services.service import AgentBase
 from hitless_cloud.services.storage.messages import EraseVolume
+
+_MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
 
 
 class ComputeAgent(AgentBase):
@@ -41,6 +47,8 @@ class ComputeAgent(AgentBase):
         self._unreported_volume_ids: set[str] = set()
         self._report_due = asyncio.Event()
         self._cleanup_due = asyncio.Event()
+        self._spec_files = GuestSpecFiles(context.runtime_directory)
+        self._comparison_due = asyncio.Event()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         # Not loaded in `prepare`: an older view could launch a guest that has been deleted since.
@@ -50,6 +58,7 @@ class ComputeAgent(AgentBase):
             self._watch_storage,
             self._send_report,
             self._clean_storage,
+            self._report_unlisted_guests,
         ):
             self.tasks.spawn(repeat_forever(iteration))
 
@@ -75,12 +84,18 @@ class ComputeAgent(AgentBase):
     async def _receive_state(self) -> None:
         state = await self.link.call(WatchHost(self._revision))
         if state.revision > self._revision:
+            if state.revision - self._revision > REVISION_STEP // 2:  # Reports may be lost too.
+                self._published.clear()
+                for controller in self._controllers.values():
+                    controller.retired = True  # `_apply_state` schedules those that are listed.
             self._revision = state.revision
             self._apply_state(state)
             self._state_known.set()
 
     def _apply_state(self, state: HostState) -> None:
         specs = {spec.guest_id: spec for spec in state.guests}
+        self._spec_files.save_specs(state.guests)
+        self._comparison_due.set()
         for guest_id, controller in list(self._controllers.items()):
             if guest_id not in specs:
                 controller.retired = True
@@ -128,7 +143,34 @@ class ComputeAgent(AgentBase):
                     controller.schedule()
             if revision < 0:
                 self._cleanup_due.set()
+            self._comparison_due.set()
             revision = listing.revision
+
+    async def _report_unlisted_guests(self) -> None:
+        """Repeat the reports until the conductor lists the guests, or they have stopped."""
+        await self._comparison_due.wait()
+        await self._state_known.wait()
+        backoff = Backoff(_MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S)
+        self._comparison_due.clear()
+        while self._find_unlisted_guests(self._host.guests or {}):
+            # The watch can lag, and a guest that was deleted since must not get a row again.
+            revision, guests = self._revision, await self._host.fetch_guests()
+            if revision == self._revision and (guest_ids := self._find_unlisted_guests(guests)):
+                reports = map(self._spec_files.build_unlisted_report, guest_ids)
+                await self.link.call(ReportGuests(tuple(reports)))
+            await asyncio.sleep(_MIN_UNLISTED_DELAY_S)
+            await wait_for_event(self._comparison_due, backoff.take_delay_s())
+            self._comparison_due.clear()
+        if self._host.guests is not None:
+            self._spec_files.delete_other_specs(self._controllers.keys() | self._host.guests.keys())
+
+    def _find_unlisted_guests(self, guests: Mapping[str, GuestReport]) -> list[str]:
+        return [
+            guest_id
+            for guest_id, report in guests.items()
+            if report.state == "running"
+            and (guest_id not in self._controllers or self._controllers[guest_id].retired)
+        ]
 
     async def _watch_storage(self) -> None:
         """Compare the attachments with each new storage agent, whose state may be old or empty."""

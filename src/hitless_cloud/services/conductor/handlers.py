@@ -9,8 +9,9 @@ from hitless_cloud.compat.dispatch import RequestHandlers
 from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
+from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
-from hitless_cloud.services.store import desired_state
+from hitless_cloud.services.store import desired_state, unlisted_guests
 from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.reports import (
     Report,
@@ -26,10 +27,21 @@ def _authorize_node(peer: Peer, role: str) -> str:
     return peer.identity.name
 
 
+def _list_unlisted_guests(report: Report) -> list[messages.GuestReport]:
+    """An agent sends them in a request of their own."""
+    guests = report.guests if isinstance(report, messages.ReportGuests) else ()
+    return [
+        guest
+        for guest in guests
+        if guest.migration and guest.migration.migration_id == messages.UNLISTED_MARKER
+    ]
+
+
 class AgentRequests:
-    def __init__(self, database: Database, tasks: TaskSet) -> None:
+    def __init__(self, database: Database, tasks: TaskSet, network: NetworkConfig) -> None:
         self._database = database
-        self._tracker = RevisionTracker(database)
+        self._network = network
+        self._tracker = RevisionTracker(database, network.private_network)
         self._reports = GroupCommitter(database.transaction, ReportBatch, record_reports)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
         tasks.spawn(self._tracker.follow_revisions())
@@ -75,6 +87,12 @@ class AgentRequests:
         node = _authorize_node(peer, role)
         try:
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                if unlisted := _list_unlisted_guests(report):
+                    for guest in unlisted:
+                        await unlisted_guests.adopt_guest(
+                            self._database, self._network, node, guest
+                        )
+                    return Acknowledgement()
                 if await is_already_recorded(self._database, node, report):
                     return Acknowledgement()
         except ValueError as error:

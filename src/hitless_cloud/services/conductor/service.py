@@ -34,7 +34,7 @@ class Conductor(ControlBase):
         self._tls_context = create_context(self.config.tls, server_side=True)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
-        requests = AgentRequests(self.database, self.tasks)
+        requests = AgentRequests(self.database, self.tasks, self.config.network)
         self._connections = ConnectionCounter(self.context, stored)
         self._gateway = MembershipGateway(self.database)
         self._handle_request = create_handler(self._codec, requests.handlers)

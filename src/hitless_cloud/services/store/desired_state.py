@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hitless.database.client import Database
 from hitless_cloud.services.messages import HostState, Port, PortState, Route, RouteState
+from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
 
 _VOLUME_JSON = """json_build_object(
@@ -40,7 +41,8 @@ SELECT json_build_object(
                     (SELECT migration_address FROM nodes WHERE name = m.destination),
                 'link_mib_per_s', m.link_mib_per_s,
                 'max_throttle_ratio', m.max_throttle_ratio) END)
-        FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL} ORDER BY g.key),
+        FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL}
+        AND NOT (g.state = 'starting' AND {IS_RECOVERING_SQL}) ORDER BY g.key),
     'erased_volumes', ARRAY(
         SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
 FROM node_state WHERE name = $1"""

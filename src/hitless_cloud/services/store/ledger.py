@@ -69,6 +69,21 @@ ORDER BY name"""
 _GROUP_HOSTS_SQL = """
 SELECT ARRAY(SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($1))"""
 
+# A component without any member, as after `member remove`, is as absent as an unreachable one.
+# Only those that some node has are required, since a release may drop one.
+_RESPONSIVE_HOSTS_SQL = """
+WITH required AS MATERIALIZED (
+    SELECT ARRAY(SELECT name FROM unnest($2::text[]) name
+                 WHERE EXISTS (SELECT FROM members WHERE component = name)) AS components)
+SELECT ARRAY(
+    SELECT node FROM (
+        SELECT node, component, bool_or(reachable) AS reachable FROM member_status
+        WHERE $1::text[] IS NULL OR node = ANY ($1) GROUP BY 1, 2
+    ) components
+    GROUP BY node HAVING bool_and(reachable) AND array_agg(component) @> (TABLE required)
+    INTERSECT SELECT name FROM nodes WHERE role = 'host' AND NOT removed)"""
+_HOST_COMPONENTS = ["compute_agent", "network_agent", "storage_agent", "hypervisor"]
+
 _UPDATE_ROUTES_SQL = """
 WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
 written AS (
@@ -131,6 +146,15 @@ async def load_hosts(
     """Return the hosts in `names`, listing only the guests in `group_ids`. None means all."""
     arguments = [None if items is None else list(items) for items in (names, group_ids)]
     return [_host_decoder.decode(row[0]) for row in await connection.fetch(HOSTS_SQL, *arguments)]
+
+
+async def list_responsive_hosts(
+    connection: Connection, names: Collection[str] | None = None
+) -> list[str]:
+    """Return the hosts in `names` that can start a guest. None means all."""
+    selected = None if names is None else list(names)
+    hosts: list[str] = await connection.fetchval(_RESPONSIVE_HOSTS_SQL, selected, _HOST_COMPONENTS)
+    return hosts
 
 
 class Capacity:

@@ -27,7 +27,7 @@ _UNCONFIRMED_NOTE = "; the source cannot rule out a switch"
 _POWERED_OFF_NOTE = "; the destination was declared powered off"
 # The `route_revision` of a switched migration whose route still names the source. No network node
 # confirms it, so a conductor of any release waits.
-_UNROUTED = (1 << 63) - 1
+UNROUTED = (1 << 63) - 1
 
 
 @dataclasses.dataclass
@@ -152,11 +152,11 @@ UPDATE guests SET host = spare_host, spare_host = host,
 WHERE id = ANY ($1) RETURNING id::text, {_HAS_SOURCE_RULES}"""
 
 _IS_DELETED = "(SELECT deleted FROM guests WHERE id = guest_id)"
-_ROUTABLE_SQL = f"""phase = 'switched' AND route_revision = {_UNROUTED} AND (
+_ROUTABLE_SQL = f"""phase = 'switched' AND route_revision = {UNROUTED} AND (
     destination_finished
     OR (SELECT deleted OR {_HAS_SOURCE_RULES} FROM guests WHERE id = guest_id))"""
 # A deleted guest has no traffic that its source would have to forward.
-_CONFIRMED_SQL = f"""phase = 'switched' AND route_revision <> {_UNROUTED}
+_CONFIRMED_SQL = f"""phase = 'switched' AND route_revision <> {UNROUTED}
     AND ({_IS_DELETED} OR {build_confirmation_sql("route_revision")})"""
 # Whether `complete_confirmed_migrations` has work that no report has triggered.
 HAS_DUE_MIGRATIONS_SQL = f"""EXISTS (
@@ -196,9 +196,9 @@ async def apply_reports(
 async def complete_confirmed_migrations(change: LedgerChange) -> None:
     """Move the routes that waited for a destination's rules, and complete the confirmed ones."""
     async with _edit_migrations(change, f"({_ROUTABLE_SQL} OR {_CONFIRMED_SQL})") as migrations:
-        unrouted = [item for item in migrations.values() if item.route_revision == _UNROUTED]
+        unrouted = [item for item in migrations.values() if item.route_revision == UNROUTED]
         for migration in migrations.values():
-            if migration.route_revision != _UNROUTED:
+            if migration.route_revision != UNROUTED:
                 migration.phase = "completed"
         await _move_routes(change, unrouted)
 
@@ -227,7 +227,7 @@ async def _edit_migrations(
         rows = await connection.fetch(_SWAP_HOSTS_SQL, [item.guest_id for item in switched])
         routable_ids = {guest_id for guest_id, has_source_rules in rows if has_source_rules}
         for item in switched:
-            item.route_revision = _UNROUTED
+            item.route_revision = UNROUTED
         await _move_routes(change, [item for item in switched if item.guest_id in routable_ids])
     if changed:
         await connection.executemany(_SAVE_SQL, map(_list_saved_values, changed))

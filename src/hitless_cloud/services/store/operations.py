@@ -211,6 +211,8 @@ async def _can_reserve(change: LedgerChange, moves: Sequence[Move]) -> bool:
     if len(guests) < len(moves):  # A guest cannot move, or is listed twice.
         return False
     destinations = {move.destination for move in moves}
+    if destinations.difference(await ledger.list_responsive_hosts(change.connection, destinations)):
+        return False
     hosts = await ledger.load_relevant_hosts(change.connection, guests.values(), destinations)
     capacity = ledger.Capacity(hosts)
     return all(

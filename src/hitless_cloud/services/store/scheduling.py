@@ -1,17 +1,19 @@
 """The scheduler's transactions."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+import asyncpg
 import msgspec
 
 from hitless.database.client import Connection
 from hitless.placement.model import Guest, Host
-from hitless_cloud.services.store import ledger, migrations, operations, routes
+from hitless_cloud.services.store import history, ledger, migrations, operations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
+SLOW_START_S = 5.0  # A host with a longer start gets only the guests that fit nowhere else.
 # The query reads every member. This keeps its share of a CPU constant: 1 s at 4,000 hosts.
 _RESPONSIVE_TTL_S_PER_HOST = 0.00025
 
@@ -24,15 +26,8 @@ SELECT EXISTS (SELECT FROM guests WHERE host IS NULL AND (state = 'pending' OR d
     OR EXISTS (SELECT FROM {_UNASSIGNED_VOLUMES})
     OR {migrations.HAS_DUE_MIGRATIONS_SQL}"""
 
-PRUNE_KEYS_SQL = """
-DELETE FROM idempotency_keys WHERE ctid = ANY (ARRAY(
-    SELECT ctid FROM idempotency_keys WHERE created_at < now() - interval '24 hours'
-    LIMIT 10000 FOR UPDATE SKIP LOCKED))"""
-
-_RESPONSIVE_HOSTS_SQL = """
-SELECT ARRAY(
-    SELECT name FROM nodes WHERE role = 'host' AND NOT removed
-    EXCEPT SELECT node FROM member_status GROUP BY node, component HAVING NOT bool_or(reachable))"""
+STARTING_GUESTS_SQL = """
+SELECT id, host FROM guests WHERE state = 'starting' AND unrouted_since IS NULL AND NOT deleted"""
 
 _PENDING_GUESTS_SQL = f"""
 SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
@@ -41,9 +36,10 @@ SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
     ORDER BY key LIMIT {BATCH_SIZE}
 ) g"""
 
-_STILL_PENDING_SQL = """
+_STILL_PENDING_SQL = f"""
 SELECT id::text FROM guests
-WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted"""
+WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted
+  AND NOT {history.IS_RECOVERING_SQL}"""
 
 # Whether a guest of $1 is still pending, a resource needs cleanup, and a wait for routes is over.
 REMAINING_WORK_SQL = f"""
@@ -77,10 +73,16 @@ class FleetView:
         self.responsive_hosts: list[str] = []
         self._responsive_until = 0.0
         self._hosts: dict[str, Host] = {}  # Without their guests.
+        self._start_times: dict[tuple[object, str], float] = {}  # By guest ID and host.
+
+    def record_starting_guests(self, rows: Iterable[asyncpg.Record]) -> None:
+        """Takes the rows of `STARTING_GUESTS_SQL`."""
+        now, keys = time.monotonic(), [(row[0], row[1]) for row in rows]
+        self._start_times = {key: self._start_times.get(key, now) for key in keys}
 
     async def refresh_responsive_hosts(self, connection: Connection) -> None:
         if time.monotonic() >= self._responsive_until:
-            self.responsive_hosts = await connection.fetchval(_RESPONSIVE_HOSTS_SQL)
+            self.responsive_hosts = await ledger.list_responsive_hosts(connection)
             self._responsive_until = (
                 time.monotonic() + len(self.responsive_hosts) * _RESPONSIVE_TTL_S_PER_HOST
             )
@@ -100,13 +102,26 @@ class FleetView:
     ) -> dict[Guest, str]:
         """A guest that fits nowhere stays pending, and does not hold up those behind it."""
         proposals = {}
+        slow_before = time.monotonic() - SLOW_START_S
+        slow_hosts = {host for (_, host), since in self._start_times.items() if since < slow_before}
+        tiers = [
+            [host for host in self.responsive_hosts if (host in slow_hosts) == is_slow]
+            for is_slow in (False, True)
+        ]
+        unplaceable: set[tuple[object, ...]] = set()  # Claims only reduce the capacity.
         for _, requested_host, guest in pending:
-            candidates = [requested_host] if requested_host else self.responsive_hosts
             is_probe = guest.pool.startswith(ledger.PROBE_POOL_PREFIX)
             if is_probe and (requested := capacity.hosts.get(requested_host or "")):
                 guest = msgspec.structs.replace(guest, pool=requested.pool, memory_mib=0)
-            if host := capacity.claim_best_host(guest, candidates):
-                proposals[guest] = host
+            demand = (guest.memory_mib, guest.pool, guest.group_id, requested_host)
+            if demand in unplaceable:
+                continue
+            for candidates in [[requested_host]] if requested_host else tiers:
+                if host := capacity.claim_best_host(guest, candidates):
+                    proposals[guest] = host
+                    break
+            else:
+                unplaceable.add(demand)
         return proposals
 
 

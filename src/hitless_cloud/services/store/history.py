@@ -1,0 +1,179 @@
+"""Detects that the database has lost commits, and then raises every revision above the lost ones.
+
+A forced election or a restore takes the counters back, while agents and tenants keep the revisions
+that they saw. After `rebase_revisions` none of those names a second state, and every agent gets its
+whole state again. For a short time, the recovery, nothing takes an address or a volume or starts a
+guest: hosts first report the guests that the database does not know (`unlisted_guests.py`).
+"""
+
+import asyncio
+import contextlib
+import ipaddress
+import logging
+import time
+
+import asyncpg
+
+from hitless.database.client import Connection, Database
+from hitless_cloud.compat import cap
+from hitless_cloud.compat.registry import VERSION_CHANNEL
+from hitless_cloud.services.messages import REVISION_STEP
+from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store.migrations import UNROUTED
+
+CHECK_INTERVAL_S = 1.0
+RECOVERY_S = 10.0  # While every host is reachable.
+MAX_RECOVERY_S = 60.0
+_FORCED_TIMELINE_STEP = 100  # A forced election skips at least as many timelines.
+_REBASE_TIMEOUT_S = 60.0
+_HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
+_log = logging.getLogger(__name__)
+
+# A logical restore changes the identity. A physical one shows only in the revisions.
+_IDENTITY = "(SELECT system_identifier FROM pg_control_system()) || '/' || 'routes'::regclass::oid"
+_TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint"
+_CREATE_TABLE_SQL = f"""
+SELECT pg_advisory_xact_lock({_HISTORY_LOCK_KEY});
+CREATE TABLE IF NOT EXISTS database_history (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    identity text NOT NULL,
+    timeline bigint NOT NULL,
+    base_revision bigint NOT NULL DEFAULT 0,  -- Of the last rebase.
+    is_recovering boolean NOT NULL DEFAULT false
+);
+INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {_TIMELINE}
+WHERE NOT EXISTS (SELECT FROM database_history)"""
+
+_HAS_DIVERGED = f"(identity <> {_IDENTITY} OR {_TIMELINE} >= timeline + {_FORCED_TIMELINE_STEP})"
+IS_RECOVERING_SQL = f"EXISTS (SELECT FROM database_history WHERE is_recovering OR {_HAS_DIVERGED})"
+_STATUS_SQL = f"""
+SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timeline,
+    base_revision, is_recovering, CASE WHEN is_recovering THEN NOT EXISTS (
+        SELECT name FROM nodes WHERE role = 'host' AND NOT removed
+        EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable
+FROM database_history"""
+_SAVE_TIMELINE_SQL = f"UPDATE database_history SET timeline = {_TIMELINE} WHERE NOT {_HAS_DIVERGED}"
+
+# The clock separates two restores of one backup. An agent's revision, $1, counts up to a year
+# beyond it, so that a false one cannot exhaust the counters. The result is exact as a JSON number.
+_BASE_REVISION_SQL = f"""
+SELECT greatest(revision, clock, least($1, clock + (1::bigint << 45))) + {REVISION_STEP}
+FROM route_clock, LATERAL (SELECT (extract(epoch FROM now()) * 1e6)::bigint) _ (clock)"""
+_REBASE_STATEMENTS = (  # In the lock order.
+    "UPDATE version_state SET epoch = $1",
+    """UPDATE servers SET revision = $1
+    WHERE deleted_at IS NULL AND (tenant, id) IN (SELECT tenant, id FROM guests)""",
+    "UPDATE guests SET rules_revision = greatest(rules_revision + 1, $1)",
+    "UPDATE route_clock SET revision = $1",
+    "UPDATE routes SET revision = $1",
+    f"""UPDATE migrations SET route_revision = $1
+    WHERE NOT finished AND phase = 'switched' AND route_revision <> {UNROUTED}""",
+    """UPDATE node_state SET desired_revision = greatest(desired_revision, $1),
+        ledger_revision = $1,
+        drain_route_revision = CASE WHEN drain_route_revision IS NOT NULL THEN $1::bigint END""",
+    f"""UPDATE database_history
+    SET identity = {_IDENTITY}, timeline = {_TIMELINE}, base_revision = $1, is_recovering = true""",
+)
+_REBASE_HOST_STATEMENTS = (
+    """UPDATE guests SET rules_revision = greatest(rules_revision + 1, $1)
+    WHERE $2 IN (host, spare_host)""",
+    "UPDATE node_state SET desired_revision = greatest(desired_revision, $1) WHERE name = $2",
+)
+_SKIP_ADDRESSES_SQL = "SELECT setval('address_counter', nextval('address_counter') + $1)"
+_END_RECOVERY_SQL = """
+WITH ended AS (
+    UPDATE database_history SET is_recovering = false
+    WHERE is_recovering AND base_revision = $1 RETURNING 1)
+SELECT DISTINCT host FROM guests, ended WHERE state = 'starting'"""
+
+
+async def rebase_revisions(database: Database, private_network: str, seen_revision: int) -> None:
+    """Call with a `seen_revision` that the database no longer has, or with 0 if it has diverged."""
+    async with database.transaction(_REBASE_TIMEOUT_S) as connection:
+        await cap.lock_state(connection)
+        [status] = await connection.fetch(_STATUS_SQL)
+        # Below the base, another process has rebased since that revision was in use.
+        if status["has_diverged"] or seen_revision >= max(status["base_revision"], 1):
+            await _rebase_locked(connection, private_network, seen_revision)
+
+
+async def _rebase_locked(connection: Connection, private_network: str, seen_revision: int) -> None:
+    async with change_ledger(connection) as change:
+        revision = await connection.fetchval(_BASE_REVISION_SQL, seen_revision)
+        for sql in _REBASE_STATEMENTS:
+            await connection.execute(sql, revision)
+        # The lost guests have the next addresses, also those on a host that reports late.
+        address_count = ipaddress.IPv4Network(private_network).num_addresses
+        await connection.execute(_SKIP_ADDRESSES_SQL, address_count // 2)
+        await connection.execute(f"NOTIFY {VERSION_CHANNEL}")
+        rows = await connection.fetch("SELECT name FROM node_state")
+        change.notified_hosts.update(row["name"] for row in rows)
+    _log.warning("the database may have lost commits; revisions continue from %d", revision)
+
+
+async def rebase_host_revisions(database: Database, host: str, seen_revision: int) -> None:
+    """A host is trusted only with its own guests, so its `seen_revision` raises only theirs."""
+    async with (
+        database.transaction(_REBASE_TIMEOUT_S) as connection,
+        change_ledger(connection) as change,
+    ):
+        sql = "SELECT desired_revision FROM node_state WHERE name = $1"
+        if await connection.fetchval(sql, host) >= seen_revision + REVISION_STEP // 2:
+            return  # Another process has rebased meanwhile.
+        revision = await connection.fetchval(_BASE_REVISION_SQL, seen_revision)
+        for sql in _REBASE_HOST_STATEMENTS:
+            await connection.execute(sql, revision, host)
+        sql = "SELECT host, spare_host FROM guests WHERE $1 IN (host, spare_host)"
+        change.notified_hosts.update([host], *await connection.fetch(sql, host))
+    _log.warning("%s has seen revision %d, which the database has lost", host, seen_revision)
+
+
+class HistoryMonitor:
+    """Starts and ends recoveries. Every control service runs one, as each is held by them."""
+
+    def __init__(self, database: Database, private_network: str) -> None:
+        self._database = database
+        self._private_network = private_network
+        self._base_revision = 0  # Of the recovery that the times below belong to.
+        self._started_at = self._host_missed_at = 0.0
+
+    async def create_table(self) -> None:
+        """The schemas of the releases are frozen, and this table belongs to none of them."""
+        async with self._database.transaction() as connection:
+            await connection.execute(_CREATE_TABLE_SQL)
+
+    async def follow_history(self) -> None:
+        while True:
+            try:
+                with contextlib.suppress(ConnectionError):
+                    await self.check_history()
+            except Exception:
+                _log.exception("checking the database for lost commits failed")
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def check_history(self) -> None:
+        try:
+            [status] = await self._database.fetch(_STATUS_SQL)
+        except asyncpg.UndefinedTableError:  # After the restore of an older dump.
+            await self.create_table()
+            return
+        if status["has_diverged"]:
+            await rebase_revisions(self._database, self._private_network, 0)
+        elif status["has_new_timeline"]:
+            await self._database.execute(_SAVE_TIMELINE_SQL)
+        elif status["is_recovering"]:
+            await self._advance_recovery(status["base_revision"], status["are_hosts_reachable"])
+
+    async def _advance_recovery(self, base_revision: int, are_hosts_reachable: bool) -> None:
+        now = time.monotonic()
+        if base_revision != self._base_revision:
+            self._base_revision, self._started_at, self._host_missed_at = base_revision, now, now
+        if not are_hosts_reachable:
+            self._host_missed_at = now
+        if now >= min(self._host_missed_at + RECOVERY_S, self._started_at + MAX_RECOVERY_S):
+            async with (
+                self._database.transaction() as connection,
+                change_ledger(connection) as change,
+            ):
+                rows = await connection.fetch(_END_RECOVERY_SQL, base_revision)
+                change.notified_hosts.update(row["host"] for row in rows)

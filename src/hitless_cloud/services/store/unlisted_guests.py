@@ -1,0 +1,108 @@
+"""Records the guests that hosts run although the database has lost their placement.
+
+A known guest gets its host back. Any other becomes a guest of `UNLISTED_TENANT` without security
+rules, and holds its memory, address and volume until the administrator deletes it.
+"""
+
+import ipaddress
+import logging
+import uuid
+
+import msgspec
+
+from hitless.database.client import Connection, Database
+from hitless_cloud.services.config import NetworkConfig
+from hitless_cloud.services.limits import MAX_MEMORY_MIB
+from hitless_cloud.services.messages import GuestReport, GuestSpec
+from hitless_cloud.services.store.ledger import LedgerChange, change_ledger, update_routes
+
+UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has a colon.
+_log = logging.getLogger(__name__)
+
+# A `starting` guest may have a second process by now, unless the recovery still withholds it.
+_MOVE_SQL = """
+UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied_rules_revision = 0
+FROM guests previous
+WHERE g.id = $1 AND previous.id = $1 AND g.migration_id IS NULL AND (
+    g.state IN ('pending', 'exited')
+    OR (g.state = 'starting' AND (SELECT is_recovering FROM database_history)))
+RETURNING previous.host"""
+
+_INSERT_TENANT_SQL = f"""
+INSERT INTO tenants VALUES ('{UNLISTED_TENANT}', uuid_send(gen_random_uuid()))
+ON CONFLICT DO NOTHING"""
+# If another guest has the address, the row gets a free one, which the guest does not use.
+_INSERT_GUEST_SQL = f"""
+INSERT INTO guests (id, tenant, host, state, memory_mib, pool, migratable, handoff, user_data,
+                    volume_id, rules, rules_revision, address, floating_address)
+SELECT $1, '{UNLISTED_TENANT}', name, 'running', $3, pool, false, true, $4, $5, '[]',
+       (SELECT revision FROM route_clock), set_masklen($7::cidr::inet, 32) + address_offset,
+       set_masklen($8::cidr::inet, 32) + address_offset
+FROM nodes, LATERAL (
+    SELECT CASE WHEN EXISTS (SELECT FROM guests WHERE address = $6)
+                THEN allocate_address_offset($7) ELSE $6 - $7 END) _ (address_offset)
+WHERE name = $2 ON CONFLICT DO NOTHING RETURNING id"""
+_HOLD_VOLUME_SQL = f"""
+INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id)
+VALUES ($1, '{UNLISTED_TENANT}', '', $2, $3, $4)
+ON CONFLICT (id) DO UPDATE SET server_id = $4, delete_with_server = false WHERE NOT volumes.deleted
+"""
+
+
+async def adopt_guest(
+    database: Database, network: NetworkConfig, host: str, report: GuestReport
+) -> None:
+    """Raises ValueError for an invalid `report`. Only a database that has lost commits adopts."""
+    guest_id, spec = uuid.UUID(report.guest_id), _decode_spec(report, network)
+    is_adopted = False
+    if await database.fetch_value("SELECT base_revision > 0 FROM database_history"):
+        async with database.transaction() as connection, change_ledger(connection) as change:
+            is_adopted = await _move_guest(change, guest_id, host) or (
+                spec is not None and await _insert_guest(connection, spec, host, network)
+            )
+            if is_adopted:
+                await update_routes(change, [guest_id])
+                change.notified_hosts.add(host)
+    outcome = "it is in GET /admin/guests now" if is_adopted else "it stays unlisted"
+    _log.warning("%s runs guest %s without a placement; %s", host, guest_id, outcome)
+
+
+def _decode_spec(report: GuestReport, network: NetworkConfig) -> GuestSpec | None:
+    if report.migration is None or not report.migration.detail:
+        return None
+    spec = msgspec.json.decode(report.migration.detail, type=GuestSpec)
+    uuid.UUID(spec.volume.volume_id)
+    if not (
+        spec.guest_id == report.guest_id
+        and ipaddress.IPv4Address(spec.address) in ipaddress.IPv4Network(network.private_network)
+        and 0 < spec.memory_mib <= MAX_MEMORY_MIB
+        and 0 < spec.volume.size_gb < 1 << 31
+        and "\0" not in spec.user_data + spec.volume.server_address
+    ):
+        raise ValueError(f"unlisted guest {report.guest_id} has a field out of range")
+    return spec
+
+
+async def _move_guest(change: LedgerChange, guest_id: uuid.UUID, host: str) -> bool:
+    rows = await change.connection.fetch(_MOVE_SQL, guest_id, host)
+    change.notified_hosts.update(row["host"] for row in rows)
+    return bool(rows)
+
+
+async def _insert_guest(
+    connection: Connection, spec: GuestSpec, host: str, network: NetworkConfig
+) -> bool:
+    if await connection.fetch("SELECT FROM guests WHERE id = $1", spec.guest_id):
+        return False
+    volume = spec.volume
+    if not await connection.fetch(
+        _INSERT_GUEST_SQL,
+        *(spec.guest_id, host, spec.memory_mib, spec.user_data, volume.volume_id, spec.address),
+        *(network.private_network, network.floating_network),
+    ):
+        return False
+    await connection.execute(_INSERT_TENANT_SQL)
+    await connection.execute(
+        _HOLD_VOLUME_SQL, volume.volume_id, volume.size_gb, volume.server_address, spec.guest_id
+    )
+    return True
