@@ -9,6 +9,7 @@ class Agent(NamedTuple):
     host: str
     component: str
     is_up: bool
+    is_enabled: bool
 
 
 class Agents:
@@ -21,11 +22,14 @@ class Agents:
         if await client.has_service("block_storage"):
             for item in (await client.request("block_storage", "GET", "/os-services"))["services"]:
                 name = item["host"].partition("@")[0]
-                agents.append(Agent(name, item["binary"], item["state"] == "up"))
+                agents.append(
+                    Agent(name, item["binary"], item["state"] == "up", item["status"] == "enabled")
+                )
         if await client.has_service("network"):
             parameters = {"host": host} if host else {}
             page = await client.request("network", "GET", "/agents", params=parameters)
             agents += (
-                Agent(item["host"], item["binary"], item["alive"]) for item in page["agents"]
+                Agent(item["host"], item["binary"], item["alive"], item.get("admin_state_up", True))
+                for item in page["agents"]
             )
         return [agent for agent in agents if host in ("", agent.host)]

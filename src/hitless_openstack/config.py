@@ -8,7 +8,6 @@ from hitless.protocol.configuration import Strict
 
 COMPUTE_ROLE = "compute"
 UNPIN_COMMAND = "unpin"
-_UNPINNING_HOST_RATIO = 0.05
 
 
 def get_preflight_command(role: str) -> str:
@@ -51,5 +50,5 @@ class OpenStackConfig(Strict, frozen=True):
     max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
 
     def get_unpin_limit(self) -> int:
-        host_count = sum(node.role == COMPUTE_ROLE for node in self.nodes)
-        return self.max_unpinning_hosts or max(int(host_count * _UNPINNING_HOST_RATIO), 1)
+        """The default is within every host limit, which the driver does not know."""
+        return self.max_unpinning_hosts or 1

@@ -1,12 +1,13 @@
 """Cordons, as disabled compute services that have finished their work."""
 
 import asyncio
+import collections
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
-from hitless_openstack.nova import Nova, Server
+from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.server_locks import ServerLocks
 from hitless_openstack.state import StateStore
@@ -28,32 +29,56 @@ def _has_task(server: Server) -> bool:
     return not is_idle or server.is_deleted or server.status == "BUILD"
 
 
+def _can_receive_servers(service: Service) -> bool:
+    """Nova itself enables a service that it has disabled, once libvirtd answers again."""
+    return service.status == "enabled" or (service.disabled_reason or "").startswith("AUTO: ")
+
+
 class Cordons:
     def __init__(self, nova: Nova, store: StateStore, occupancies: Occupancies) -> None:
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
         self._locks = ServerLocks(nova)
+        self._host_mutexes: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._scheduling_deadlines: dict[str, float] = {}  # By the ID of a build with no host.
 
     async def cordon(self, host: str, owner: str) -> None:
         """Disable the service, and wait for the work that nova-compute would lose in a restart."""
-        async with self._store.edit() as state:
-            state.cordons[host] = sorted({*state.cordons.get(host, ()), owner})
-        for service in await self._nova.list_compute_services(host):
-            if service.status == "enabled":
-                fields = {"status": "disabled", "disabled_reason": DISABLED_REASON}
-                await self._nova.update_service(service, fields)
+        async with self._host_mutexes[host]:
+            async with self._store.edit() as state:
+                state.cordons[host] = sorted({*state.cordons.get(host, ()), owner})
+            has_service = await self._disable_service(host)
+        if has_service:
             await self._wait_for_tasks(host)
+
+    async def enforce_cordons(self, services: Iterable[Service]) -> None:
+        """Disable those of the compute `services` that were enabled despite their cordon."""
+        for service in services:
+            if service.host in self._store.state.cordons and _can_receive_servers(service):
+                async with self._host_mutexes[service.host]:
+                    async with self._store.edit() as state:  # A superseded leader fails here.
+                        is_cordoned = service.host in state.cordons
+                    if is_cordoned:
+                        await self._disable_service(service.host)
+
+    async def _disable_service(self, host: str) -> bool:
+        """Return whether `host` has a compute service."""
+        services = await self._nova.list_compute_services(host)
+        for service in filter(_can_receive_servers, services):
+            fields = {"status": "disabled", "disabled_reason": DISABLED_REASON}
+            await self._nova.update_service(service, fields)
+        return bool(services)
 
     async def uncordon(self, host: str, owner: str) -> None:
         """A service that was disabled for another reason stays disabled."""
-        async with self._store.edit() as state:
-            if owners := [item for item in state.cordons.pop(host, ()) if item != owner]:
-                state.cordons[host] = owners
-        for service in await self._nova.list_compute_services(host):
-            if not owners and service.disabled_reason == DISABLED_REASON:
-                await self._nova.update_service(service, {"status": "enabled"})
+        async with self._host_mutexes[host]:
+            async with self._store.edit() as state:
+                if owners := [item for item in state.cordons.pop(host, ()) if item != owner]:
+                    state.cordons[host] = owners
+            for service in await self._nova.list_compute_services(host):
+                if not owners and service.disabled_reason == DISABLED_REASON:
+                    await self._nova.update_service(service, {"status": "enabled"})
         # A leader can crash before `finish_restart`. An operator can uncordon during a switch.
         if owner != OPERATOR_CORDON_OWNER:
             await self.finish_restart(host)

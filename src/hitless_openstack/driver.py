@@ -31,6 +31,7 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+from hitless_openstack.agents import Agent, Agents
 from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.client import Client
 from hitless_openstack.config import UNPIN_COMMAND, OpenStackConfig
@@ -38,11 +39,13 @@ from hitless_openstack.cordons import Cordons
 from hitless_openstack.evidence import Evidence, build_metrics
 from hitless_openstack.guest_checks import GuestChecks
 from hitless_openstack.hosts import Hosts
+from hitless_openstack.membership import Membership
 from hitless_openstack.migrations import Migrations
-from hitless_openstack.nova import COMPUTE_BINARY, Nova, Service
+from hitless_openstack.nova import Nova, Service
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.preflight import find_setting_problems
 from hitless_openstack.providers import Providers
+from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.reservations import Reservations
 from hitless_openstack.state import State, StateStore
 
@@ -67,13 +70,16 @@ class OpenStackDriver:
         self._evidence = config.canary and Evidence(
             self._nova, CanaryServers(self._client, config.canary)
         )
+        self._membership = Membership(config, self._nova, Agents(self._client), self._store)
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
-        self._hosts = Hosts(config, self._nova, self._store, self._occupancies)
         self._cordons = Cordons(self._nova, self._store, self._occupancies)
+        self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
+        self._hosts = Hosts(
+            config, self._nova, self._store, self._occupancies, self._cordons, self._migrations
+        )
         self._guest_checks = GuestChecks(self._nova, self._occupancies, len(config.nodes))
         self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
-        self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
 
@@ -89,6 +95,7 @@ class OpenStackDriver:
         await self._store.fence(epoch)
 
     async def list_nodes(self) -> list[Node]:
+        await self._membership.readmit_nodes()
         return [
             Node(node.name, node.role, node.agent_address, node.rack)
             for node in self._config.nodes
@@ -96,13 +103,17 @@ class OpenStackDriver:
         ]
 
     async def list_removed_nodes(self) -> list[RemovedNode]:
-        """Removal deletes the compute service, so such a host is deployed again, not updated."""
+        """Removal deletes Nova's services, so such a node is deployed again, not updated."""
         return []
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
-        """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one."""
+        """Every service that Nova knows: unlike in Nova's own rule, also a forced-down one.
+
+        Those of Cinder and Neutron are members while they are enabled and down.
+        """
         exempt_nodes = set(self._unpinning_nodes)
         services = await self._nova.list_services()
+        services += map(_convert_agent, await self._membership.list_failed_agents())
         if unreachable_only:
             exempt_nodes |= self._unpinning_nodes
             services = [s for s in services if s.state != "up" and s.host not in exempt_nodes]
@@ -231,8 +242,12 @@ class OpenStackDriver:
             services = await self._nova.list_services()
         except (ConnectionError, BlockedError) as error:
             return [Blocker("api_unhealthy", "nova-api", str(error))]
+        try:
+            await self._membership.load_agents()
+        except (ConnectionError, BlockedError) as error:
+            return [Blocker("api_unhealthy", "cinder-api or neutron-api", str(error))]
         # Such a service would hold the pin, which is lifted only after rollback has ended.
-        names = {node.name for node in self._config.nodes}
+        names = {node.name for node in await self.list_nodes()}
         detail = "is not on one of the driver's `nodes`: add its node, or delete the service"
         return [
             Blocker("member_version_mismatch", f"{service.host}/{service.binary}", detail)
@@ -249,8 +264,13 @@ class OpenStackDriver:
         return time.monotonic() - started_at
 
     async def list_metrics(self) -> list[Metric]:
-        roles = tuple(sorted({node.role for node in self._config.nodes}))
-        return build_metrics(roles) if self._evidence else []
+        if not self._evidence:
+            detail = (
+                "a soak has no evidence without `[server.driver.canary]`: configure it and restart"
+                " the servers, or resume with `--soak 0s`"
+            )
+            raise BlockedError(Blocker("precondition_failed", "canary", detail))
+        return build_metrics(tuple(sorted({node.role for node in self._config.nodes})))
 
     async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
         open_hosts = [name for name, host in self._hosts.latest.items() if not host.cordons]
@@ -261,6 +281,7 @@ class OpenStackDriver:
             await self._evidence.remove_probes()
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        await self._membership.readmit_nodes()
         hosts = await self._hosts.load_hosts()
         changed = {n: host for n, host in hosts.items() if host.revision != known_revisions.get(n)}
         return {**dict.fromkeys(known_revisions.keys() - hosts.keys()), **changed}
@@ -292,6 +313,9 @@ class OpenStackDriver:
         await asyncio.sleep(min(timeout_s, _CHANGE_INTERVAL_S))
 
     async def remove_member(self, node: str, component: str) -> None:
+        if component in COMPONENT_TYPES and not component.startswith("nova-"):
+            detail = "is not Nova's: disable or delete it in Cinder or Neutron"
+            raise BlockedError(Blocker("step_failed", f"{node}/{component}", detail))
         for service in await self._nova.list_services(node):
             if service.binary == component:
                 await self._nova.delete_service(service)
@@ -302,9 +326,7 @@ class OpenStackDriver:
         if has_service and (servers := (await self._occupancies.load_occupancy(host)).resident):
             detail = f"evacuate or delete its servers first: {', '.join(s.id for s in servers)}"
             raise BlockedError(Blocker("step_failed", host, detail))
-        await self.remove_member(host, COMPUTE_BINARY)
-        async with self._store.edit() as state:
-            state.removed.add(host)
+        await self._membership.remove_node(host)
         return []
 
     async def _describe_member(self, service: Service) -> Member:
@@ -365,6 +387,10 @@ class OpenStackDriver:
     async def _count_attempt(self, key: str) -> None:
         async with self._store.edit() as state:
             state.attempts[key] = state.attempts.get(key, 0) + 1
+
+
+def _convert_agent(agent: Agent) -> Service:
+    return Service(agent.component, agent.host, "enabled", state="up" if agent.is_up else "down")
 
 
 def _find_pin_holders(members: list[Member], release: str) -> list[Blocker]:

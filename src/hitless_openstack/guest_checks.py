@@ -8,13 +8,12 @@ import asyncio
 from collections.abc import Collection
 
 from hitless.orchestrator.driver import Blocker
-from hitless_openstack.nova import Nova, Server
+from hitless_openstack.nova import RUNNING_POWER_STATE, Nova, Server
 from hitless_openstack.occupancy import Occupancies
 
 # Concurrent probes. Each occupies a worker of Nova's API for 0.5 s, and larger clouds have more.
 _MIN_PROBE_COUNT, _MAX_PROBE_COUNT = 2, 8
 _HOSTS_PER_PROBE = 25
-_RUNNING_POWER_STATE = 1
 
 
 class GuestChecks:
@@ -58,7 +57,7 @@ class GuestChecks:
             return "" if action and action.user_id else "has stopped with no user's request"
         if not _should_run(server):
             return ""
-        if server.power_state != _RUNNING_POWER_STATE:
+        if server.power_state != RUNNING_POWER_STATE:
             return f"now has the power state {server.power_state}"
         if not can_probe:
             return ""

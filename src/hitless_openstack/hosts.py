@@ -7,8 +7,10 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from hitless.placement.model import Guest, Host
+from hitless_openstack.cache_expiry import CacheExpiry
 from hitless_openstack.config import COMPUTE_ROLE, OpenStackConfig
-from hitless_openstack.cordons import DISABLED_REASON
+from hitless_openstack.cordons import DISABLED_REASON, Cordons
+from hitless_openstack.migrations import Migrations
 from hitless_openstack.nova import Aggregate, Nova, Server, ServerGroup, Service
 from hitless_openstack.occupancy import Occupancies, Occupancy
 from hitless_openstack.state import StateStore
@@ -18,7 +20,13 @@ _MAX_MIGRATION_COUNT = 4  # That the drain planner starts together on one link.
 
 class Hosts:
     def __init__(
-        self, config: OpenStackConfig, nova: Nova, store: StateStore, occupancies: Occupancies
+        self,
+        config: OpenStackConfig,
+        nova: Nova,
+        store: StateStore,
+        occupancies: Occupancies,
+        cordons: Cordons,
+        migrations: Migrations,
     ) -> None:
         self.latest: dict[str, Host] = {}
         self.latest_groups: dict[str, ServerGroup] = {}  # By server ID.
@@ -29,6 +37,9 @@ class Hosts:
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
+        self._cordons = cordons
+        self._migrations = migrations
+        self._expiry = CacheExpiry()
         self._revisions = itertools.count(1)
 
     def is_host(self, node: str) -> bool:
@@ -36,13 +47,17 @@ class Hosts:
 
     async def load_hosts(self, only: str = "") -> dict[str, Host]:
         revision = next(self._revisions)
+        is_refresh = not only and self._expiry.is_expired()
         listed = await self._nova.list_compute_services(only)
         if not (services := {item.host: item for item in listed if self.is_host(item.host)}):
             return {}
-        occupancies = await self._occupancies.load_occupancies(services)
+        await self._cordons.enforce_cordons(services.values())
+        occupancies = await self._occupancies.load_occupancies(services, is_refresh=is_refresh)
+        for item in occupancies.values():
+            item.resident = [await self._migrations.repair_server(s) for s in item.resident]
         servers = [s for item in occupancies.values() for s in item.resident + item.arriving]
         # A server joins a group only at its creation.
-        if any(server.id not in self.latest_traits for server in servers):
+        if is_refresh or any(server.id not in self.latest_traits for server in servers):
             groups = await self._nova.list_server_groups()
             self.latest_groups = {key: group for group in groups for key in group.members}
         traits = {server.id: server.flavor.list_traits() for server in servers}
@@ -55,6 +70,8 @@ class Hosts:
             )
             for name, service in services.items()
         }
+        if not only:
+            self._expiry.record_load(is_refresh=is_refresh)
         return {name: self._merge_host(host) for name, host in hosts.items()}
 
     def _merge_host(self, host: Host) -> Host:
@@ -86,9 +103,8 @@ class Hosts:
             _build_guest(item, pool, groups.get(item.id)) for item in occupancy.arriving
         )
         cordons = list(state.cordons.get(name, ()))
-        if service.state != "up" or (
-            service.status != "enabled" and service.disabled_reason != DISABLED_REASON
-        ):
+        is_own_cordon = bool(cordons) and service.disabled_reason == DISABLED_REASON
+        if service.state != "up" or (service.status != "enabled" and not is_own_cordon):
             cordons.append("nova")
         return Host(
             name,
@@ -132,14 +148,14 @@ def _build_pools(aggregates: Iterable[Aggregate]) -> dict[str, str]:
 def _build_guest(server: Server, pool: str, group: ServerGroup | None) -> Guest:
     policy = group.policy if group else ""
     is_transient = server.status == "BUILD" or server.is_deleted
-    can_move = server.status in ("ACTIVE", "PAUSED", "MIGRATING", "SHUTOFF")
     has_affinity = group is not None and policy == "affinity" and len(group.members) > 1
     return Guest(
         server.id,
         server.flavor.ram,
         pool,
-        group_id=group.id if group and policy == "anti-affinity" else "",
-        migratable=is_transient or (can_move and not has_affinity),
+        # The planner knows only a limit of 1. A reservation checks any other.
+        group_id=group.id if group and group.host_limit == 1 else "",
+        migratable=is_transient or (server.can_move and not has_affinity),
         # A restart of its source breaks a migration, whoever has started it.
         handoff=server.status != "MIGRATING",
         running=not is_transient,

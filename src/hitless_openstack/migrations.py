@@ -5,6 +5,7 @@ released just before the request; a create that wins that gap makes the migratio
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Collection
 from http import HTTPStatus
@@ -14,13 +15,16 @@ import msgspec
 
 from hitless.orchestrator.driver import Migration, Move
 from hitless_openstack.client import RequestRefusedError
-from hitless_openstack.nova import Nova, Server
+from hitless_openstack.nova import PAUSED_POWER_STATE, RUNNING_POWER_STATE, Nova, Server
 from hitless_openstack.occupancy import CLEANUP_TIMEOUT_S, get_reservation_id
 from hitless_openstack.state import StateStore
 
 _RETAINED_COUNT = 200  # Of finished migrations.
 # Nova 33 rolls an aborted copy back, then sets the server to ERROR. It is watched for this long.
 _ABORT_OBSERVATION_S = 5.0
+# Nova accepts an abort before the copy has started, and its compute then drops it.
+_ABORT_INTERVAL_S = 5.0
+TASK_TIMEOUT_S = 300.0  # For a tenant's task that delays the start.
 # An abort gets one of these when the migration has just ended.
 _ENDED_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT)
 
@@ -42,25 +46,64 @@ class Migrations:
         # Whether Nova has accepted the abort, by migration ID. A new leader cancels again.
         self._cancellations: dict[str, bool] = {}
         self._abort_deadlines: dict[str, float] = {}  # By migration ID.
+        self._abort_times: dict[str, float] = {}  # Of the last request, by migration ID.
+        # Of reserved migrations that wait for a task, by ID. A new leader starts them again.
+        self._start_deadlines: dict[str, float] = {}
+        self._repaired_ids: set[str] = set()  # Of aborted migrations.
 
     async def start(self, migration_id: str, link_mib_per_s: float) -> None:
         async with self._lock:
             migration = self._store.state.migrations.get(migration_id)
-            if migration is None or migration.state != "reserved":
+            if migration is not None and migration.state == "reserved":
+                await self._request(migration, link_mib_per_s)
+
+    async def _request(self, migration: Migration, link_mib_per_s: float) -> None:
+        """Nova moves no server that has a task, so that one keeps its reservation and waits."""
+        move, key = migration.move, migration.move.migration_id
+        server = await self._nova.find_server(move.guest_id)
+        if server and server.task_state and not server.is_deleted:
+            now = time.monotonic()
+            if now < self._start_deadlines.setdefault(key, now + TASK_TIMEOUT_S):
+                self._progress[key] = msgspec.structs.replace(
+                    migration, state="running", link_mib_per_s=link_mib_per_s, is_waiting=True
+                )
                 return
-            move = migration.move
-            server = await self._nova.find_server(move.guest_id)
-            await self._nova.delete_allocations(get_reservation_id(move))
-            if server is None:
-                await self._update(migration, state="aborted", reason="cancelled")
-                return
+        await self._nova.delete_allocations(get_reservation_id(move))
+        if server is None or server.is_deleted or server.host != move.source or not server.can_move:
+            await self._update(migration, state="aborted", reason="cancelled")
+        elif server.task_state:
+            detail = f"the server is still {server.task_state} after {TASK_TIMEOUT_S:g} s"
+            await self._update(migration, state="aborted", reason="failed", detail=detail)
+        else:
             await self._update(migration, state="running", link_mib_per_s=link_mib_per_s)
             try:
                 await self._nova.migrate_server(server, move.destination)
             except RequestRefusedError as error:
-                server = await self._nova.find_server(move.guest_id)
-                reason = "cancelled" if server is None or server.is_deleted else "failed"
+                has_changed = await self._nova.find_server(move.guest_id) != server
+                reason = "cancelled" if has_changed else "failed"
                 await self._update(migration, state="aborted", reason=reason, detail=str(error))
+
+    async def repair_server(self, server: Server) -> Server:
+        """Reset an ERROR that Nova has set after the end of an aborted migration was reported."""
+        if server.status != "ERROR":
+            return server
+        async with self._lock:
+            newest_first = reversed(self._store.state.migrations.values())
+            last = next((item for item in newest_first if item.move.guest_id == server.id), None)
+            if (
+                last is None
+                or (last.state, last.move.source) != ("aborted", server.host)
+                or last.move.migration_id in self._repaired_ids
+            ):
+                return server
+            names = [action.action for action in await self._nova.list_actions(server.id)]
+            current = await self._nova.find_server(server.id)
+            if current == server and names[:1] in (["live-migration"], ["live_migration_cancel"]):
+                async with self._store.edit():  # A superseded leader fails here.
+                    pass
+                server = await self._reset_running_server(server)
+            self._repaired_ids.add(last.move.migration_id)
+            return server
 
     async def cancel(self, migration_id: str) -> None:
         async with self._lock:
@@ -78,6 +121,9 @@ class Migrations:
             for error in await asyncio.gather(*map(self._observe, running), return_exceptions=True):
                 if error is not None:
                     raise error
+            for key in list(self._start_deadlines):
+                link_mib_per_s = self._progress[key].link_mib_per_s
+                await self._request(self._store.state.migrations[key], link_mib_per_s)
         migrations = (self._store.state.migrations | self._progress).items()
         return [item for key, item in migrations if _is_unfinished(item) or key in migration_ids]
 
@@ -95,13 +141,14 @@ class Migrations:
                 await self._update(migration, state="completed", copied_mib=server.flavor.ram)
         else:
             key = migration.move.migration_id
-            if is_cancelled := self._cancellations.get(key):
-                now = time.monotonic()
-                deadline = self._abort_deadlines.setdefault(key, now + _ABORT_OBSERVATION_S)
-                if server.status == "ERROR" and server.host == migration.move.source:
-                    server = await self._reset_running_server(server)
-                elif now < deadline:
-                    return
+            is_cancelled, now = self._cancellations.get(key), time.monotonic()
+            if server.status == "ERROR" and server.host == migration.move.source:
+                server = await self._reset_running_server(server)
+                self._repaired_ids.add(key)
+            elif is_cancelled and now < self._abort_deadlines.setdefault(
+                key, now + _ABORT_OBSERVATION_S
+            ):
+                return
             detail = await self._describe_failure(server)
             reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
             if reason == "cancelled" and key in self._diverging_ids:
@@ -113,7 +160,12 @@ class Migrations:
 
     async def _reset_running_server(self, server: Server) -> Server:
         """Return `server` as ACTIVE if its guest runs. Nova probes only an ACTIVE server."""
+        if server.power_state not in (RUNNING_POWER_STATE, PAUSED_POWER_STATE):
+            return server
         await self._nova.run_action(server.id, {"os-resetState": {"state": "active"}})
+        if server.power_state == PAUSED_POWER_STATE:  # It answers no probe, and has no other reset.
+            await self._nova.run_action(server.id, {"pause": None})
+            return msgspec.structs.replace(server, status="PAUSED")
         if await self._nova.is_guest_running(server.id):
             return msgspec.structs.replace(server, status="ACTIVE")
         await self._nova.run_action(server.id, {"os-resetState": {"state": "error"}})
@@ -151,10 +203,11 @@ class Migrations:
         if is_diverging and key not in self._diverging_ids:
             self._diverging_ids.add(key)
             self._cancellations.setdefault(key, False)
-        if record is not None and self._cancellations.get(key) is False:
+        is_due = time.monotonic() >= self._abort_times.get(key, -math.inf) + _ABORT_INTERVAL_S
+        if record is not None and key in self._cancellations and is_due:
             try:
                 await self._nova.abort_live_migration(server_id, record)
-                self._cancellations[key] = True
+                self._cancellations[key], self._abort_times[key] = True, time.monotonic()
             except RequestRefusedError as error:
                 if error.status_code not in _ENDED_STATUSES:
                     del self._cancellations[key]  # Reported once; the migration goes on.
@@ -187,6 +240,8 @@ class Migrations:
             for expired_key in finished[:-_RETAINED_COUNT]:
                 del state.migrations[expired_key]
         self._diverging_ids.discard(key)
-        self._abort_deadlines.pop(key, None)
+        self._repaired_ids &= self._store.state.migrations.keys()
+        for times in (self._abort_deadlines, self._abort_times, self._start_deadlines):
+            times.pop(key, None)
         for by_migration_id in (self._cleanups, self._progress, self._cancellations):
             by_migration_id.pop(key, None)

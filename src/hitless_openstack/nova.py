@@ -13,11 +13,22 @@ from hitless_openstack.client import Client, RequestRefusedError
 T = TypeVar("T")
 Resources = dict[str, int]  # Amounts, by Placement's resource class.
 COMPUTE_BINARY = "nova-compute"
+RUNNING_POWER_STATE, PAUSED_POWER_STATE = 1, 3
 # From 2.69 on, the list of services marks the hosts of a failing cell. But a request for a server
 # there then succeeds with a partial record, so other requests keep 2.68.
 _SERVICES_MICROVERSION = "2.69"
 _LOCKS_MICROVERSION = "2.73"
 _EVENT_DETAILS_MICROVERSION = "2.84"
+_MOVABLE_STATUSES = (
+    "ACTIVE",
+    "PAUSED",
+    "SHUTOFF",
+    "MIGRATING",
+    "REBOOT",
+    "HARD_REBOOT",
+    "REBUILD",
+    "PASSWORD",
+)
 
 
 class Service(msgspec.Struct):
@@ -51,6 +62,11 @@ class Server(msgspec.Struct):
     power_state: int | None = msgspec.field(name="OS-EXT-STS:power_state")
 
     @property
+    def can_move(self) -> bool:
+        """Also during a task that restores its status."""
+        return self.status in _MOVABLE_STATUSES
+
+    @property
     def is_deleted(self) -> bool:
         """True from the tenant's request on, while its host may still be deleting it."""
         return self.status == "DELETED" or self.task_state == "deleting"
@@ -65,6 +81,13 @@ class ServerGroup(msgspec.Struct):
     id: str
     policy: str
     members: list[str]
+    rules: dict[str, int | str] = {}
+
+    @property
+    def host_limit(self) -> int | None:
+        """The number of members that one host may run."""
+        is_limited = self.policy == "anti-affinity"
+        return int(self.rules.get("max_server_per_host", 1)) if is_limited else None
 
 
 class Aggregate(msgspec.Struct):
@@ -167,10 +190,13 @@ class Nova:
                 raise
             return False
 
-    async def find_last_action(self, server_id: str, name: str) -> ServerAction | None:
+    async def list_actions(self, server_id: str) -> list[ServerAction]:
+        """The newest first."""
         document = await self._find(f"/servers/{server_id}/os-instance-actions")
-        newest_first = document["instanceActions"] if document else []
-        actions = msgspec.convert(newest_first, list[ServerAction])
+        return msgspec.convert(document["instanceActions"] if document else [], list[ServerAction])
+
+    async def find_last_action(self, server_id: str, name: str) -> ServerAction | None:
+        actions = await self.list_actions(server_id)
         return next((action for action in actions if action.action == name), None)
 
     async def list_action_errors(self, server_id: str, action: ServerAction) -> list[str]:

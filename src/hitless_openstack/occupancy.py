@@ -51,7 +51,9 @@ class Occupancies:
     async def load_occupancy(self, host: str) -> Occupancy:
         return (await self.load_occupancies([host]))[host]
 
-    async def load_occupancies(self, hosts: Collection[str]) -> dict[str, Occupancy]:
+    async def load_occupancies(
+        self, hosts: Collection[str], *, is_refresh: bool = False
+    ) -> dict[str, Occupancy]:
         if len(hosts) == 1:
             servers = await self._cache.list_host_servers(*hosts)
         else:
@@ -62,14 +64,20 @@ class Occupancies:
                 listed_ids[server.host].add(server.id)
         reserved = self._store.state.list_moves("reserved")
         reservation_ids = {get_reservation_id(move) for move in reserved}
-        providers = await self._providers.load_providers(listed_ids, reservation_ids)
+        providers = await self._providers.load_providers(
+            listed_ids, reservation_ids, is_refresh=is_refresh
+        )
         unlisted_ids = {
             host: provider.consumer_ids - listed_ids[host] - reservation_ids
             for host, provider in providers.items()
         }
         moves = [m for m in self._store.state.list_moves() if m.destination in hosts]
         moving_ids = {move.guest_id for move in moves} - servers.keys()
-        await self._fetch_servers(moving_ids.union(*unlisted_ids.values()), servers)
+        # A cached server with no allocation may be deleted and archived.
+        unallocated_ids = (listed_ids[h] - providers[h].consumer_ids for h in hosts)
+        await self._fetch_servers(
+            moving_ids.union(*unlisted_ids.values(), *unallocated_ids), servers
+        )
         occupancies = {host: Occupancy(item.memory_mib) for host, item in providers.items()}
         for server in servers.values():
             if server.host in occupancies and server.status != "SOFT_DELETED":
@@ -92,6 +100,7 @@ class Occupancies:
             for server_id, server in zip(batch, results, strict=True):
                 if server is None:
                     servers.pop(server_id, None)
+                    self._cache.remove_server(server_id)
                     continue
                 if server_id not in servers and server.status != "SOFT_DELETED":
                     unlisted_ids.append(server_id)

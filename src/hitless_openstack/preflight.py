@@ -10,6 +10,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi, NodeStatus
 from hitless_openstack.config import get_preflight_command
 from hitless_openstack.node.main import PROBLEM_PREFIX
+from hitless_openstack.node.preflight import NO_REPLICA_PROBLEM
 
 _MAX_NAME_COUNT = 3
 
@@ -39,12 +40,13 @@ async def find_setting_problems(api: NodeApi, nodes: Sequence[Node], bundle: Bun
         return list(filter(None, problems)) or [f"preflight {outcome.state}: {outcome.detail}"]
 
     statuses, _ = await map_concurrently(get_status, list(commands))
-    if any(release in status.selected.values() for status in statuses.values()):
-        return []  # The upgrade has begun, so a replica may be out of its proxy on purpose.
+    # Once the upgrade has begun, a replica may be out of its proxy on purpose.
+    has_begun = any(release in status.selected.values() for status in statuses.values())
     names_by_problem = collections.defaultdict(list)
     for node, problems in (await map_concurrently(list_problems, list(statuses)))[0].items():
         for problem in problems:
-            names_by_problem[problem].append(node)
+            if not (has_begun and problem.endswith(NO_REPLICA_PROBLEM)):
+                names_by_problem[problem].append(node)
     return sorted(f"on {_format_names(names)}, {text}" for text, names in names_by_problem.items())
 
 

@@ -14,7 +14,7 @@ from hitless.orchestrator.driver import (
 )
 from hitless_openstack.client import RequestRefusedError
 from hitless_openstack.hosts import Hosts
-from hitless_openstack.nova import Nova, Resources
+from hitless_openstack.nova import Nova, Resources, ServerGroup
 from hitless_openstack.occupancy import get_reservation_id
 from hitless_openstack.providers import Providers
 from hitless_openstack.state import StateStore
@@ -34,7 +34,7 @@ class Reservations:
             if (resources := await self._find_resources(move)) is None:
                 return False
             demands[move] = resources
-        refusals = await self._check_traits(demands)
+        refusals = self._check_host_limits(moves) or await self._check_traits(demands)
         if refusals := refusals or await self._check_soft_anti_affinity(demands):
             raise ReservationRefusedError(*refusals)
         claims = {
@@ -124,6 +124,34 @@ class Reservations:
                 free[host].subtract(resources)
         return refusals
 
+    def _count_members(self, group: ServerGroup) -> collections.Counter[str]:
+        """Return the number of members on each host, with those that are moving there."""
+        member_ids = set(group.members)
+        return collections.Counter(
+            name
+            for name, host in self._hosts.latest.items()
+            for guest in host.guests + host.incoming
+            if guest.guest_id in member_ids
+        )
+
+    def _check_host_limits(self, moves: Sequence[Move]) -> list[DestinationRefusal]:
+        refusals = []
+        counts: dict[str, collections.Counter[str]] = {}  # By group ID.
+        for move in moves:
+            group = self._hosts.latest_groups.get(move.guest_id)
+            is_repeated = move.migration_id in self._store.state.migrations
+            if group is None or is_repeated or (limit := group.host_limit or 1) == 1:
+                continue
+            if group.id not in counts:
+                counts[group.id] = self._count_members(group)
+            if counts[group.id][move.destination] < limit:
+                counts[group.id][move.destination] += 1
+            else:
+                full_hosts = frozenset(h for h, count in counts[group.id].items() if count >= limit)
+                detail = f"group {group.id} has max_server_per_host={limit} on {move.destination}"
+                refusals.append(DestinationRefusal(move.guest_id, full_hosts, detail))
+        return refusals
+
     async def _check_soft_anti_affinity(
         self, demands: Mapping[Move, Resources]
     ) -> list[DestinationRefusal]:
@@ -139,12 +167,7 @@ class Reservations:
             if group is None or group.policy != "soft-anti-affinity":
                 continue
             if group.id not in occupied:
-                member_ids = set(group.members)
-                occupied[group.id] = {
-                    name
-                    for name, host in hosts.items()
-                    if any(guest.guest_id in member_ids for guest in host.guests + host.incoming)
-                }
+                occupied[group.id] = set(self._count_members(group))
             if move.destination in occupied[group.id]:
                 conflicts.append((move, group.id))
             occupied[group.id].add(move.destination)
@@ -153,9 +176,18 @@ class Reservations:
         open_hosts = {n for n, host in hosts.items() if self._hosts.is_host(n) and not host.cordons}
         for move, group_id in conflicts:
             full_hosts = await self._find_unsuitable_hosts(move, demands[move])
-            if alternatives := open_hosts - full_hosts - occupied[group_id] - promised:
+            usable_hosts = {n for n in open_hosts if hosts[n].pool == hosts[move.source].pool}
+            usable_hosts -= full_hosts | self._list_failed_destinations(move.guest_id)
+            if alternatives := usable_hosts - occupied[group_id] - promised:
                 promised.add(min(alternatives))
                 detail = f"{move.destination} has a member of soft-anti-affinity group {group_id}"
                 refused_hosts = full_hosts | occupied[group_id]
                 refusals.append(DestinationRefusal(move.guest_id, refused_hosts, detail))
         return refusals
+
+    def _list_failed_destinations(self, guest_id: str) -> set[str]:
+        return {
+            item.move.destination
+            for item in self._store.state.migrations.values()
+            if (item.move.guest_id, item.reason) == (guest_id, "failed")
+        }

@@ -42,5 +42,8 @@ class ServerCache:
     def add_server(self, server: Server) -> None:
         self._servers[server.id] = server
 
+    def remove_server(self, server_id: str) -> None:
+        self._servers.pop(server_id, None)
+
     def invalidate(self) -> None:
         self._last_change = None

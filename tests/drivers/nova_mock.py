@@ -80,6 +80,7 @@ class NovaMock:
         self.traits = collections.defaultdict(set)  # By host.
         self.listed_server_count = 0
         self.is_cell_down = False
+        self.is_abort_dropped = False  # As by a compute whose copy has not started.
         self.failing_listings = set()  # Paths whose query alone fails.
         self.statuses = {}  # Replace the reply, by method and path.
         self.requests = []
@@ -167,7 +168,9 @@ class NovaMock:
             case "GET", "flavors":
                 return {"flavors": []}
             case "GET", "os-services":
-                services = [s for h, s in self.services.items() if query.get("host", h) == h]
+                services = [
+                    s for s in self.services.values() if query.get("host", s["host"]) == s["host"]
+                ]
                 if is_omitted:
                     unknown = {"binary": "nova-compute", "status": "UNKNOWN"}
                     services = [unknown | {"host": item["host"]} for item in services]
@@ -214,12 +217,17 @@ class NovaMock:
                 records = self._list_migration_records(instance_uuid=server.id, status="running")
                 return {"migrations": records}
             case "DELETE", "migrations", _:
+                if self.is_abort_dropped:
+                    return {}
                 self.allocate(server.id, server.host, server.resources)
                 self.arrive(server)
                 self.clean_up_source(server)
                 return {}
             case "POST", "action" if "lock" in body:
                 server.locked, server.locked_reason = True, body["lock"]["locked_reason"]
+                return {}
+            case "POST", "action" if "pause" in body:
+                server.status = "PAUSED"
                 return {}
             case "POST", "action" if "unlock" in body:
                 server.locked, server.locked_reason = False, None
@@ -237,7 +245,7 @@ class NovaMock:
             case "POST", "action" if "os-resetState" in body:
                 server.status = body["os-resetState"]["state"].upper()
                 return {}
-            case "POST", "action" if server.status == "SHUTOFF":
+            case "POST", "action" if server.status == "SHUTOFF" or server.task_state:
                 raise StatusError(409)
             case "POST", "action":
                 self.start_move(server, body["os-migrateLive"]["host"])

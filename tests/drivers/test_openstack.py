@@ -11,7 +11,7 @@ from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.node_api import StepOutcome
-from hitless_openstack import cordons, migrations
+from hitless_openstack import cache_expiry, cordons, migrations
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from tests.drivers.nova_mock import CAPACITY, SHUTDOWN, NovaMock
@@ -150,7 +150,8 @@ async def test_omitted_cell_is_not_fetched_server_by_server(nova, driver):
     assert len(nova.requests) < 150
 
 
-async def test_unchanged_hosts_cost_no_request_of_their_own(nova, driver):
+async def test_unchanged_hosts_cost_no_request_of_their_own(nova, driver, monkeypatch):
+    monkeypatch.setattr(cache_expiry, "MAX_IDLE_S", 60)
     nova.add_server("a")
     revisions = {name: host.revision for name, host in (await driver.list_hosts({})).items()}
     nova.requests.clear()
@@ -294,6 +295,7 @@ def create_drain_planner(driver):
         policy=Policy(create_reserve_ratio=0),
         owner="operator",
         unfinished_migrations={},
+        deferred_hosts=set(),
         reboot_duration_s=0,
         create_migration_id=lambda: str(uuid.uuid4()),
     )
@@ -430,7 +432,8 @@ async def test_unpin_returns_after_each_group_of_hosts(agents, driver):
     assert agents.unpinned == list(HOSTS)
 
 
-async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver):
+async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver, monkeypatch):
+    monkeypatch.setattr(cache_expiry, "MAX_IDLE_S", 60)
     servers = [nova.add_server(host) for host in HOSTS * 5]
     await new_driver.list_hosts({})
     nova.listed_server_count, nova.requests = 0, []

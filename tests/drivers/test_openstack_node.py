@@ -35,6 +35,13 @@ ExecStart=/usr/bin/env $HITLESS_RUN program
 EnvironmentFiles=/units/NAME.env
 EnvironmentFiles=/units/unpinned.env
 """
+PROCESSES = """nova-conductor     /usr/bin/python3 /usr/bin/nova-conductor
+timer.service      /usr/bin/python3 /usr/bin/nova-manage db archive_deleted_rows
+metrics.service    /usr/bin/nova-metrics-exporter
+backup.service     /opt/nova-tools/bin/rsync /etc/nova/nova-compute.conf
+docker-1.scope     /usr/bin/python3 /usr/bin/nova-conductor
+other.service      sleep
+"""
 CELLS = """| Name | UUID | Transport URL | Database Connection | Disabled |
 | cell0 | 00000000-0000-0000-0000-000000000000 | none:/ | mysql://nova:****@db/nova_cell0 | False |
 | cell1 | 5d0c1c0e-6a53-4f0b-9d57-0c3f6b1e7a11 | rabbit:/ | mysql://nova:****@db/nova | False |
@@ -112,6 +119,13 @@ def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
     assert list_serving(lab) == ["a", "b"]
 
 
+def test_replica_stays_in_an_operators_maintenance(lab, tmp_path):
+    proxy.send_command(lab.sockets[0], "set server api/a state maint")
+    proxy.drain_replica(lab.sockets, "api", "a", 60)
+    proxy.enable_replica(lab.sockets, "api", "a", "http", "", [tmp_path / "api.conf"], "api")
+    assert proxy.list_servers(lab.sockets[0], "api", "a")["a"]["status"] == "MAINT"
+
+
 @pytest.mark.parametrize(
     ("old", "new", "expected"),
     [
@@ -130,6 +144,12 @@ def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
         ("unpinned.env", "", "lacks EnvironmentFile=-/units/unpinned.env"),
         ("****@db/nova ", "****@other/nova ", "other/nova of the cell cell1"),
         ("cron.service", "nova-metadata.service", "nova-metadata.service is no component"),
+        ("cron.service", "openstack-nova-serialproxy.service", "serialproxy.service is no comp"),
+        ("sleep", "/usr/bin/python3.11 -s /opt/bin/nova-serialproxy", "other.service is no"),
+        ("sleep", "(wsgi:nova-api) -k start", "other.service is no component"),
+        ("sleep", "uwsgi --module nova.wsgi.metadata:application", "other.service is no"),
+        ("repair runs", "", "needs keep-taps-up.service"),
+        ("86400000", "5000", "stats-update-interval=86400000"),
         ("hook exists", "", "executable /etc/libvirt/hooks/qemu.d/release-ports"),
         ('"0"', "", "other_config:flow-limit=0"),
         ('"false"', '"true"', "ovn-match-northd-version=true would"),
@@ -149,10 +169,13 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
             "dpdk_initialized": "false",
             "other_config:flow-limit": '"0"',
             "-x": "hook exists",
+            "is-active": "repair runs",
+            "other_config:stats-update-interval": '"86400000"',
+            "ps": PROCESSES,
         }
         [verb] = outputs.keys() & arguments
         output = outputs[verb].replace(*replacement)
-        if verb == "-x" and not output:
+        if verb in ("-x", "is-active") and not output:
             raise CommandError("test exited with 1")
         return output
 

@@ -126,3 +126,29 @@ def test_services_finish_their_tasks_before_they_stop(nova, tmp_path):
     assert functions == ["drain_image_api", "wait_for_volume_tasks", "wait_for_backup_tasks"]
     for name in ("nova-conductor", "nova-compute", *names):
         assert components[name].environment["OS_DEFAULT__GRACEFUL_SHUTDOWN_TIMEOUT"] == "600"
+
+
+def test_each_cell_gets_the_online_data_migrations(nova, tmp_path):
+    site = f'cell_config_files = [["/etc/nova/cell2.conf"]]\n{SITE}'
+    assert generate_files(nova, tmp_path, site).exit_code == 0
+    steps = load_toml(tmp_path / "2026.1/manifest.toml", Manifest).schema_steps
+    expected = ("--config-file=/etc/nova/cell2.conf", "db", "online_data_migrations")
+    assert [step.phase for step in steps if step.command[-3:] == expected] == ["contract"]
+
+
+@pytest.mark.parametrize(
+    ("output", "exit_code", "is_passed"),
+    [
+        ("| Result: Success |", 0, True),
+        ("| Result: Warning |", 1, True),
+        ("| Result: Warning | Result: Failure |", 2, False),
+        ("| Result: Warning |", 137, False),
+        ("ImportError: no module named nova", 1, False),
+    ],
+)
+def test_upgrade_check_tolerates_only_a_warning(manifest, output, exit_code, is_passed):
+    [command] = (step.command for step in manifest.schema_steps if step.name == "nova_check")
+    wrapper = command[command.index("sh") : command.index("nova-status")]
+    program = ("sh", "-c", f'echo "$0"; exit {exit_code}', output)
+    result = subprocess.run([*wrapper, *program], capture_output=True, text=True)
+    assert (result.returncode == 0, result.stdout) == (is_passed, f"{output}\n")

@@ -1,5 +1,6 @@
 """The systemd units of each kind of node, as an operator would write them."""
 
+from tests.deployment.machines import REPOSITORY
 from tests.openstack.nodes import (
     COMPUTE_NODES,
     CONTROL_NODES,
@@ -84,7 +85,7 @@ def _build_control_units(node):
 
 def _build_compute_units():
     return {
-        "keep-taps-up": _build_unit("run-on-platform keep-taps-up"),
+        "keep-taps-up": _build_unit(f"run-on-platform {REPOSITORY}/deploy/openstack/keep-taps-up"),
         "virtlogd": _build_unit(
             "run-on-platform virtlogd",
             # libvirt cannot see that the QEMU behind the wrapper has changed.

@@ -15,6 +15,14 @@ from hitless_openstack.node.platform import Prefixes
 from hitless_openstack.node.programs import CommandError, run_program
 
 RELEASE_PORTS_HOOK = "/etc/libvirt/hooks/qemu.d/release-ports"  # From deploy/openstack.
+TAP_REPAIR_UNIT = "keep-taps-up.service"  # From deploy/openstack.
+NO_REPLICA_PROBLEM = "has no other server that is UP"
+_MIN_STATISTICS_INTERVAL_MS = 86400000
+# A project's script, an API under mod_wsgi, or one under uWSGI or gunicorn.
+_PROGRAM_PATTERN = re.compile(
+    r"(?:\S*python[\d.]* +(?:-\S+ +)*)?(?:\S*/)?([a-z]+)-(?!manage|db-manage|status|rootwrap|ssh)"
+    r"(?![\w-]*exporter)[\w-]+(?![\w./-])|\(wsgi:([a-z]+)|.*[ =]([a-z]+)\.wsgi\b"
+)
 _CELL0_ID = "00000000-0000-0000-0000-000000000000"
 _TIME_UNITS_S = {"us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600, "d": 86400}
 _TIME_UNITS_S |= {"w": 604800, "month": 2629800, "y": 31557600}
@@ -97,7 +105,7 @@ def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> It
         if proxy.send_command(address, "show cli level") != "admin":
             yield f"the HAProxy socket {address} needs `level admin`, or no replica can be drained"
         elif not set(proxy.list_serving(proxy.list_servers(address, backend, node))) - {node}:
-            yield f"the backend {backend} in {address} has no other server that is UP"
+            yield f"the backend {backend} in {address} {NO_REPLICA_PROBLEM}"
 
 
 def _check_options(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
@@ -139,11 +147,21 @@ def _check_other_units(facts: NodeFacts) -> Iterator[str]:
     options = ("--type=service", "--state=running", "--plain", "--no-legend")
     managed = {component["unit"] for component in facts["components"].values()}
     projects = facts["prefixes"].keys() - {"libvirt"}
+    units = set()
+    # A container's processes are outside its unit, so only the unit's name shows its project.
     for line in run_program("systemctl", "list-units", *options).splitlines():
         unit = line.split()[0]
-        project, name, *_ = re.split("[-_.@]", unit.removeprefix("kolla-"))
-        if project in projects and name != "ssh" and unit not in managed:
-            yield f"{unit} is no component of this node, so it would stay on the old release"
+        project, name, *_ = re.split("[-_.@]", re.sub("^(kolla|openstack)-", "", unit))
+        if project in projects and name != "ssh":
+            units.add(unit)
+    for line in run_program("ps", "-ww", "-e", "-o", "unit:256=", "-o", "args=").splitlines():
+        unit, _, command = line.partition(" ")
+        match = _PROGRAM_PATTERN.match(command.strip())
+        # OVN's clients, such as ovn-nbctl, run in any unit.
+        if match and unit.endswith(".service") and set(match.groups()) & (projects - {"ovn"}):
+            units.add(unit)
+    for unit in sorted(units - managed):
+        yield f"{unit} is no component of this node, so it would stay on the old release"
 
 
 def _check_cells(facts: NodeFacts) -> Iterator[str]:
@@ -182,7 +200,7 @@ def _check_ovn_pin(facts: NodeFacts) -> Iterator[str]:
 
 
 def _check_datapath(facts: NodeFacts) -> Iterator[str]:
-    """The userspace datapath has two races with taps (journal/openstack-packet-loss.md)."""
+    """The userspace datapath has races with taps (journal/openstack-packet-loss.md)."""
     if "ovn-controller" not in facts["components"]:
         return
     prefix = facts["prefixes"]["ovn"]
@@ -192,7 +210,17 @@ def _check_datapath(facts: NodeFacts) -> Iterator[str]:
     subject = f"the userspace datapath of {bridges[0]}"
     if get_switch_column(prefix, "other_config:flow-limit") != "0":
         yield f"{subject} needs other_config:flow-limit=0, or each new tap drops tunnel packets"
+    interval = get_switch_column(prefix, "other_config:stats-update-interval")
+    if not interval.isdecimal() or int(interval) < _MIN_STATISTICS_INTERVAL_MS:
+        yield (
+            f"{subject} needs other_config:stats-update-interval={_MIN_STATISTICS_INTERVAL_MS},"
+            " or reading the statistics can stall forwarding"
+        )
     if "libvirtd" in facts["components"]:
+        try:
+            run_program("systemctl", "is-active", TAP_REPAIR_UNIT)
+        except CommandError:
+            yield f"{subject} needs {TAP_REPAIR_UNIT}, or a migrated server can have no network"
         try:
             run_program(*facts["prefixes"]["libvirt"], "test", "-x", RELEASE_PORTS_HOOK)
         except CommandError:

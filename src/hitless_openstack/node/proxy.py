@@ -28,7 +28,7 @@ def drain_replica(sockets: Sequence[str], backend: str, server: str, timeout_s: 
         servers = list_servers(address, backend, server)
         if list_serving(servers) == [server]:
             raise CommandError(f"{server} is the only server of {backend} that is UP in {address}")
-    for address in sockets:
+    for address in _omit_maintenance(sockets, backend, server):
         _set_server(address, f"{backend}/{server} state drain")
     for address in sockets:
         while count := int(list_servers(address, backend, server)[server]["scur"]):
@@ -56,10 +56,15 @@ def enable_replica(
         headers = {"X-Auth-Token": _create_token(options)}
         for _ in range(_WARM_UP_REQUEST_COUNT):
             _send_request(options, url + warm_up_path, headers)
-    for address in sockets:
+    for address in _omit_maintenance(sockets, backend, server):
         if list_servers(address, backend, server)[server]["check_status"]:
             _set_server(address, f"{backend}/{server} health up")
         _set_server(address, f"{backend}/{server} state ready")
+
+
+def _omit_maintenance(sockets: Sequence[str], backend: str, server: str) -> list[str]:
+    """Only an operator sets `state maint`, which any other state would replace."""
+    return [s for s in sockets if list_servers(s, backend, server)[server]["status"] != "MAINT"]
 
 
 def list_servers(address: str, backend: str, required_server: str) -> dict[str, dict[str, str]]:

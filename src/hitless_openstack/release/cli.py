@@ -45,7 +45,13 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
             discovery = discover_inventory(site, client, site.releases[target].projects)
             inventory = asyncio.run(discovery)
         config = OpenStackConfig(
-            "openstack", site.clouds_file, site.cloud, source, inventory.nodes, canary=site.canary
+            "openstack",
+            site.clouds_file,
+            site.cloud,
+            source,
+            inventory.nodes,
+            canary=site.canary,
+            max_unpinning_hosts=site.max_unpinning_hosts,
         )
         manifests = [
             ManifestBuilder(site, inventory.roles, name).build_manifest(config)

@@ -31,6 +31,13 @@ from hitless_openstack.release.site import Site
 
 _UNIT_DIRECTORY = "{state_directory}/units"
 _UNPIN_SCRIPT = 'echo "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync -f "$0"'
+# `PROJECT-status upgrade check` exits with 1 after a warning, and so does Python after a crash.
+_UPGRADE_CHECK_SCRIPT = (
+    'output=$(LANGUAGE=en "$@"); code=$?; printf "%s\\n" "$output";'
+    ' case $code$output in 1*"Result: Warning"*) [ $code = 1 ] ;; *) exit $code ;; esac'
+)
+# Of Nova's commands that reach only the cell database of their configuration.
+_CELL_OPTIONS = {"sync": ["--local_cell"], "migrate": []}
 _PLATFORM_START_TIMEOUT_S = 180
 _REBOOT_S, _PLATFORM_RESTART_S = 300, 60  # Each includes `install`.
 # The cordon and the checks of a host with 22 servers: alone, and its share of an unpin group's.
@@ -200,12 +207,15 @@ class ManifestBuilder:
             return
         program, *arguments = item.command.split()
         variants = {item.name: (self._builder.get_config_files(project), arguments)}
-        if (project, item.name) == ("nova", "sync"):
+        if project == "nova" and item.name in _CELL_OPTIONS:
             for index, paths in enumerate(self._site.cell_config_files, 1):
-                variants[f"sync_cell_{index}"] = (paths, [*arguments, "--local_cell"])
+                variants[f"{item.name}_cell_{index}"] = (
+                    paths,
+                    arguments + _CELL_OPTIONS[item.name],
+                )
         prefix = self._builder.build_user_prefix(project)
-        if item.max_exit_code:
-            prefix = (*prefix, "sh", "-c", f'"$@"; [ $? -le {item.max_exit_code} ]', "-")
+        if item.allows_warnings:
+            prefix = (*prefix, "sh", "-c", _UPGRADE_CHECK_SCRIPT, "-")
         for name, (paths, arguments) in variants.items():
             command = (*prefix, program, *(f"--config-file={path}" for path in paths), *arguments)
             yield SchemaStep(f"{project}_{name}", item.phase, command=command, role=roles[0])

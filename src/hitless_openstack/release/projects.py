@@ -21,7 +21,7 @@ class SchemaCommand(NamedTuple):
     name: str
     phase: Literal["expand", "contract"]
     command: str  # The configuration files follow its first word.
-    max_exit_code: int = 0
+    allows_warnings: bool = False
     component: str = ""  # Beside which it runs; by default the project's first.
     expected_duration_s: float = 10
 
@@ -34,7 +34,6 @@ class Project(NamedTuple):
     privsep_sections: tuple[str, ...] = ()
 
 
-_WARNING_EXIT_CODE = 1  # Of `PROJECT-status upgrade check`.
 _BASE, _WORKERS = "base-services", "workers"
 _NOVA_APIS, _OVN_DATABASES = "nova-apis", "ovn-databases"
 PROJECTS: dict[ProjectName, Project] = {
@@ -49,7 +48,9 @@ PROJECTS: dict[ProjectName, Project] = {
     "placement": Project(
         (
             SchemaCommand("sync", "expand", "placement-manage db sync"),
-            SchemaCommand("check", "expand", "placement-status upgrade check", _WARNING_EXIT_CODE),
+            SchemaCommand(
+                "check", "expand", "placement-status upgrade check", allows_warnings=True
+            ),
             ComponentType("placement-api", is_proxied=True, group=_BASE),
             SchemaCommand("migrate", "contract", "placement-manage db online_data_migrations"),
         ),
@@ -99,7 +100,7 @@ PROJECTS: dict[ProjectName, Project] = {
         (
             SchemaCommand("api_sync", "expand", "nova-manage api_db sync"),
             SchemaCommand("sync", "expand", "nova-manage db sync"),
-            SchemaCommand("check", "expand", "nova-status upgrade check", _WARNING_EXIT_CODE),
+            SchemaCommand("check", "expand", "nova-status upgrade check", allows_warnings=True),
             # No pin covers the RPCs to conductors and schedulers, and any may get a request.
             ComponentType("nova-conductor", topic="conductor"),
             ComponentType("nova-scheduler", topic="scheduler"),

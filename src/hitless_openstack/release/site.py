@@ -74,6 +74,7 @@ class Site(Strict, frozen=True):
     ovn_flow_wait_s: Seconds = 5  # For a new ovn-controller to compute its flows.
     cell_config_files: tuple[tuple[str, ...], ...] = ()  # Of each further Nova cell.
     canary: CanaryConfig | None = None
+    max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
     nodes: dict[str, NodeSettings] = {}
     components: dict[str, ComponentSettings] = {}
     projects: dict[ProjectName, ProjectSettings] = {}
