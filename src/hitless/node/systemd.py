@@ -78,7 +78,13 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
-            await self._run_pre_stop_command()
+            try:
+                await self._run_pre_stop_command()
+            except ServiceError:
+                # It may have drained or stopped the unit. A start leaves a running unit alone.
+                with contextlib.suppress(ServiceError):  # `_keep_ready` repeats it.
+                    await self._run_release(self.release, "start")
+                raise
             try:
                 await self._run_release(release, "restart")
             except ServiceError:

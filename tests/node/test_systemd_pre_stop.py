@@ -1,0 +1,43 @@
+"""A unit whose pre-stop command fails. A script stands for systemctl."""
+
+import os
+import types
+
+import pytest
+
+from hitless.node.process import ServiceError
+from hitless.node.releases import StagedRelease
+from hitless.node.systemd import SystemdSupervisor
+from hitless.protocol.manifest import Component
+
+SYSTEMCTL = """#!/bin/sh
+echo "$1" >>"$0.log"
+[ "$1" != show ] || printf 'MainPID=1\\nInvocationID=first\\n'
+"""
+
+
+async def test_unit_serves_again_after_its_pre_stop_command_has_failed(tmp_path, monkeypatch):
+    (tmp_path / "systemctl").write_text(SYSTEMCTL)
+    (tmp_path / "systemctl").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    enabled_path = tmp_path / "enabled"
+    component = Component(
+        "api",
+        ("control",),
+        "systemd",
+        unit="api.service",
+        readiness_command=("touch", str(enabled_path)),
+        pre_stop_command=("sh", "-c", 'rm "$0" && echo still busy && false', str(enabled_path)),
+    )
+    old, new = (
+        StagedRelease(types.SimpleNamespace(release=name), "", {}, {"api": component})
+        for name in ("1", "2")
+    )
+    supervisor = SystemdSupervisor(types.SimpleNamespace(state_directory=tmp_path), "api", old)
+    await supervisor._run_release(old, "start")
+    for _ in range(2):  # A second attempt is refused like the first.
+        with pytest.raises(ServiceError, match="still busy"):
+            await supervisor.switch(new)
+        assert enabled_path.exists()
+        assert supervisor.is_serving(old)
+    assert "restart" not in (tmp_path / "systemctl.log").read_text().split()
