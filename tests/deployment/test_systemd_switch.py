@@ -8,8 +8,10 @@ import msgspec
 import pytest
 
 from hitless.linux.namespaces import enter_network_namespace
+from hitless.orchestrator.calls import call_with_retry
 from tests.deployment.machines import boot_machine
 from tests.node.conftest import NodeHarness
+from tests.support.waiting import wait_until
 
 # `env -i` erases /proc/PID/environ, as a service that sets its process title does.
 UNIT = """
@@ -24,7 +26,7 @@ START_TIMEOUT_S = 5
 TEXT = "two words \"quoted\" 'single' $HOME `id` \\n %n # é\nsecond line"
 
 
-def build_bundle(node, release, text):
+def build_bundle(node, release, text, *others, **fields):
     component = {
         "name": "web",
         "roles": ["host"],
@@ -35,7 +37,9 @@ def build_bundle(node, release, text):
         "pre_stop_command": ["sh", "-c", f"echo {release} >>/run/stopped"],
         "start_timeout_s": START_TIMEOUT_S,
     }
-    return node.build_bundle(release, components=[component])
+    components = [component | fields, *(component | other for other in others)]
+    sources = [] if release == "1" else ["1"]
+    return node.build_bundle(release, components=components, upgrades_from=sources)
 
 
 @pytest.fixture
@@ -81,18 +85,28 @@ async def test_unit_switches_both_ways_and_outlives_the_node_agent(machine, node
     assert machine.run_script("cat /run/web/text /run/stopped") == "first1\n2"
 
 
-async def test_unit_on_another_release_is_restarted_after_its_pre_stop_command(machine, node):
-    """The node agent dies after the unit's restart, and before it records the new selection."""
+@pytest.mark.parametrize(
+    "script", ["cp /run/node-state.jsonl /var/lib/hitless/", "rm -r /var/lib/hitless/*"]
+)
+async def test_running_unit_outranks_an_old_or_empty_disk(machine, node, script):
     machine.run_script("cp /var/lib/hitless/node-state.jsonl /run/")
-    bundle = build_bundle(node, "2", "second")
-    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    assert (await node.switch_to(build_bundle(node, "2", "second"), "up")).state == "succeeded"
+    pid = machine.get_main_pid("web")
+    machine.run_script(f"systemctl stop hitless-node; {script}; systemctl start hitless-node")
+    assert await get_unit_process(node) == ("2", pid)
+    assert (await node.client.get_status(node.name)).selected == {"web": "2"}
+    assert machine.run_script("cat /run/stopped") == "1"
+
+
+async def test_unit_of_an_unknown_release_is_restarted_after_its_pre_stop_command(machine, node):
+    pid = machine.get_main_pid("web")
     machine.run_script(
-        "systemctl stop hitless-node; cp /run/node-state.jsonl /var/lib/hitless/\n"
+        "systemctl stop hitless-node; rm -r /{run,var/lib}/hitless/units\n"
         "systemctl start hitless-node"
     )
-    machine.wait_until_succeeds("grep first /run/web/text", 30)
-    assert (await get_unit_process(node))[0] == "1"
-    assert machine.run_script("cat /run/stopped") == "1\n1"
+    release, new_pid = await get_unit_process(node)
+    assert release == "1" and new_pid != pid
+    assert machine.run_script("cat /run/stopped") == "1"
 
 
 async def test_node_reports_its_status_while_systemctl_fails(machine, node):
@@ -134,3 +148,91 @@ async def test_unit_whose_restore_is_late_is_reported_serving(machine, node):
     assert (await node.switch_to(build_bundle(node, "2", "second"), "up")).state == "failed"
     machine.run_script("touch /run/proceed")
     assert (await get_unit_process(node))[0] == "1"
+
+
+def write_unit(machine, name, text):
+    (machine.root / "etc/systemd/system" / name).write_text(text)
+    machine.run_script("systemctl daemon-reload")
+
+
+async def roll_back(node):
+    assert (await node.client.switch(node.name, "down", "1")).state == "succeeded"
+
+
+def list_active_units(machine, *names):
+    return [
+        name for name in names if not machine.try_script(f"systemctl is-active {name}").returncode
+    ]
+
+
+async def test_release_with_another_unit_stops_the_previous_one(machine, node):
+    write_unit(machine, "web-2.service", UNIT)
+    bundle = build_bundle(node, "2", "second", unit="web-2.service")
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    assert list_active_units(machine, "web", "web-2") == ["web-2"]
+    await roll_back(node)
+    assert list_active_units(machine, "web", "web-2") == ["web"]
+    assert machine.run_script("cat /run/web/text /run/stopped") == "first1\n2"
+
+
+async def test_pre_stop_command_runs_when_the_method_changes(machine, node):
+    fields = {"switch": "restart", "unit": "", "command": ["sleep", "600"]}
+    bundle = build_bundle(node, "2", "", **fields, readiness_command=["true"])
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    await roll_back(node)
+    assert machine.run_script("cat /run/stopped") == "1\n2"
+
+
+async def test_defective_pre_stop_command_does_not_block_the_rollback(machine, node):
+    bundle = build_bundle(node, "2", "second", pre_stop_command=["ture"])
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    await roll_back(node)
+    assert machine.run_script("cat /run/web/text /run/stopped") == "first1\n1"
+
+
+async def test_unit_that_is_no_service_fails_its_switch_and_nothing_else(machine, node):
+    write_unit(machine, "worker.target", "[Unit]")
+    bundle = build_bundle(node, "2", "second", {"name": "worker", "unit": "worker.target"})
+    assert "is not a service" in (await node.switch_to(bundle, "up")).detail
+    await asyncio.sleep(2)
+    assert machine.run_script("systemctl show -P NRestarts hitless-node") == "0"
+    await roll_back(node)
+
+
+async def test_restarted_unit_serves_only_once_it_is_ready_again(machine, node):
+    write_unit(machine, "web.service", SLOW_UNIT)
+    machine.run_script("systemctl restart web")
+    await asyncio.sleep(2)
+    for _ in range(2):
+        [process] = (await node.client.get_status(node.name)).processes
+        assert process.phase == "activating"
+        await asyncio.sleep(1.5)
+    machine.run_script("touch /run/proceed")
+    assert await get_unit_process(node) == ("1", process.pid)
+
+
+async def test_unit_that_an_interrupted_switch_has_added_is_stopped_by_the_rollback(machine, node):
+    unit = "[Service]\nEnvironmentFile=/var/lib/hitless/units/worker.env\nExecStart=sleep 600"
+    write_unit(machine, "worker.service", unit)
+    worker = {"name": "worker", "unit": "worker.service", "readiness_command": ["false"]}
+    switch = asyncio.create_task(node.switch_to(build_bundle(node, "2", "second", worker), "up"))
+    await wait_until(lambda: list_active_units(machine, "worker"))
+    machine.run_script("systemctl kill --kill-whom=main -sKILL hitless-node")
+    await asyncio.gather(switch, return_exceptions=True)
+    await call_with_retry(lambda: roll_back(node), node_retry_s=30)
+    assert list_active_units(machine, "web", "worker") == ["web"]
+    assert not (machine.root / "var/lib/hitless/units/worker.env").exists()
+
+
+async def test_unit_that_ignores_sigterm_is_killed_after_its_stop_timeout(machine, node):
+    write_unit(machine, "web.service", UNIT.replace("printf", 'trap "" TERM; printf'))
+    bundle = build_bundle(node, "2", "second", stop_timeout_s=1)
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    await roll_back(node)
+    assert machine.run_script("cat /run/web/text") == "first"
+
+
+async def test_unit_is_reported_while_the_temporary_directory_is_full(machine, node):
+    machine.run_script("mount -t tmpfs -o size=4k tmpfs /tmp; cat /dev/zero >/tmp/filler || true")
+    [process] = (await node.client.get_status(node.name)).processes
+    assert process.phase == "serving"

@@ -30,10 +30,14 @@ async def test_unit_serves_again_after_its_pre_stop_command_has_failed(tmp_path,
         pre_stop_command=("sh", "-c", 'rm "$0" && echo still busy && false', str(enabled_path)),
     )
     old, new = (
-        StagedRelease(types.SimpleNamespace(release=name), "", {}, {"api": component})
+        StagedRelease(
+            types.SimpleNamespace(release=name, upgrades_from=["1"]), "", {}, {"api": component}
+        )
         for name in ("1", "2")
     )
-    supervisor = SystemdSupervisor(types.SimpleNamespace(state_directory=tmp_path), "api", old)
+    supervisor = SystemdSupervisor(
+        types.SimpleNamespace(state_directory=tmp_path, runtime_directory=tmp_path), "api", old
+    )
     await supervisor._run_release(old, "start")
     for _ in range(2):  # A second attempt is refused like the first.
         with pytest.raises(ServiceError, match="still busy"):

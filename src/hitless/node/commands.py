@@ -8,7 +8,7 @@ import tempfile
 import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import IO, Literal
 
 import msgspec
 
@@ -54,16 +54,26 @@ async def _wait_for_command(record: CommandRecord) -> None:
         os.close(pidfd)
 
 
+def _open_output(is_in_memory: bool) -> IO[bytes]:
+    """A file, because a pipe would stay open in any daemon that the command starts."""
+    return open(os.memfd_create("output"), "w+b") if is_in_memory else tempfile.TemporaryFile()
+
+
 async def run_command(
     command: Sequence[str],
     timeout_s: float,
     environment: Mapping[str, str] | None = None,
     on_start: Callable[[int], None] = lambda pid: None,
+    *,
+    buffers_in_memory: bool = False,
 ) -> StepOutcome:
-    """Return the exit code, and the end of the output as `detail`."""
-    # A file, because a pipe would stay open in any daemon that the command starts.
-    with tempfile.TemporaryFile() as output:
+    """Return the exit code, and the end of the output as `detail`.
+
+    `buffers_in_memory` is for a short output that a full disk must not lose.
+    """
+    with contextlib.ExitStack() as stack:
         try:
+            output = stack.enter_context(_open_output(buffers_in_memory))
             process = await asyncio.create_subprocess_exec(
                 *command,
                 stdin=asyncio.subprocess.DEVNULL,

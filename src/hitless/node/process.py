@@ -52,6 +52,11 @@ def get_record_directory(config: NodeConfig) -> Path:
     return Path(config.runtime_directory, "processes")
 
 
+def get_unready_marker(record_path: Path) -> Path:
+    """It exists while a process that sends no Hello is starting or stopping."""
+    return record_path.with_suffix(".unready")
+
+
 def create_state_directory(config: NodeConfig, component: str) -> Path:
     directory = Path(config.state_directory, "services", component)
     with contextlib.suppress(OSError):  # On a full disk, the service reports what it cannot store.
@@ -129,6 +134,8 @@ class ServiceProcess:
         start_time = read_start_time(pid)
         record = ProcessRecord(1, component, launch.release, launch.incarnation, pid, start_time)
         path = get_record_directory(config) / f"{pid}.json"
+        if component.readiness_command:
+            get_unready_marker(path).touch()
         write_file(path, msgspec.json.encode(record), sync=False)
         return cls(record, path, child)
 
@@ -140,6 +147,14 @@ class ServiceProcess:
     def has_unstored_descriptors(self) -> bool:
         """An adopted process has not sent its store to this node agent yet."""
         return self.record.component.switch == "handoff" and not self.connected.is_set()
+
+    @property
+    def is_marked_unready(self) -> bool:
+        return not self.is_supervised and get_unready_marker(self._path).exists()
+
+    def mark_serving(self) -> None:
+        self.phase = "serving"
+        get_unready_marker(self._path).unlink(missing_ok=True)
 
     def describe(self) -> str:
         record = self.record
@@ -208,6 +223,8 @@ class ServiceProcess:
         if self.is_supervised:
             self.send_command("stop")
         else:
+            with contextlib.suppress(OSError):  # A full disk must not prevent the stop.
+                get_unready_marker(self._path).touch()
             self._send_signal(signal.SIGTERM)
         if not await wait_for_event(self.exited, self.record.component.stop_timeout_s):
             await self.kill()
@@ -264,3 +281,4 @@ class ServiceProcess:
             self.receive_reply(Reply(command_id, False, error=f"it {self.describe_exit()}"))
         self.on_exit()
         self._path.unlink(missing_ok=True)  # After on_exit has recorded the pending retirement.
+        get_unready_marker(self._path).unlink(missing_ok=True)

@@ -15,11 +15,12 @@ from hitless.node.process import (
     ServiceProcess,
     create_state_directory,
     get_record_directory,
+    get_unready_marker,
 )
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.retirements import PendingRetirements
 from hitless.node.supervisor import ProcessSupervisor, Supervisor
-from hitless.node.systemd import SystemdSupervisor
+from hitless.node.systemd import SystemdSupervisor, find_running_units, get_unit
 from hitless.protocol import supervision
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.node_api import ProcessStatus, StepOutcome
@@ -49,7 +50,7 @@ class ComponentManager:
     async def start(self, selection: Mapping[str, str]) -> None:
         """Adopt the processes that run, and start the others on the releases in `selection`.
 
-        A running process outranks `selection`, which may come from an old disk.
+        A running process or unit outranks `selection`, which may come from an old disk.
         """
         processes = self._adopt_processes()
         await self._holder.open(lambda: any(item.has_unstored_descriptors for item in processes))
@@ -64,6 +65,9 @@ class ComponentManager:
         for name, supervisor in self.supervisors.items():
             if isinstance(supervisor, ProcessSupervisor):
                 self._select_serving_process(supervisor, selection.get(name))
+        for name, running in (await find_running_units(self._config, self._releases)).items():
+            if name not in self.supervisors:
+                self._add_supervisor(name, running)
         for name, release in selection.items():
             if name not in self.supervisors and release in self._releases.staged:
                 self._add_supervisor(name, self._releases.staged[release])
@@ -134,7 +138,11 @@ class ComponentManager:
         if failure := next((item for item in outcomes if item.state != "succeeded"), None):
             return failure
         for name in self.supervisors.keys() - release.components.keys() - set(excluded):
-            await self.supervisors.pop(name).remove()
+            try:
+                await self.supervisors[name].remove(release)
+            except ServiceError as error:
+                return StepOutcome("failed", name, str(error))
+            del self.supervisors[name]
         pauses = [item.handoff_pause_ms for item in outcomes if item.handoff_pause_ms is not None]
         return StepOutcome("succeeded", handoff_pause_ms=max(pauses, default=None))
 
@@ -142,10 +150,9 @@ class ComponentManager:
         previous = self.supervisors.get(name)
         supervisor = previous
         try:
-            uses_systemd = release.components[name].switch == "systemd"
-            if supervisor is None or isinstance(supervisor, SystemdSupervisor) != uses_systemd:
+            if supervisor is None or get_unit(supervisor.release, name) != get_unit(release, name):
                 if previous is not None:
-                    await previous.remove()
+                    await previous.remove(release)
                 supervisor = self._add_supervisor(name, release)
             return StepOutcome("succeeded", handoff_pause_ms=await supervisor.switch(release))
         except ServiceError as error:
@@ -182,6 +189,7 @@ class ComponentManager:
                 if not record.component.readiness_command:
                     PendingRetirements(self._config, record.component.name).add(record.incarnation)
                 path.unlink()
+                get_unready_marker(path).unlink(missing_ok=True)
         for process in sorted(processes, key=lambda item: item.record.start_time):
             name = process.record.component.name
             create_state_directory(self._config, name)  # The disk may have been replaced.
@@ -195,7 +203,11 @@ class ComponentManager:
         self, supervisor: ProcessSupervisor, selected_release: str | None
     ) -> None:
         """Decide which adopted process serves. One without a Hello counts until it sends one."""
-        unresponsive = [item for item in supervisor.processes if not item.connected.is_set()]
+        unresponsive = [
+            item
+            for item in supervisor.processes
+            if not (item.connected.is_set() or item.is_marked_unready)
+        ]
         if supervisor.get_serving() is None and unresponsive:
             unresponsive[0].phase = "serving"
         serving = supervisor.get_serving()

@@ -45,7 +45,9 @@ class Supervisor(Protocol):
     async def switch(self, release: StagedRelease) -> float | None:
         """Return the duration of a handoff, in milliseconds."""
 
-    async def remove(self) -> None: ...
+    async def remove(self, target: StagedRelease) -> None:
+        """Stop the component, for the switch to `target`."""
+
     async def query(self, name: str, argument: bytes) -> bytes: ...
 
 
@@ -69,7 +71,24 @@ async def wait_until_ready(
             )
 
 
-async def run_pre_stop_command(release: StagedRelease, name: str) -> None:
+async def run_pre_stop_command(release: StagedRelease, name: str, target: StagedRelease) -> None:
+    """The command first runs when `release` ends, so its defect must not prevent a rollback."""
+    try:
+        await _run_own_pre_stop_command(release, name)
+    except ServiceError as error:
+        substitute = target.components[name].pre_stop_command if name in target.components else ()
+        is_upgrade = release is target or release.name in target.manifest.upgrades_from
+        if is_upgrade and substitute in ((), release.components[name].pre_stop_command):
+            raise
+        _log.warning("%s; going on as release %s would", error, target.name)
+        try:
+            if substitute:
+                await _run_own_pre_stop_command(target, name)
+        except ServiceError:
+            raise error from None
+
+
+async def _run_own_pre_stop_command(release: StagedRelease, name: str) -> None:
     component = release.components[name]
     if command := release.build_command(component.pre_stop_command):
         environment = release.build_environment(component)
@@ -200,7 +219,9 @@ class ProcessSupervisor:
                     await self._restore()
                 raise
 
-    async def remove(self) -> None:
+    async def remove(self, target: StagedRelease) -> None:
+        if self.get_serving() is not None:
+            await run_pre_stop_command(self.release, self._name, target)
         await self._tasks.cancel()
         await asyncio.gather(*(process.stop() for process in self.processes))
         for key in list(self.descriptors.entries):  # A stored listener would keep its port.
@@ -224,7 +245,7 @@ class ProcessSupervisor:
             method = "restart"
         if predecessor is None or successor is None or method == "restart":
             if predecessor is not None:
-                await run_pre_stop_command(self.release, self._name)
+                await run_pre_stop_command(self.release, self._name, release)
                 await predecessor.halt()
             successor = successor or await self._launch(release)
             await self._activate(successor, release, sole=True)
@@ -324,7 +345,7 @@ class ProcessSupervisor:
         except ServiceError:
             await process.kill()
             raise
-        process.phase = "serving"
+        process.mark_serving()
         _log.info("%s is serving", process.describe())
 
     async def _restore(self) -> None:

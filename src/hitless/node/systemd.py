@@ -15,7 +15,7 @@ import msgspec
 from hitless.linux.files import write_file
 from hitless.node.commands import run_command
 from hitless.node.process import Phase, ServiceError
-from hitless.node.releases import StagedRelease
+from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.supervisor import run_pre_stop_command, wait_until_ready
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.node_api import ProcessStatus
@@ -38,6 +38,40 @@ class EnvironmentHeader(msgspec.Struct, frozen=True):
     previous_release: str
 
 
+class ReadyInvocation(msgspec.Struct, frozen=True):
+    """A file in the runtime directory, which outlives the loss of the state directory."""
+
+    format_version: Literal[1]
+    invocation_id: str
+    release: str
+
+
+def get_unit(release: StagedRelease, name: str) -> str:
+    """Return "" unless systemd runs the component `name`."""
+    component = release.components.get(name)
+    return release.substitute(component.unit) if component and component.switch == "systemd" else ""
+
+
+async def find_running_units(
+    config: NodeConfig, releases: ReleaseStore
+) -> dict[str, StagedRelease]:
+    """Return, by component, the release of each running unit that a node agent has started."""
+    candidates = {
+        (name, unit): release
+        for release in releases.staged.values()
+        for name in release.components
+        if (unit := get_unit(release, name))
+    }
+    supervisors = (SystemdSupervisor(config, name, item) for (name, _), item in candidates.items())
+    groups = await asyncio.gather(*(item.get_statuses() for item in supervisors))
+    return {
+        name: release
+        for (name, unit), statuses in zip(candidates, groups, strict=True)
+        for status in statuses
+        if (release := releases.staged.get(status.release)) and get_unit(release, name) == unit
+    }
+
+
 def _quote(value: str) -> str:
     """Quote as systemd.exec(5) describes for EnvironmentFile."""
     return '"' + "".join(f"\\{item}" if item in '"\\`$' else item for item in value) + '"'
@@ -49,7 +83,10 @@ class SystemdSupervisor:
         self.restart_count = 0
         self._name = name
         self._environment_path = Path(config.state_directory, "units", f"{name}.env")
-        self._ready = False
+        self._invocation_path = Path(config.runtime_directory, "units", f"{name}.json")
+        self._ready = False  # The selected release has started, and has once been ready.
+        self._invocation_id = ""  # At the last query; empty without a process.
+        self._ready_invocation_id = ""  # The last one that has passed `readiness_command`.
         self._lock = asyncio.Lock()
         self._tasks = TaskSet()
 
@@ -65,7 +102,7 @@ class SystemdSupervisor:
             return []
 
     def is_serving(self, release: StagedRelease) -> bool:
-        return self._ready and self.release.name == release.name
+        return self._is_invocation_ready() and self.release.name == release.name
 
     async def check_responsive(self) -> None:
         """A unit has no ping; the driver reports an unresponsive service."""
@@ -78,13 +115,7 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
-            try:
-                await self._run_pre_stop_command()
-            except ServiceError:
-                # It may have drained or stopped the unit. A start leaves a running unit alone.
-                with contextlib.suppress(ServiceError):  # `_keep_ready` repeats it.
-                    await self._run_release(self.release, "start")
-                raise
+            await self._prepare_stop(release)
             try:
                 await self._run_release(release, "restart")
             except ServiceError:
@@ -93,23 +124,36 @@ class SystemdSupervisor:
                 raise
             self.release = release
 
-    async def remove(self) -> None:
-        await self._tasks.cancel()
-        await self._run_systemctl(self.release, "stop")
+    async def remove(self, target: StagedRelease) -> None:
+        async with self._lock:
+            await self._prepare_stop(target)
+            await self._change_state(self.release, "stop")
+            await self._tasks.cancel()
+        # Without its file, an enabled unit cannot start this release again at the next boot.
+        for path in (self._environment_path, self._invocation_path):
+            path.unlink(missing_ok=True)
 
     async def query(self, name: str, argument: bytes) -> bytes:
         raise ServiceError(f"{self._name} is a systemd unit and answers no query")
 
+    def _is_invocation_ready(self) -> bool:
+        return self._ready and self._ready_invocation_id == self._invocation_id
+
+    async def _query_properties(self, names: str) -> dict[str, str]:
+        output = await self._run_systemctl(self.release, "show", f"--property={names}")
+        return dict(line.partition("=")[::2] for line in output.splitlines())
+
     async def _query_statuses(self) -> list[ProcessStatus]:
-        output = await self._run_systemctl(
-            self.release, "show", "--property=MainPID,InvocationID,NRestarts"
-        )
-        properties = dict(line.partition("=")[::2] for line in output.splitlines())
+        properties = await self._query_properties("MainPID,InvocationID,NRestarts")
+        if "MainPID" not in properties:
+            unit = get_unit(self.release, self._name)
+            raise ServiceError(f"unit={unit!r} of {self._name} is not a service")
         self.restart_count = int(properties.get("NRestarts", 0))
-        if not (pid := int(properties["MainPID"])):
+        pid = int(properties["MainPID"])
+        self._invocation_id = invocation_id = properties["InvocationID"] if pid else ""
+        if not pid:
             return []
-        invocation_id = properties["InvocationID"]
-        phase: Phase = "serving" if self._ready else "activating"
+        phase: Phase = "serving" if self._is_invocation_ready() else "activating"
         release = self._find_release(invocation_id)
         return [ProcessStatus(self._name, release, invocation_id, pid, phase)]
 
@@ -120,6 +164,8 @@ class SystemdSupervisor:
                 async with self._lock:
                     if not self._ready:
                         await self._start_selected()
+                    elif self._invocation_id and not self._is_invocation_ready():
+                        await self._check_restarted()
             except ServiceError as error:
                 _log.error("%s", error)
             await asyncio.sleep(_RETRY_INTERVAL_S)
@@ -129,21 +175,51 @@ class SystemdSupervisor:
         if running <= {self.release.name}:
             await self._run_release(self.release, "start")
         else:
-            await self._run_pre_stop_command()
+            await self._run_pre_stop_command(self.release)
             await self._run_release(self.release, "restart")
 
-    async def _run_pre_stop_command(self) -> None:
+    async def _check_restarted(self) -> None:
+        """systemd has restarted the unit. One attempt, so that a switch does not wait."""
+        invocation_id, component = self._invocation_id, self.release.components[self._name]
+        command = self.release.build_command(component.readiness_command)
+        environment = self.release.build_environment(component)
+        outcome = await run_command(command, component.start_timeout_s, environment)
+        await self._query_statuses()
+        if outcome.state == "succeeded":
+            self._record_ready(invocation_id, self._find_release(invocation_id))
+
+    def _record_ready(self, invocation_id: str, release: str) -> None:
+        self._ready, self._ready_invocation_id = True, invocation_id
+        with contextlib.suppress(OSError):  # The environment file's header says the same.
+            self._invocation_path.parent.mkdir(exist_ok=True)
+            content = msgspec.json.encode(ReadyInvocation(1, invocation_id, release))
+            write_file(self._invocation_path, content, sync=False)
+
+    async def _prepare_stop(self, target: StagedRelease) -> None:
+        try:
+            await self._run_pre_stop_command(target)
+        except ServiceError:
+            # It may have drained or stopped the unit. A start leaves a running unit alone.
+            with contextlib.suppress(ServiceError):  # `_keep_ready` repeats it.
+                await self._run_release(self.release, "start")
+            raise
+
+    async def _run_pre_stop_command(self, target: StagedRelease) -> None:
         """A unit that is not known to be ready may have traffic, but must remain replaceable."""
         try:
             if await self._query_statuses():
-                await run_pre_stop_command(self.release, self._name)
+                await run_pre_stop_command(self.release, self._name, target)
         except ServiceError as error:
-            if self._ready:
+            if self._is_invocation_ready():
                 raise
             _log.warning("%s", error)
 
     def _find_release(self, invocation_id: str) -> str:
         """Return "" if the environment file is lost, or was not written by the node agent."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            ready = msgspec.json.decode(self._invocation_path.read_bytes(), type=ReadyInvocation)
+            if ready.invocation_id == invocation_id:
+                return ready.release
         try:
             line = self._environment_path.read_bytes().partition(b"\n")[0]
             header = msgspec.json.decode(line.removeprefix(b"#"), type=EnvironmentHeader)
@@ -170,14 +246,36 @@ class SystemdSupervisor:
         # After a release that crashes at its start, the unit's start limit would refuse this.
         with contextlib.suppress(ServiceError):  # An inactive unit may not be loaded.
             await self._run_systemctl(release, "reset-failed")
-        await self._run_systemctl(release, verb)
+        await self._change_state(release, verb)
+        await self._query_statuses()
+        invocation_id = self._invocation_id
         await wait_until_ready(release, component, asyncio.Event())
-        self._ready = True
+        self._record_ready(invocation_id or "none", self._find_release(invocation_id))
+        await self._query_statuses()
+
+    async def _change_state(self, release: StagedRelease, verb: str) -> None:
+        """A stop ends in SIGKILL after `stop_timeout_s`, whatever the unit's own timeout is."""
+
+        async def kill_when_late(invocation_id: str) -> None:
+            await asyncio.sleep(self.release.components[self._name].stop_timeout_s)
+            with contextlib.suppress(ServiceError):
+                unit = await self._query_properties("ActiveState,InvocationID,KillMode")
+                if (unit["ActiveState"], unit["InvocationID"]) == ("deactivating", invocation_id):
+                    whom = "main" if unit["KillMode"] in ("process", "none") else "all"
+                    await self._run_systemctl(release, "kill", "-sKILL", f"--kill-who={whom}")
+
+        watchdog = asyncio.create_task(kill_when_late(self._invocation_id))
+        try:
+            await self._run_systemctl(release, verb)
+        finally:
+            watchdog.cancel()
 
     async def _run_systemctl(self, release: StagedRelease, *arguments: str) -> str:
         component = release.components[self._name]
         command = ["systemctl", *arguments, "--", release.substitute(component.unit)]
-        outcome = await run_command(command, component.start_timeout_s + component.stop_timeout_s)
+        stop_timeout_s = self.release.components[self._name].stop_timeout_s
+        timeout_s = component.start_timeout_s + stop_timeout_s
+        outcome = await run_command(command, timeout_s, buffers_in_memory=True)
         if outcome.state != "succeeded":
             raise ServiceError(outcome.detail)
         return outcome.detail

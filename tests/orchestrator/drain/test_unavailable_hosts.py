@@ -51,7 +51,8 @@ def start_drain(cloud, host):
 
 @on_virtual_loop
 async def test_upgrade_sends_no_guest_to_a_deferred_host(unreachable_hosts):
-    async with Cloud(fleet=REBOOTS) as cloud:
+    filler = {"name": "filler", "hosts": [3], "count": 1, "memory_mib": 128}  # The best fit.
+    async with Cloud(fleet=REBOOTS, guests={"named_guests": [filler]}) as cloud:
         cut_host(cloud, unreachable_hosts, host := cloud.hosts[3])
         await asyncio.sleep(10)
         await cloud.apply(max_deferred_hosts=1)
