@@ -8,7 +8,7 @@ import pytest
 
 from hitless.database.client import Database
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
-from hitless.orchestrator.records import Entry, HostDeferred
+from hitless.orchestrator.records import Entry, HostDeferred, JournalRestored
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.config import ServerConfig
 from hitless.server.election import Candidate, LeaseKeeper
@@ -184,3 +184,12 @@ async def test_refusal_names_the_holder_of_the_lock_that_delays_a_takeover(
     await wait_until(lambda: expected in standby.describe_refusal())
     await holder.close()
     await wait_until(standby.get_term)
+
+
+async def test_leader_records_a_restore_that_happens_during_its_term(predecessor, standby):
+    predecessor.renewal.cancel()
+    await wait_until(standby.get_term)
+    await predecessor.database.execute("UPDATE restore_marker SET singleton = true")
+    [entry, *_] = await wait_until(lambda: predecessor.store.read_page(0))
+    assert entry.record == JournalRestored()
+    await wait_until(lambda: (term := standby.get_term()) and term.epoch >= entry.epoch)

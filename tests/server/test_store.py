@@ -199,3 +199,25 @@ async def test_leader_cannot_leave_a_gap_after_a_restore(store, database):
     await database.execute("DELETE FROM journal WHERE sequence = 2")
     with pytest.raises(StaleEpochError, match="restore"):
         await journal.append(create_entries(3))
+
+
+async def test_entry_of_a_second_leader_with_the_same_epoch_is_refused(store):
+    journal = PostgresJournal(store, await win_election(store, "a"))
+    await journal.append(create_entries(1))
+    with pytest.raises(StaleEpochError, match="another leader"):
+        await journal.append([Entry(1, 0.6, 1, ManualCommand("other", "")), *create_entries(2)])
+    assert await journal.read() == create_entries(1)
+
+
+async def test_restored_dump_ends_the_term_and_repeats_no_epoch(store, database):
+    epoch = await win_election(store, "a")
+    await database.execute("UPDATE restore_marker SET singleton = true")  # As pg_restore does.
+    with pytest.raises(StaleEpochError):
+        await store.renew_lease(epoch)
+    with pytest.raises(StaleEpochError):
+        await store.append(epoch, create_entries(1))
+    successor = await win_election(store, "a")
+    assert successor > epoch + 1_000_000  # The dump may lack that many takeovers.
+    await store.record_restore(successor, 0)
+    await store.renew_lease(successor)
+    assert await win_election(store, "a") == successor + 1

@@ -127,6 +127,9 @@ class Term:
         self._journal.epoch = await self._leadership.candidate.win_election()
         _log.info("%s is the leader of epoch %d", self._leadership.config.name, self.epoch)
         self.lease = LeaseKeeper(self._leadership.store, self.epoch)
+        await self.orchestrator.environment.recorder.retry_call(  # A renewal fails until then.
+            lambda: self._leadership.store.record_restore(self.epoch, time.time())
+        )
         self._is_elected.set()
         await self.lease.run()
 
@@ -134,9 +137,6 @@ class Term:
         """JournalError also ends a standby, which could otherwise win a lease and not lead."""
         while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
-        await self.orchestrator.environment.recorder.retry_call(
-            lambda: self._leadership.store.record_restore(self.epoch, time.time())
-        )
         # Loads again: only a read that starts after the election has the predecessor's last entry.
         await self.orchestrator.run()
 
@@ -145,7 +145,7 @@ class Term:
         leadership = self._leadership
 
         async def load_bundles() -> None:
-            leadership.bundles.load_bundles()
+            await asyncio.to_thread(leadership.bundles.load_bundles)
             await leadership.bundle_store.refresh()
 
         # An HTTP client's first request imports modules, which would delay the first answer.

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import asyncpg
 import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
@@ -58,18 +59,30 @@ CREATE TABLE IF NOT EXISTS restore_marker (
 INSERT INTO restore_marker DEFAULT VALUES ON CONFLICT DO NOTHING;
 """
 _IS_RESTORED_SQL = "SELECT xmin <> transaction_id AS is_restored FROM restore_marker"
+# A restore lowers the epoch. The Unix time exceeds each one that a lost leader may still hold.
+_TAKE_LEASE_SQL = f"""
+UPDATE leader_lease SET name = $1, epoch = greatest(
+    epoch + $4, CASE WHEN ({_IS_RESTORED_SQL}) THEN extract(epoch FROM now())::bigint END
+)
+WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}"""
+# A restore ends the running term, so that the next one records it before any later entry.
+_RENEW_LEASE_SQL = f"""
+UPDATE leader_lease SET renewal_count = renewal_count + 1
+WHERE epoch = $1 AND NOT ({_IS_RESTORED_SQL}) RETURNING {BARRIER_CALL}"""
 # `hitless journal restore` writes 0, and a dump has the ID of a real transaction.
 _IS_DUMP_SQL = "SELECT transaction_id <> '0' FROM restore_marker"
 _APPEND_SQL = f"""
 WITH lease AS (
     SELECT FROM leader_lease
     WHERE epoch = $1 AND ($2::bigint[])[1] <= (SELECT coalesce(max(sequence), 0) + 1 FROM journal)
+    AND NOT ({_IS_RESTORED_SQL})
     FOR KEY SHARE
 ),
 inserted AS (
     INSERT INTO journal (sequence, format_version, entry)
     SELECT new.* FROM lease, unnest($2::bigint[], $3::integer[], $4::text[]) AS new
-    ON CONFLICT (sequence) DO NOTHING
+    -- A repeated entry changes nothing. Another one violates NOT NULL, which stores none of them.
+    ON CONFLICT (sequence) DO UPDATE SET entry = NULL WHERE journal.entry <> excluded.entry
 )
 SELECT {BARRIER_CALL} FROM lease
 """
@@ -111,22 +124,13 @@ class JournalStore:
     async def take_lease(self, observed: Lease, name: str, increment: int = 1) -> int | None:
         """Return the new epoch, or None if the lease has changed since it was `observed`."""
         rows = await self._database.execute_with_barrier(
-            "UPDATE leader_lease SET epoch = epoch + $4, name = $1"
-            f" WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}",
-            name,
-            observed.epoch,
-            observed.renewal_count,
-            increment,
+            _TAKE_LEASE_SQL, name, observed.epoch, observed.renewal_count, increment
         )
         return int(rows[0]["epoch"]) if rows else None
 
     async def renew_lease(self, epoch: int) -> None:
         """Takes one commit. With a separate barrier, a slow disk would let the lease expire."""
-        if not await self._database.execute_with_barrier(
-            "UPDATE leader_lease SET renewal_count = renewal_count + 1"
-            f" WHERE epoch = $1 RETURNING {BARRIER_CALL}",
-            epoch,
-        ):
+        if not await self._database.execute_with_barrier(_RENEW_LEASE_SQL, epoch):
             raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
 
     async def read_page(self, after_sequence: int) -> list[Entry]:
@@ -149,7 +153,13 @@ class JournalStore:
         return [decode_entry(row["sequence"], row["entry"]) for row in rows]
 
     async def append(self, epoch: int, entries: Sequence[Entry]) -> None:
-        if not await self._database.execute_with_barrier(_APPEND_SQL, epoch, *_to_columns(entries)):
+        try:
+            rows = await self._database.execute_with_barrier(
+                _APPEND_SQL, epoch, *_to_columns(entries)
+            )
+        except asyncpg.NotNullViolationError:
+            raise StaleEpochError(f"another leader of epoch {epoch} has written an entry") from None
+        if not rows:
             raise StaleEpochError(
                 f"epoch {epoch} no longer holds the lease, or a restore has removed its entries"
             )
@@ -160,6 +170,7 @@ class JournalStore:
             return
         async with self._database.transaction() as connection:
             is_dump = await connection.fetchval(_IS_DUMP_SQL)
+            await connection.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
             records: list[Record] = [JournalRestored()]
             records += (
                 ManualCommand(RESTORE_DRIVER_STATE, table)
@@ -170,7 +181,6 @@ class JournalStore:
             entries = [Entry(n, time, epoch, record) for n, record in enumerate(records, start)]
             if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns(entries)):
                 raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
-            await connection.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
 
 
 def _to_columns(entries: Sequence[Entry]) -> tuple[list[int], list[int], list[str]]:
