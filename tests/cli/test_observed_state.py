@@ -4,7 +4,7 @@ import asyncio
 import inspect
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import httpx
 import pytest
@@ -44,7 +44,7 @@ class Transport(httpx.ASGITransport):
             run_command=lambda command: command,
         )
         config = SimpleNamespace(name="a", url="", users=(User(ACTOR, "operator", TOKEN_SHA256),))
-        leadership = SimpleNamespace(config=config, get_term=lambda: term)
+        leadership = SimpleNamespace(config=config, get_term=lambda: term, bundles=Mock())
         limiter = RateLimiter(1e6)
         routes = [routing.create_route(e, leadership, limiter) for e in upgrade_routes.ENDPOINTS]
         super().__init__(Starlette(routes=routes))
@@ -66,6 +66,12 @@ def create_client(transport, token="token"):
         client = OperatorClient(ClientConfig(("https://server",), "", ""))
     client._http = httpx.AsyncClient(transport=transport, headers=client._http.headers)
     return client
+
+
+@pytest.fixture(autouse=True)
+def avoid_threads(monkeypatch):
+    """The virtual loop does not wait for a thread."""
+    monkeypatch.setattr(asyncio, "to_thread", AsyncMock())
 
 
 async def run_cli(transport, command, **options):

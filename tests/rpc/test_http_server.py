@@ -1,7 +1,7 @@
 import asyncio
 import socket
 
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 
 from hitless.node import certificates
 from hitless.rpc import http_server
@@ -72,4 +72,31 @@ async def test_application_extends_the_timeout_of_one_request(tmp_path):
     writer.write(head % b"0.01")
     assert b"not complete within 0.01 s" in await reader.read()
     writer.close()
+    server.close()
+
+
+async def test_request_before_a_pipelined_one_learns_of_the_disconnect(tmp_path):
+    authority = certificates.create_authority()
+    credential = certificates.issue_certificate(authority, "server", "control")
+    config = certificates.write_credential(tmp_path, "server", credential, authority.certificate)
+    has_ended = asyncio.Event()
+
+    async def generate_lines():
+        while True:
+            yield b"\n"
+            await asyncio.sleep(0.01)
+
+    async def respond(scope, receive, send):
+        await StreamingResponse(generate_lines())(scope, receive, send)
+        has_ended.set()
+
+    server = http_server.HttpServer(respond, create_context(config, server_side=True))
+    listener = socket.create_server(("127.0.0.1", 0))
+    address, context = listener.getsockname(), create_context(config, server_side=False)
+    server.start(listener)
+    reader, writer = await asyncio.open_connection(*address, ssl=context, server_hostname="server")
+    writer.write(b"GET / HTTP/1.1\r\nHost: server\r\n\r\n" * 2)
+    await reader.read(1)
+    writer.transport.abort()
+    await asyncio.wait_for(has_ended.wait(), 20)
     server.close()

@@ -17,7 +17,7 @@ from hitless.orchestrator.policy import DEFAULT_WINDOW_S
 from hitless.orchestrator.replacement import has_same_platform
 from hitless.orchestrator.state import JournalState
 from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postponed, survey_nodes
-from hitless.protocol.bundle import Bundle, open_bundle
+from hitless.protocol.bundle import Bundle, verify_signature
 from hitless.protocol.node_api import NodeApi
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
 
@@ -80,7 +80,7 @@ async def check_nodes(
         problems = []
         for bundle in bundles if release_key else ():
             try:
-                open_bundle(bundle.content, release_key)
+                verify_signature(bundle.content, release_key)
             except ValueError as error:
                 problems.append(
                     f"its release_key rejects release {bundle.manifest.release}: {error}"

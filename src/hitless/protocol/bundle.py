@@ -50,6 +50,7 @@ def pack_bundle(files: Mapping[str, bytes], private_key_pem: bytes) -> bytes:
     key = serialization.load_pem_private_key(private_key_pem, password=None)
     if not isinstance(key, Ed25519PrivateKey):
         raise BundleError(f"the signing key is a {type(key).__name__}, expected Ed25519")
+    _check_sizes([len(content) for content in files.values()])
     _check_paths(files)
     _check_files(files)
     archive = pack_archive(files, zipfile.ZIP_DEFLATED)
@@ -66,8 +67,8 @@ def pack_archive(files: Mapping[str, bytes], compression: int) -> bytes:
     return output.getvalue()
 
 
-def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
-    """Verify the signature before parsing anything else. Raises BundleError."""
+def verify_signature(content: bytes, public_key_pem: bytes) -> None:
+    """Raises BundleError. Unlike `open_bundle`, it inflates nothing."""
     if len(content) > MAX_BUNDLE_BYTES:
         raise BundleError(f"bundle of {len(content)} bytes exceeds {MAX_BUNDLE_BYTES}")
     if not content.startswith(MAGIC):
@@ -82,6 +83,11 @@ def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
         key.verify(content[len(MAGIC) : _ARCHIVE_OFFSET], content[_ARCHIVE_OFFSET:])
     except InvalidSignature:
         raise BundleError("the bundle's signature does not match the release key") from None
+
+
+def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
+    """Verify the signature before parsing anything else. Raises BundleError."""
+    verify_signature(content, public_key_pem)
     files = _read_archive(content[_ARCHIVE_OFFSET:])
     return Bundle(_check_files(files), hashlib.sha256(content).hexdigest(), content, files)
 
@@ -114,15 +120,19 @@ def _read_archive(content: bytes) -> dict[str, bytes]:
     try:
         with zipfile.ZipFile(io.BytesIO(content)) as archive:
             entries = [entry for entry in archive.infolist() if not entry.is_dir()]
-            if len(entries) > MAX_FILE_COUNT:
-                raise BundleError(f"{len(entries)} files exceed the limit of {MAX_FILE_COUNT}")
-            if (size := sum(entry.file_size for entry in entries)) > MAX_EXTRACTED_BYTES:
-                raise BundleError(f"{size} extracted bytes exceed {MAX_EXTRACTED_BYTES}")
+            _check_sizes([entry.file_size for entry in entries])
             _check_paths([entry.filename for entry in entries])
             # Without a size, zipfile inflates all data, whatever size the entry declares.
             return {e.filename: archive.open(e).read(e.file_size + 1) for e in entries}
     except _ARCHIVE_ERRORS as error:
         raise BundleError(f"invalid archive: {error}") from None
+
+
+def _check_sizes(file_sizes: list[int]) -> None:
+    if len(file_sizes) > MAX_FILE_COUNT:
+        raise BundleError(f"{len(file_sizes)} files exceed the limit of {MAX_FILE_COUNT}")
+    if (size := sum(file_sizes)) > MAX_EXTRACTED_BYTES:
+        raise BundleError(f"{size} extracted bytes exceed {MAX_EXTRACTED_BYTES}")
 
 
 def _check_paths(names: Iterable[str]) -> None:

@@ -14,10 +14,11 @@ import socket
 import ssl
 import time
 import weakref
+from typing import Any
 
 import uvicorn
 from starlette.types import ASGIApp, Scope
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 from uvicorn.server import ServerState
 
 from hitless.rpc.acceptor import Acceptor
@@ -52,6 +53,7 @@ class _Protocol(HttpToolsProtocol):
         self._is_receiving = True
         self._header_bytes = 0  # Of the request line and headers, or of the trailers.
         self._request_timer: asyncio.TimerHandle | None = None
+        self._running_cycle: RequestResponseCycle | None = None  # `cycle` is the latest request's.
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -65,7 +67,14 @@ class _Protocol(HttpToolsProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.pop(self, None)
         self._cancel_request_timer()
+        if (cycle := self._running_cycle) and not cycle.response_complete:
+            cycle.disconnected = True  # uvicorn tells only a request that is pipelined behind it.
+            cycle.message_event.set()
         super().connection_lost(exc)
+
+    def _start_asgi_task(self, cycle: RequestResponseCycle, app: Any) -> None:
+        self._running_cycle = cycle
+        super()._start_asgi_task(cycle, app)
 
     def data_received(self, data: bytes | memoryview) -> None:
         if self.transport.is_closing():

@@ -1,5 +1,6 @@
 """What every route shares: authentication, the leader check, body limits and error replies."""
 
+import asyncio
 import collections
 import dataclasses
 import hashlib
@@ -91,6 +92,11 @@ class Endpoint:
     # Answers on a server that is not the leader. It receives the request and its decoded body.
     follower_handler: Callable[[Request, Any], Coroutine[Any, Any, Response]] | None = None
     is_compressed: bool = False
+
+    @property
+    def reads_bundles(self) -> bool:
+        fields = getattr(self.request_type, "__struct_fields__", ())
+        return "release" in fields or self.path in ("/v1/releases", "/v1/uploads")
 
 
 class ConcurrencyLimiter:
@@ -185,6 +191,8 @@ async def _call_endpoint(
         if endpoint.follower_handler is not None:
             return await endpoint.follower_handler(request, body)
         raise RequestError("not_leader", leadership.describe_refusal())
+    if endpoint.reads_bundles:  # On the loop, a large new file could cost the leader its lease.
+        await asyncio.to_thread(leadership.bundles.load_bundles)
     return await term.run_command(
         endpoint.handler(Call(request, leadership, term, user.name, body))
     )
