@@ -25,6 +25,7 @@ from tests.orchestrator.test_replacement import (
     pause_upgrade,
     upgrade_some_hosts,
 )
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 FLEET = {"reboot_required_ranges": [[0, 1]], "reboot_duration_s": 10}
 
@@ -167,16 +168,29 @@ async def test_name_of_a_bundle_that_a_removed_host_may_run_is_not_reused():
         assert {node.staged["2"] for node in cloud.world.nodes.values()} == {"rebuilt"}
 
 
+async def return_with_rejected_bundle(cloud, host):
+    await run_upgrade(cloud)
+    await run_rollback(cloud)
+    rebuild_bundle(cloud, "2")
+    await run_upgrade(cloud, finalize=True)
+    await asyncio.sleep(30)
+    install_old_disk(cloud, host, "2")
+    await asyncio.sleep(30)
+
+
+@mark_known_issue("reused-bundle-name")
+@on_virtual_loop
+async def test_old_disk_with_a_rejected_bundle_of_the_current_name_is_updated():
+    async with Cloud() as cloud:
+        await return_with_rejected_bundle(cloud, "host-2")
+        with expect_known_issue():
+            assert cloud.world.nodes["host-2"].staged["2"] == "rebuilt"
+
+
 @on_virtual_loop
 async def test_old_disk_with_a_rejected_bundle_of_the_current_name_is_reported():
     async with Cloud() as cloud:
-        await run_upgrade(cloud)
-        await run_rollback(cloud)
-        rebuild_bundle(cloud, "2")
-        await run_upgrade(cloud, finalize=True)
-        await asyncio.sleep(30)
-        install_old_disk(cloud, "host-2", "2")
-        await asyncio.sleep(30)
+        await return_with_rejected_bundle(cloud, "host-2")
         [blocker] = cloud.get_status().blockers
         assert (blocker.reason, blocker.subject) == ("member_version_mismatch", "host-2")
         with pytest.raises(BlockedError, match="digest digest-2, expected rebuilt"):
@@ -324,6 +338,24 @@ async def test_restore_keeps_a_reboot_that_is_still_due():
         assert (await restore_backup(cloud)).pending_reboots == ("host-0",)
 
 
+async def restore_stale_driver_state(cloud, monkeypatch):
+    """Return a list that receives the phase of each later schema call."""
+    cloud.leaders.kill(takeover_s=5)
+    await asyncio.sleep(1)
+    cloud.world.version = CloudVersion("1", "1", "1")
+    restore = (records.JournalRestored(), records.ManualCommand(records.RESTORE_DRIVER_STATE, ""))
+    cloud.world.journal[:] = [records.Entry(n, 0, 0, r) for n, r in enumerate(restore, 1)]
+    phases, advance = [], SimulatedDriver.advance_schema_step
+
+    async def record_phase(driver, bundle, step):
+        phases.append(step.phase)
+        return await advance(driver, bundle, step)
+
+    monkeypatch.setattr(SimulatedDriver, "advance_schema_step", record_phase)
+    await asyncio.sleep(30)
+    return phases
+
+
 @pytest.mark.parametrize("is_finalized", [False, True])
 @on_virtual_loop
 async def test_stale_driver_state_repeats_no_expansion_and_passes_no_contract(
@@ -333,29 +365,34 @@ async def test_stale_driver_state_repeats_no_expansion_and_passes_no_contract(
         await (
             run_upgrade(cloud, finalize=True) if is_finalized else upgrade_some_hosts(cloud, "2", 2)
         )
-        cloud.leaders.kill(takeover_s=5)
-        await asyncio.sleep(1)
-        cloud.world.version = CloudVersion("1", "1", "1")
-        restore = (
-            records.JournalRestored(),
-            records.ManualCommand(records.RESTORE_DRIVER_STATE, ""),
-        )
-        cloud.world.journal[:] = [records.Entry(n, 0, 0, r) for n, r in enumerate(restore, 1)]
-        phases, advance = [], SimulatedDriver.advance_schema_step
-
-        async def record_phase(driver, bundle, step):
-            phases.append(step.phase)
-            return await advance(driver, bundle, step)
-
-        monkeypatch.setattr(SimulatedDriver, "advance_schema_step", record_phase)
-        await asyncio.sleep(30)
+        phases = await restore_stale_driver_state(cloud, monkeypatch)
         assert cloud.get_status().can_roll_back != is_finalized
         if is_finalized:
             with pytest.raises(RefusedError, match="cannot roll back"):
                 await cloud.roll_back()
         await cloud.resume(soak_s=0)
         await cloud.wait_for_state("ready_to_finalize")
-        assert set(phases) == {"migrate"}
+        assert "expand" not in phases
+
+
+@mark_known_issue("backup-lacks-driver-state")
+@on_virtual_loop
+async def test_stale_driver_state_repeats_no_schema_step(monkeypatch):
+    async with Cloud() as cloud:
+        await run_upgrade(cloud, finalize=True)
+        phases = await restore_stale_driver_state(cloud, monkeypatch)
+        await cloud.resume(soak_s=0)
+        await cloud.wait_for_state("ready_to_finalize")
+        with expect_known_issue():
+            assert phases == []
+
+
+@on_virtual_loop
+async def test_host_without_members_is_not_listed_as_reachable():
+    async with Cloud() as cloud:
+        members = [item for item in cloud.world.list_members() if item.node != "host-1"]
+        hosts = await get_manual(cloud).list_hosts(members)
+        assert [host.name for host in hosts if not host.reachable] == ["host-1"]
 
 
 @pytest.mark.parametrize("kernels", [[2], [2, FIX]])

@@ -9,7 +9,7 @@ from hitless.orchestrator.driver import CloudVersion
 from hitless.orchestrator.environment import Transition
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import Plan, PlanStep
-from hitless.orchestrator.state import Operation
+from hitless.orchestrator.state import Operation, Platform
 from hitless.orchestrator.survey import Survey, select_part
 
 
@@ -109,6 +109,21 @@ def find_running_digest(survey: Survey, release: str) -> str | None:
         if release in status.selected.values() and release in status.staged
     )
     return max(counts, key=counts.__getitem__, default=None)
+
+
+def infer_platforms(transition: Transition, plan: Plan, survey: Survey) -> dict[str, Platform]:
+    """A node boots a release and its platform together. `finalize` verifies that."""
+    manifest, platforms = transition.new.manifest, dict[str, Platform]()
+    current = {manifest.release, *(plan.replaced_releases[-1:] if plan.keeps_platform else ())}
+    for name in filter(manifest.requires_reboot, survey.nodes):
+        releases = {member.release for member in survey.members.get(name, ())}
+        if status := survey.statuses.get(name):
+            releases = set(status.selected.values())
+        if releases and releases <= current:
+            platforms[name] = "new"
+        elif releases & {manifest.release, *plan.replaced_releases}:
+            platforms[name] = "changing"
+    return platforms
 
 
 def may_have_started(transition: Transition, plan: Plan, survey: Survey, step: PlanStep) -> bool:

@@ -33,6 +33,7 @@ class ManualOperations:
         members = collections.defaultdict(list)
         for member in known_members or await self._driver.list_members():
             members[member.node].append(member)
+        has_registry = bool(members)  # With one, a host that lacks members confirms nothing.
         statuses, reboots = [], self._recorder.state.pending_reboots
         for name, host in sorted((await list_hosts(self._environment)).items()):
             releases = {member.release for member in members[name]}
@@ -43,7 +44,8 @@ class ManualOperations:
                     pool=host.pool,
                     state=self._get_host_state(name, releases),
                     releases=tuple(sorted(releases)),
-                    reachable=all(member.reachable for member in members[name]),
+                    reachable=all(m.reachable for m in members[name])
+                    and (bool(releases) or not has_registry),
                     cordons=host.cordons,
                     guest_count=len(host.guests),
                     memory_mib=host.memory_mib,

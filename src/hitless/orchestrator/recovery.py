@@ -16,7 +16,7 @@ from hitless.orchestrator.bundles import BundleCatalog, build_local_bundle
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.jobs import runner
-from hitless.orchestrator.jobs.restored_reboots import reconcile_reboots
+from hitless.orchestrator.jobs.restored_reboots import list_postponed_undos, reconcile_reboots
 from hitless.orchestrator.jobs.rules import find_outdated_releases
 from hitless.orchestrator.lost_upgrade import LostUpgrade
 from hitless.orchestrator.maintenance import CORDON_OWNER
@@ -156,7 +156,6 @@ class UpgradeRecovery:
         survey = await survey_nodes(environment, node_retry_s=0)
         transition = self._find_transition(upgrade, survey)
         hosts = await list_hosts(environment)
-        # A node boots a release and its platform together. `finalize` verifies that.
         nodes = find_remaining_nodes(transition, survey, {}, hosts, {})
         policy = Policy()
         if upgrade.operation:
@@ -172,6 +171,11 @@ class UpgradeRecovery:
             for name, host in hosts.items()
             if CORDON_OWNER in host.cordons and transition.new.manifest.requires_reboot(name)
         ]
+        postponed = (
+            await list_postponed_undos(environment, transition, survey)
+            if upgrade.is_rollback
+            else []
+        )
         await self._remove_lost_cordons(excluded=rebooting)
         await self._bundles.save_transition(transition)
         is_stale = self._state.has_stale_driver_state and not is_hitless_release(upgrade.new)
@@ -181,7 +185,7 @@ class UpgradeRecovery:
             self._submit_finished([step for step in plan.steps if step.kind != "contract"])
         elif is_stale:
             self._submit_finished(lost_upgrade.list_passed_expansions(transition, plan, survey))
-            if not nodes:
+            if not (nodes or upgrade.is_decided):
                 self._recorder.submit(records.ManualCommand(records.END_ROLLBACK, upgrade.new))
                 detail += "; every node runs it, so its contract may have committed"
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
@@ -197,6 +201,9 @@ class UpgradeRecovery:
             if needs_pause:  # It marks the upgrade's steps as attempted.
                 self._recorder.submit(pause)
             self._recorder.submit(records.OperationStarted(plan, operation.window_end))
+            for name in postponed:
+                self._recorder.submit(records.PlatformObserved(name, "changing"))
+                self._recorder.submit(records.RebootPending(name, upgrade.new, is_undo=True))
         if needs_pause:
             self._recorder.submit(pause)
 
@@ -222,9 +229,21 @@ class UpgradeRecovery:
             submit(records.ManualCommand(records.LIMIT_FORMAT, str(records.JOURNAL_FORMAT_VERSION)))
         window_end = plan.policy.get_window_end(self._environment.clock.get_time())
         submit(records.OperationStarted(plan, window_end))
+        for name, platform in lost_upgrade.infer_platforms(transition, plan, survey).items():
+            pending = self._state.pending_reboots.get(name)
+            if pending and pending.release in plan.replaced_releases and not pending.is_undo:
+                submit(replace(pending, release=plan.target_release))  # It stays postponed.
+            elif not (pending and pending.release == plan.target_release):
+                submit(records.PlatformObserved(name, platform))
         # No cordon shows which node without guests was in maintenance, but they go in plan order.
         next_nodes = {node.role: node for node in reversed(plan.nodes) if not node.runs_guests}
-        doubtful = [node.name for node in next_nodes.values() if node.strategy == "reboot"]
+        doubtful = [
+            node.name
+            for node in next_nodes.values()
+            if node.strategy == "reboot" and self._state.platforms[node.name] == "old"
+        ]
+        removed = sorted(self._state.recently_removed_nodes - survey.nodes.keys())
+        doubtful += filter(transition.new.manifest.requires_reboot, removed)
         for name in (*rebooting, *doubtful):  # Its install may have run: both directions reboot it.
             submit(records.PlatformObserved(name, "changing"))
         for name in rebooting:

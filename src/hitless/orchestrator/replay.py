@@ -187,6 +187,9 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.automatic_resume_count = 0
         case records.PlatformObserved(node, platform):
             state.platforms[node] = platform
+            if platform == "changing" and (replaced := operation.plan.replaced_releases):
+                # A restored journal has no installs, and either may have run.
+                state.installed_releases.setdefault(node, [replaced[-1], operation.newer_release])
         case records.StepsReordered(steps):
             operation.plan = msgspec.structs.replace(operation.plan, steps=steps)
             operation.is_reordered = True
@@ -373,6 +376,9 @@ def _record_attempt(
 ) -> None:
     if intent.action == "install":
         state.installed_releases.setdefault(intent.node, []).append(intent.release)
+        earlier = state.earlier_reboots.get(intent.node)
+        if earlier and earlier.is_undo and earlier.release == intent.release:
+            del state.earlier_reboots[intent.node]  # Nobody has postponed the undo of this install.
     operation = state.operation
     if maintenance.is_reversed and operation and intent.release == operation.newer_release:
         # An action of the previous operation can end after the takeover. `intent` reverts it.
@@ -390,6 +396,8 @@ def _is_superseded(state: JournalState, maintenance: Maintenance, release: str) 
     plan, reboot = state.operation.plan, maintenance.job and maintenance.job.reboot
     if not reboot:
         return release in plan.replaced_releases
+    if reboot.is_undo or state.operation.result:
+        return False
     is_kept = plan.keeps_platform and plan.replaced_releases[-1:] == (reboot.release,)
     return reboot.release in plan.replaced_releases and not is_kept
 

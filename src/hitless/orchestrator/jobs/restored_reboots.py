@@ -1,53 +1,91 @@
-"""Compares the pending reboots of a restored journal with the nodes, which may have had them."""
+"""Compares the pending reboots of a restored journal with the platforms that the nodes run."""
 
+import functools
+import itertools
 from collections.abc import Collection
 
 from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry, map_concurrently
-from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.jobs import rules
 from hitless.orchestrator.jobs.effects import get_node_status
+from hitless.orchestrator.survey import Survey, is_on_release
+from hitless.protocol.bundle import Bundle
 
 
 async def reconcile_reboots(
     environment: Environment, contracted: str, unfinished_releases: Collection[str]
 ) -> None:
-    """A reboot stays pending unless its node's `verify` passes, or the cloud left its release."""
+    """Drop the reboots that have happened since the backup, and add those that it lacks."""
     recorder, bundles = environment.recorder, environment.bundles
     state = recorder.state
     lineage = rules.list_lineage(state, bundles, contracted)
-    time_us = int(environment.clock.get_time() * 1e6)
-    step_id = f"verify-{recorder.epoch}-{state.sequence}-{time_us}"
+    reboots = await _list_unrecorded_reboots(environment, lineage)
+    for node, reboot in state.pending_reboots.items():
+        reboots[node] = rules.supersede_reboot(state, bundles, reboot, contracted)
 
-    def supersede_reboot(node: str, release: str) -> None:
-        reboot = rules.supersede_reboot(state, bundles, state.pending_reboots[node], release)
-        if reboot != state.pending_reboots[node]:
-            recorder.submit(reboot)
-
-    async def verify_node(node: str) -> bool:
+    async def verify_node(node: str) -> bool | None:
+        """Return None if the node's release says nothing about that reboot."""
         releases = set((await get_node_status(environment, node)).selected.values())
-        if len(releases) != 1 or node not in state.pending_reboots:
-            return False
-        supersede_reboot(node, release := releases.pop())
-        reboot = state.pending_reboots[node]
+        is_changing = node not in state.pending_reboots and releases & set(unfinished_releases)
+        if len(releases) != 1 or is_changing:  # `finalize` verifies the platform of the latter.
+            return None
+        release = releases.pop()
+        reboot = reboots[node] = rules.supersede_reboot(state, bundles, reboots[node], release)
         is_reached = reboot.release in rules.list_lineage(state, bundles, release)
         if reboot.is_undo or reboot.release not in bundles or not is_reached:
-            return False
-        nodes, bundle = environment.nodes, bundles[reboot.release]
-        await call_with_retry(lambda: nodes.stage(node, bundle), node)
-        outcome = await call_with_retry(
-            lambda: nodes.run_reboot_action(node, step_id, reboot.release, "verify"), node
-        )
-        return outcome.state == "succeeded"
+            return None
+        return await _has_platform(environment, bundles[reboot.release], node)
 
-    for node in sorted(state.pending_reboots):
-        supersede_reboot(node, contracted)
-    results, _ = await map_concurrently(verify_node, sorted(state.pending_reboots))
-    for node, reboot in sorted(state.pending_reboots.items()):
+    results, _ = await map_concurrently(verify_node, sorted(reboots))
+    for node, reboot in sorted(reboots.items()):
+        pending = state.pending_reboots.get(node)
         is_abandoned = (
             not reboot.is_undo
             and reboot.release not in (*lineage, *unfinished_releases)
             and state.source_releases.get(reboot.release) in lineage
         )
         if results.get(node) or is_abandoned:
-            recorder.submit(records.ManualCommand(records.DROP_REBOOT, node, reboot.release))
+            if pending:
+                recorder.submit(records.ManualCommand(records.DROP_REBOOT, node, reboot.release))
+        elif reboot != pending and (pending or results.get(node) is False):
+            recorder.submit(reboot)
+
+
+async def list_postponed_undos(
+    environment: Environment, transition: Transition, survey: Survey
+) -> list[str]:
+    """Return the nodes that a rollback has switched in place, and left on the newer platform."""
+    old, new = transition.old.manifest, transition.new
+    names = [
+        name
+        for name, status in survey.statuses.items()
+        if new.manifest.requires_reboot(name) and is_on_release(status, old)
+    ]
+    results, _ = await map_concurrently(functools.partial(_has_platform, environment, new), names)
+    return sorted(name for name, result in results.items() if result)
+
+
+async def _has_platform(environment: Environment, bundle: Bundle, node: str) -> bool:
+    nodes, release = environment.nodes, bundle.manifest.release
+    step_id = f"verify-{environment.recorder.epoch}-{int(environment.clock.get_time() * 1e6)}"
+    await call_with_retry(lambda: nodes.stage(node, bundle), node)
+    outcome = await call_with_retry(
+        lambda: nodes.run_reboot_action(node, step_id, release, "verify"), node
+    )
+    return outcome.state == "succeeded"
+
+
+async def _list_unrecorded_reboots(
+    environment: Environment, lineage: list[str]
+) -> dict[str, records.RebootPending]:
+    """Return each node's latest reboot among the releases that were finalized after the backup."""
+    known_release, bundles = environment.recorder.state.cloud_release, environment.bundles
+    releases = itertools.takewhile(lambda release: release != known_release, lineage)
+    manifests = [bundles[release].manifest for release in releases if release in bundles]
+    return {
+        node.name: records.RebootPending(node.name, manifest.release)
+        for node in await environment.driver.list_nodes()
+        for manifest in reversed(manifests)
+        if manifest.requires_reboot(node.name)
+    }
