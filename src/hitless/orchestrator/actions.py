@@ -58,6 +58,14 @@ class NodeActions:
         """
         if (action, release) in self._maintenance.succeeded and not is_repeated:
             return StepOutcome("succeeded")
+        if action not in ("switch", "restore") or not self._maintenance.start.runs_guests:
+            return await self._run_attempts(action, release)
+        await self.call(lambda: self._driver.prepare_switch(self._node))
+        outcome = await self._run_attempts(action, release)
+        await self.call(lambda: self._driver.finish_switch(self._node))
+        return outcome
+
+    async def _run_attempts(self, action: records.NodeAction, release: str) -> StepOutcome:
         for _ in range(_MAX_ATTEMPT_COUNT):
             intent = self._maintenance.pending
             if intent is None or (intent.action, intent.release) != (action, release):

@@ -154,6 +154,12 @@ class _Driver:
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         pass
 
+    async def prepare_switch(self, node: str) -> None:
+        pass
+
+    async def finish_switch(self, node: str) -> None:
+        pass
+
     async def set_preferred(self, hosts: Collection[str]) -> None:
         pass
 
