@@ -187,6 +187,7 @@ async def run_benchmark(clouds_file, database, strategy, host_count, server_coun
         nodes,
         LINK_MIB_PER_S,
         max_concurrent_live_migrations=4,
+        max_unpinning_hosts=max(len(names) // 20, 1),
     )
     driver = OpenStackDriver(config, NodeAgents(), database)
     await driver.fence(1)

@@ -61,6 +61,10 @@ class Server:
             "OS-EXT-STS:power_state": self.power_state,
         }
 
+    def accepts_action(self, name, *, is_admin):
+        """As `check_instance_lock` of `nova/compute/api.py`, which a snapshot lacks."""
+        return not self.locked or is_admin or name == "createImage"
+
     def add_action(self, name, user_id, error=None):
         action = {"action": name, "user_id": user_id, "request_id": f"req-{len(self.actions)}"}
         self.actions.insert(0, action | {"events": [{"details": error}]})

@@ -1,6 +1,7 @@
 """What a guest's user sees from another chassis: pings, TCP connections and disk writes."""
 
 import contextlib
+import math
 import secrets
 import socket
 import struct
@@ -11,6 +12,7 @@ from tests.openstack.guests import ECHO_PORT, WRITE_PORT
 from tests.openstack.waiting import Workers
 
 PING_INTERVAL_S = 0.02
+MAX_ROUND_TRIP_S = 1  # G5.
 TCP_TIMEOUT_S = 30
 CONNECT_TIMEOUT_S = 5
 _SECTOR_BYTES = 512
@@ -38,7 +40,11 @@ class GuestProbe(Workers):
         self.acknowledged_writes = []  # By sector.
 
     def get_lost_ping_times(self):
-        return [at for index, at in enumerate(self.ping_times) if index not in self.round_trips_s]
+        return [
+            sent_at
+            for index, sent_at in enumerate(self.ping_times)
+            if self.round_trips_s.get(index, math.inf) > MAX_ROUND_TRIP_S
+        ]
 
     def find_lost_writes(self, cloud):
         """Return the sectors whose content in Ceph is not what the guest acknowledged."""
