@@ -142,3 +142,33 @@ def test_repeated_changes_of_one_element_are_merged_in_order():
     nftables.commit([f"add set {TABLE} other {{ type inet_service; }}"])  # Forces a dump.
     generation.verify()
     assert ("10.0.0.1", "10.3.0.1") in read_map(nftables, name)
+
+
+def test_a_dump_that_overlaps_an_own_commit_is_repeated(monkeypatch):
+    """That commit can make the kernel skip an element, here the one that another program added."""
+    dump_elements, is_committed = NftablesNetlink.dump_elements, threading.Event()
+
+    def dump_with_omission(netlink, table, name):
+        assert is_committed.wait(30)
+        items = dump_elements(netlink, table, name)
+        return [item for item in items if parse_element(item).key != socket.inet_aton("10.9.0.2")]
+
+    async def verify_changes():
+        nftables, name, generation = create_generation()
+        nftables.commit([f"add element {TABLE} {name} {{ 10.9.0.2 : 10.1.0.2 }}"])
+
+        def delete_element():
+            generation.replace_elements(build_map(name, "10.0.0.1 : 10.1.0.1"), build_map(name))
+            is_committed.set()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(NftablesNetlink, "dump_elements", dump_with_omission)
+            asyncio.get_running_loop().call_soon(delete_element)
+            async with generation.prefetch_maps():
+                generation.verify()
+        async with generation.prefetch_maps():
+            with pytest.raises(NftablesError, match=r"10\.9\.0\.2"):
+                generation.verify()
+
+    monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
+    run_in_thread(lambda: asyncio.run(verify_changes()))

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import os
 import socket
 import struct
 import time
@@ -35,6 +36,7 @@ _IFLA_VXLAN_LEARNING, _IFLA_VXLAN_PORT, _IFLA_VXLAN_COLLECT_METADATA = 7, 15, 25
 _NDA_DST, _NDA_LLADDR, _NDA_IFINDEX, _NUD_PERMANENT = 1, 2, 8, 0x80
 _SIOCGIFFLAGS, _SIOCGIFMTU, _SIOCGIFHWADDR, _SIOCGIFINDEX = 0x8913, 0x8921, 0x8927, 0x8933
 _IFA_CACHEINFO = 6
+_IFLA_MASTER = 10
 _IFLA_NET_NS_FD, _IFLA_NUM_TX_QUEUES, _IFLA_NUM_RX_QUEUES, _VETH_INFO_PEER = 28, 31, 32, 1
 _IFLA_INET6_ADDR_GEN_MODE = 8
 _IFF_RUNNING = 0x40
@@ -123,8 +125,35 @@ def create_vxlan_device(netlink: Netlink, name: str, port: int) -> None:
 
 def is_vxlan_device(netlink: Netlink, index: int, port: int) -> bool:
     """Return whether the interface has the options of `create_vxlan_device`."""
+    return _has_vxlan_options(_read_attributes(netlink, index), port)
+
+
+def list_vxlan_devices(netlink: Netlink, port: int, mac: bytes) -> list[str]:
+    """Return the name of each interface with `mac` and the options of `create_vxlan_device`."""
+    payloads = netlink.dump(RTM_GETLINK, LINK_HEADER.pack(0, 0, 0, 0, 0))
+    return [
+        os.fsdecode(attributes[IFLA_IFNAME].rstrip(b"\0"))
+        for attributes in (parse_attributes(payload, LINK_HEADER.size) for payload in payloads)
+        if attributes.get(_IFLA_ADDRESS) == mac and _has_vxlan_options(attributes, port)
+    ]
+
+
+def has_master(netlink: Netlink, index: int) -> bool:
+    """Return whether the interface is a port of another one, such as a bridge or a VRF."""
+    return _IFLA_MASTER in _read_attributes(netlink, index)
+
+
+def remove_master(netlink: Netlink, index: int) -> None:
+    netlink.execute(build_link_change(index, pack_attribute(_IFLA_MASTER, U32.pack(0))))
+
+
+def _read_attributes(netlink: Netlink, index: int) -> dict[int, bytes]:
     reply = netlink.get(Message(RTM_GETLINK, 0, LINK_HEADER.pack(0, 0, index, 0, 0))) or b""
-    kind = parse_attributes(parse_attributes(reply, LINK_HEADER.size).get(_IFLA_LINKINFO, b""))
+    return parse_attributes(reply, LINK_HEADER.size)
+
+
+def _has_vxlan_options(attributes: dict[int, bytes], port: int) -> bool:
+    kind = parse_attributes(attributes.get(_IFLA_LINKINFO, b""))
     options = parse_attributes(kind.get(_IFLA_INFO_DATA, b""))
     is_vxlan = kind.get(_IFLA_INFO_KIND) == b"vxlan\0"
     return is_vxlan and _list_vxlan_options(port).items() <= options.items()

@@ -23,7 +23,8 @@ INET_FAMILY, IPV4_FAMILY = 1, 2
 _NETLINK_NETFILTER, _SUBSYSTEM = 12, 10
 _BATCH_BEGIN, _BATCH_END = 16, 17
 _GET_TABLE, _GET_CHAIN, _NEW_RULE, _GET_RULE, _DELETE_RULE, _GET_SET = 1, 4, 6, 7, 8, 10
-_NEW_ELEMENTS, _GET_ELEMENTS, _GET_GENERATION = 12, 13, 16
+_NEW_ELEMENTS, _GET_ELEMENTS, _DELETE_ELEMENTS, _GET_GENERATION = 12, 13, 14, 16
+_DELETE_CHAIN = 5
 _NLM_F_APPEND = 0x800
 _HEADER_SIZE = 4  # nfgenmsg.
 _TABLE_DORMANT, _SET_ANONYMOUS, _SET_MAP = 0x1, 0x1, 0x8
@@ -46,6 +47,11 @@ class Hook(NamedTuple):
     name: str
     priority: int
     policy: str
+
+
+class ChainContent(NamedTuple):
+    comments: tuple[str, ...]
+    expressions_hash: int  # Of the kernel's encoding. Comparable within one process.
 
 
 class Element(NamedTuple):
@@ -147,8 +153,14 @@ class NftablesNetlink:
 
     def list_comments(self, table: Table, chain: str) -> tuple[str, ...]:
         """Return the comment of each rule of `chain`."""
+        return self.read_rules(table, chain).comments
+
+    def read_rules(self, table: Table, chain: str) -> ChainContent:
         rules = self._dump(_build_message(_GET_RULE, table, pack_text(2, chain)))
-        return tuple(_parse_text(attributes.get(7, b"")[2:]) for attributes in rules)
+        return ChainContent(
+            tuple(_parse_text(attributes.get(7, b"")[2:]) for attributes in rules),
+            hash(tuple(attributes.get(4) for attributes in rules)),
+        )
 
     def list_sets(self, table: Table) -> dict[str, bool]:
         """Return whether each named set is a map."""
@@ -193,6 +205,16 @@ class NftablesNetlink:
         for start in range(0, len(keys), _MAX_ELEMENT_COUNT):
             batch = keys[start : start + _MAX_ELEMENT_COUNT]
             self._commit([_build_elements_message(_NEW_ELEMENTS, table, name, batch, NLM_F_CREATE)])
+
+    def delete_keys(self, table: Table, name: str, keys: Sequence[bytes]) -> None:
+        """Delete keys that exist, in one transaction for each thousand."""
+        for start in range(0, len(keys), _MAX_ELEMENT_COUNT):
+            batch = [(key, 0) for key in keys[start : start + _MAX_ELEMENT_COUNT]]
+            self._commit([_build_elements_message(_DELETE_ELEMENTS, table, name, batch)])
+
+    def delete_chain(self, table: Table, name: str) -> None:
+        """Delete the chain with its rules. nft's syntax cannot express every name."""
+        self._commit([_build_message(_DELETE_CHAIN, table, pack_text(3, name))])
 
     def replace_rules(self, table: Table, chain: str, rules: dict[str, bytes]) -> None:
         """`rules` maps each comment to the rule's expressions, from `pack_expression`."""

@@ -10,6 +10,7 @@ that they were built from. A guest that the view omits without marking it delete
 
 import abc
 import asyncio
+import functools
 import logging
 import os
 import random
@@ -56,6 +57,7 @@ LOAD_TIMEOUT_S = 0.1  # Then the event loop runs before a generation's further r
 # Subscribing to nftables' notifications would make each transaction send one for every element.
 _COMMIT_POLL_INTERVAL_S = 0.5
 _REPAIR_INTERVAL_S = 0.1  # Bounds the cost of changes that keep coming, and of retries.
+NO_VIEW_PROBLEM = "no conductor has sent the desired state"
 _SOCKETS_KEY = "netfilter_sockets"
 _log = logging.getLogger(__name__)
 
@@ -100,6 +102,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._kernel_changed = asyncio.Event()
         self._audit_at = time.monotonic() + AUDIT_INTERVAL_S
         self._polled_commit_count = 0
+        self._guard_problem = "the guard against a flushed ruleset is not installed yet"
         self._monitor: ChangeMonitor | None = None
         self._view_path = Path(context.runtime_directory, "network-view")
 
@@ -139,6 +142,10 @@ class NetworkAgent(AgentBase, abc.ABC):
 
     def refresh_view(self) -> bool:
         """Update what the view derives from the kernel. Return whether the rules must change."""
+        return False
+
+    def has_pending_changes(self) -> bool:
+        """Return whether `refresh_view` has left changes of the view for its next call."""
         return False
 
     def save_view(self) -> None:
@@ -212,37 +219,63 @@ class NetworkAgent(AgentBase, abc.ABC):
         keep the node in maintenance for up to 400 ms (journal/flow-generations.md). The sockets
         also own the table of `guard.py`.
         """
-        await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.
-        try:
-            base = self.build_base("")
-            self._generation.commit_beside(build_guard_commands(self._generation.prefix, base))
-        except OSError as error:
-            _log.error("a deletion of table %s would leave this node unfiltered: %s", TABLE, error)
-        close_descriptors(previous.descriptors if previous else ())
+        if previous is not None:
+            await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.
+            close_descriptors(previous.descriptors)
         copies = [os.dup(descriptor) for descriptor in self.nftables.socket_descriptors]
         self.context.descriptors.store(_SOCKETS_KEY, b"", copies)
 
     def _create_generation(self) -> Generation:
-        return Generation(self.nftables, self.codec.newest_version, self.build_base)
+        return Generation(self.nftables, self.codec.newest_version, self._build_base_chains)
+
+    def _build_base_chains(self, prefix: str) -> Ruleset:
+        return self.build_base(prefix).merge(build_marking_rules())
+
+    def _install_guard(self) -> None:
+        """A failure is reported and retried, and delays no rule."""
+        try:
+            commands = build_guard_commands(self._generation.prefix, self.build_base(""))
+            self._generation.commit_beside(commands)
+        except OSError as error:
+            problem = f"a deletion of table {TABLE} would leave this node unfiltered: {error}"
+            if problem != self._guard_problem:
+                _log.error("%s", problem)
+            self._guard_problem = problem
+        else:
+            self._guard_problem = ""
+
+    def _find_hook_drift(self) -> Iterator[Drift]:
+        """Yield the base chains that are foreign or have another hook. This lists all chains."""
+        netlink, denial = self.nftables.netlink, self._build_base_chains("").chains
+        for name, hook in netlink.list_chains(TABLE_ID).items():
+            if name not in denial:
+                if hook is not None:
+                    delete_chain = functools.partial(netlink.delete_chain, TABLE_ID, name)
+                    yield Drift(f"base chain {name!r} is not expected", delete_chain)
+            elif hook != denial[name].hook:
+                commands = [f"delete chain {TABLE} {name}"]
+                commands += build_commands(Ruleset(), Ruleset({name: denial[name]}))
+                problem = f"chain {name} has {hook}, expected {denial[name].hook}"
+                yield Drift(problem, functools.partial(self.nftables.commit, commands))
 
     def _is_loading(self) -> bool:
         return self._ruleset_outdated and self.revision >= 0 and not self.failure
 
-    def _find_drift(self) -> Iterator[Drift]:
-        """In this order, a new node denies everything before it forwards anything."""
-        yield from self.find_table_drift()
+    def _find_routing_drift(self) -> Iterator[Drift]:
         yield from self.settings.find_overlay_drift()
         yield from self.settings.find_rule_drift(self.list_policy_rules())
         sysctls = build_interface_sysctls("all", "default", OVERLAY)
         yield from find_sysctl_drift(sysctls | self.list_sysctls())
 
-    def _repair_settings(self) -> None:
-        for drift in self._find_drift():
-            _log.info("correcting: %s", drift.problem)
-            try:
-                drift.repair()
-            except OSError as error:
-                raise OSError(f"{drift.problem}, and cannot be corrected: {error}") from None
+    def _repair_settings(self, scope: _Scope) -> None:
+        """In this order, a new node denies everything before it forwards anything."""
+        if scope == "everything":
+            self.settings.is_master_unknown = True  # An idle agent receives no notifications.
+            _repair_drift(self._find_hook_drift())
+        _repair_drift(self.find_table_drift())
+        if self._guard_problem:
+            self._install_guard()
+        _repair_drift(self._find_routing_drift())
 
     def _apply(self, scope: _Scope) -> None:
         try:
@@ -259,6 +292,9 @@ class NetworkAgent(AgentBase, abc.ABC):
         else:
             self.failure = ""
             self.converged.notify()
+            if self.has_pending_changes() and not self._ruleset_outdated:
+                self.refresh_view()
+                self._ruleset_outdated = True
         if self._is_loading():
             self._kernel_changed.set()
         elif scope != "everything" and self._generation.needs_audit():
@@ -267,14 +303,16 @@ class NetworkAgent(AgentBase, abc.ABC):
     def _apply_view(self, scope: _Scope) -> None:
         generation = self._generation
         if self.serving and (scope != "changes" or not generation.active):
-            self._repair_settings()
+            self._repair_settings(scope)
         if self.revision < 0:
-            raise UnusableViewError("no conductor has sent the desired state")
+            raise UnusableViewError(NO_VIEW_PROBLEM)
         if self.serving and not generation.active:
             self._check_view()
         if self._ruleset_outdated:
             if not self.nftables.netlink.is_enabled(TABLE_ID) and not self.serving:
                 self.nftables.commit([f"create table {TABLE}"])
+            if generation.is_empty:
+                generation.delete_unused()
             self._ruleset_outdated = not self.update_rules(generation)
             if self._ruleset_outdated:
                 return
@@ -294,7 +332,8 @@ class NetworkAgent(AgentBase, abc.ABC):
             except OSError as error:  # A full directory must not delay routes or reports.
                 _log.error("revision %d is not saved for later agents: %s", self.revision, error)
         self.apply_routes(reread=scope != "changes")
-        self.applied_revision = self.revision
+        if not self.has_pending_changes():
+            self.applied_revision = self.revision
         if scope == "everything":
             generation.delete_abandoned()
         self.delete_unused_sets(generation, reread=scope == "everything")
@@ -339,9 +378,13 @@ class NetworkAgent(AgentBase, abc.ABC):
         self._polled_commit_count = self.nftables.netlink.get_commit_count()
         if self._polled_commit_count == previous_count or not self.serving:
             return False
-        if self._generation.has_foreign_commits():
+        if is_foreign := self._generation.has_foreign_commits():
             self._schedule_audit(self.audit_delay_s)
-        return any(self.find_table_drift()) or self._generation.is_bypassed()
+        return (
+            any(self.find_table_drift())
+            or (is_foreign and any(self._find_hook_drift()))
+            or self._generation.is_bypassed()
+        )
 
     async def _find_problems(self) -> list[str]:
         async with self._generation.prefetch_maps():
@@ -351,7 +394,18 @@ class NetworkAgent(AgentBase, abc.ABC):
                 self._generation.verify()
             except NftablesError as error:
                 return [str(error)]
-        return [drift.problem for drift in self._find_drift()] + self.find_route_problems()
+        drifts = *self._find_hook_drift(), *self.find_table_drift(), *self._find_routing_drift()
+        problems = [drift.problem for drift in drifts] + self.find_route_problems()
+        return [*problems, self._guard_problem] if self._guard_problem else problems
+
+
+def _repair_drift(drifts: Iterator[Drift]) -> None:
+    for drift in drifts:
+        _log.info("correcting: %s", drift.problem)
+        try:
+            drift.repair()
+        except OSError as error:
+            raise OSError(f"{drift.problem}, and cannot be corrected: {error}") from None
 
 
 def compare_routes(installed: Routes, desired: Routes) -> list[str]:

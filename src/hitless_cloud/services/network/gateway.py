@@ -20,13 +20,15 @@ from hitless_cloud.services.messages import ReportRoutes, Route, WatchRoutes
 from hitless_cloud.services.network.agent import (
     GATEWAY_MAC,
     HOST_MAC,
+    NO_VIEW_PROBLEM,
     NetworkAgent,
+    UnusableViewError,
     compare_routes,
     synchronize_routes,
 )
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
-from hitless_cloud.services.network.health import MAX_DETECTION_S, LinkProber
-from hitless_cloud.services.network.icmp import find_translation_drift
+from hitless_cloud.services.network.health import MAX_DETECTION_S, LinkProber, PeerProber
+from hitless_cloud.services.network.icmp import ErrorTranslation
 from hitless_cloud.services.network.layout import FlowLayout, build_gateway_base
 from hitless_cloud.services.network.peers import (
     ANNOUNCEMENT_INTERVAL_S,
@@ -70,6 +72,7 @@ class GatewayNetworkAgent(NetworkAgent):
         super().__init__(context, codec, layout)
         if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
             raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
+        self._error_translation = ErrorTranslation(self.nftables, self.config.network)
         self._private_network = ipaddress.IPv4Network(self.config.network.private_network)
         self._floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
         self._floating_addresses: dict[str, str] = {}  # By private address.
@@ -84,6 +87,8 @@ class GatewayNetworkAgent(NetworkAgent):
         self._link_problem = ""  # Why this node cannot forward, whatever its routes.
         self._draining = False
         self._superseded = False  # A peer has routes that this node does not receive.
+        self._is_last_resort = False  # No peer forwards, so this node does even if it is draining.
+        self._is_provisional = False  # The view is from the kernel, not from a conductor.
         self._announced_draining: bool | None = None
         self._reported_revision = -1
         self._traffic_settled_at = 0.0
@@ -91,6 +96,8 @@ class GatewayNetworkAgent(NetworkAgent):
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self._peers = RevisionExchange(self.config.node.tunnel_address)
         is_suspect = not _is_local_address(self.config.node.health_address)
+        self._peer_prober = PeerProber()
+        self._is_last_resort = not is_suspect  # Until a healthy peer is heard.
         self._tunnel_link, self._public_link = (
             LinkProber(Path(self.context.runtime_directory, name), is_suspect=is_suspect)
             for name in ("tunnel-link-answered", "public-link-answered")
@@ -102,7 +109,7 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def stop(self) -> None:
         await super().stop()
-        for item in self._peers, self._tunnel_link, self._public_link:
+        for item in self._peers, self._peer_prober, self._tunnel_link, self._public_link:
             item.close()
 
     def list_policy_rules(self) -> list[PolicyRule]:
@@ -121,7 +128,7 @@ class GatewayNetworkAgent(NetworkAgent):
 
     def find_table_drift(self) -> Iterator[Drift]:
         yield from super().find_table_drift()
-        yield from find_translation_drift(self.nftables, self.config.network)
+        yield from self._error_translation.find_drift()
 
     def build_base(self, prefix: str) -> Ruleset:
         return build_gateway_base(self.config.network, prefix and prefix + ENTRY_CHAIN)
@@ -144,9 +151,14 @@ class GatewayNetworkAgent(NetworkAgent):
         return True
 
     async def receive_state(self) -> None:
-        state = await self.link.call(WatchRoutes(self.revision))
+        state = await self.link.call(WatchRoutes(-1 if self._is_provisional else self.revision))
         self.gateways = state.gateways or self.gateways
-        is_newer = state.revision > self.revision
+        if self._is_provisional and state.revision < self.revision:
+            raise UnusableViewError(
+                f"revision {state.revision} is older than the installed {self.revision}"
+            )
+        is_newer = state.revision > self.revision or self._is_provisional
+        self._is_provisional = False
         if not (is_newer or self._unconfirmed_addresses):
             return
         while self._unconfirmed_addresses:  # The reply has those that are right.
@@ -186,19 +198,34 @@ class GatewayNetworkAgent(NetworkAgent):
 
     def find_route_problems(self) -> list[str]:
         problems = compare_routes(self.guest_table.read(), self._routes)
+        problems += [NO_VIEW_PROBLEM] * self._is_provisional
         return [*filter(None, [self._link_problem]), *problems, *self._find_health_problems()]
 
     async def report_state(self) -> None:
         if (remaining_s := self._traffic_settled_at - time.monotonic()) > 0:
             # The report of a drain permits a reboot, and that of a return permits the next drain.
             await asyncio.sleep(remaining_s)
-        elif self._draining and len(self.gateways) > 1 and not self._peers.may_have_healthy_peer():
-            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)  # No other node has taken its traffic.
+        elif self._is_provisional or (
+            self._draining and len(self.gateways) > 1 and not self._is_replaced()
+        ):
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
         elif (revision := self.applied_revision) > self._reported_revision:
             await self.link.call(ReportRoutes(revision))
             self._reported_revision = revision
         else:
             await self.converged.wait(60)
+
+    def _is_replaced(self) -> bool:
+        """Return whether another node has taken this draining node's traffic."""
+        return self._peers.has_healthy_peer() and not self._is_last_resort
+
+    def _adopt_installed_view(self) -> None:
+        """Go on with the predecessor's routes. Since the node may be cordoned, it is on standby."""
+        view = self.read_applied_view()
+        if view.revision >= 0:
+            self.revision, self.gateways = view.revision, view.gateways
+            self._is_provisional = self._draining = True
+            self.converge(rules_changed=True)
 
     def _set_route(self, route: Route) -> None:
         destination = f"{route.address}/32"
@@ -267,28 +294,42 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def _check_health(self) -> None:
         await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+        is_isolated = self.link.get_heartbeat_age_s() > ISOLATION_TIMEOUT_S
+        if is_isolated and self.revision < 0:
+            self._adopt_installed_view()
         link_problem = self._probe_links()
+        own_address = self.config.node.tunnel_address
+        peers = [item for item in self.gateways if item.tunnel_address != own_address]
+        silent_peers = self._peer_prober.probe(peers)
+        self._peers.set_silent_peers(silent_peers)
         # When the upstream router fails, all nodes must know of each other before any withdraws.
-        is_doubtful = self._public_link.missed_count > 1
+        is_usable = self._can_forward() and not self.failure and self._public_link.missed_count < 2
+        # A last resort does not count as healthy, or two would withdraw for each other in turn.
         guest_lists = self._peers.exchange(
-            [gateway.tunnel_address for gateway in self.gateways],
+            [peer.tunnel_address for peer in peers],
             self.applied_revision,
-            is_healthy=self._is_healthy() and not self.failure and not is_doubtful,
+            is_healthy=is_usable and not self._draining,
+            is_standby=is_usable and self._draining,
         )
-        if self.revision >= 0 and self.link.get_heartbeat_age_s() > ISOLATION_TIMEOUT_S:
+        if self.revision >= 0 and is_isolated:
             self._add_unknown_guests(guest_lists)
-        superseded = self._peers.is_superseded(self.applied_revision)
-        if (superseded, link_problem) != (
-            self._superseded,
-            self._link_problem,
-        ) and not self.failure:
+        if self.failure:
+            return
+        was_healthy, previous = self._is_healthy(), (self._superseded, self._link_problem)
+        self._superseded = self._peers.is_superseded(self.applied_revision, is_isolated=is_isolated)
+        self._link_problem = link_problem
+        is_alone = self._is_last_resort or len(silent_peers) == len(peers)
+        self._is_last_resort = (
+            is_alone and bool(self.gateways) and not self._peers.has_healthy_peer()
+        )
+        if (self._superseded, link_problem) != previous or self._is_healthy() != was_healthy:
             _log.warning(
-                "route revision %d: superseded=%s %s",
+                "route revision %d: superseded=%s last_resort=%s %s",
                 self.applied_revision,
-                superseded,
+                self._superseded,
+                self._is_last_resort,
                 link_problem,
             )
-            self._superseded, self._link_problem = superseded, link_problem
             self._move_traffic()
 
     def _probe_links(self) -> str:
@@ -300,13 +341,16 @@ class GatewayNetworkAgent(NetworkAgent):
         self._public_link.probe([network.public_gateway])
         if self._tunnel_link.is_down():
             return f"no host or network node answers pings on {network.tunnel_interface}"
-        if self._public_link.is_down() and self._peers.may_have_healthy_peer():
+        if self._public_link.is_down() and self._peers.may_have_substitute():
             return f"{network.public_gateway} answers no pings on {network.public_interface}"
         return ""
 
     def _is_healthy(self) -> bool:
-        is_excluded = self._draining or self._superseded or self.link.fenced.is_set()
-        return not (is_excluded or self._link_problem)
+        """Return whether the node must hold its health addresses."""
+        return self._can_forward() and (self._is_last_resort or not self._draining)
+
+    def _can_forward(self) -> bool:
+        return not (self._superseded or self.link.fenced.is_set() or self._link_problem)
 
     def _move_traffic(self) -> None:
         was_announced = _is_local_address(self.config.node.health_address)

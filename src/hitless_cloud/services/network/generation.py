@@ -18,6 +18,7 @@ from collections.abc import AsyncIterator, Callable
 
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import NftablesError
+from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.ruleset import (
     ADDRESS_MAP_TYPE,
     ElementSet,
@@ -25,6 +26,7 @@ from hitless_cloud.services.network.ruleset import (
     RulesetReader,
     build_commands,
     build_element_commands,
+    compute_digest,
 )
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
@@ -79,6 +81,10 @@ class Generation:
     def is_loaded(self) -> bool:
         return self.prefix + ENTRY_CHAIN in self._loaded.chains
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self._loaded.chains or self._loaded.sets)
+
     def abandon(self) -> None:
         """Let the next active generation delete this one."""
         self._owner.close()
@@ -98,11 +104,16 @@ class Generation:
             self._commit(build_commands(Ruleset(), addition))
             self._loaded.chains |= addition.chains
             self._loaded.sets |= addition.sets
+            self._reader.record_expressions(addition.chains)
             for name in addition.sets:
                 self._fill_set(name, desired.sets[name])
         if commands := build_commands(self._loaded, desired):
             self._commit(commands)
-            self._loaded = Ruleset(dict(desired.chains), dict(desired.sets))
+            previous, chains = self._loaded.chains, desired.chains
+            self._loaded = Ruleset(dict(chains), dict(desired.sets))
+            self._reader.record_expressions(
+                [name for name in previous if previous[name] != chains.get(name)]
+            )
         return True
 
     def replace_elements(self, old: Ruleset, new: Ruleset) -> None:
@@ -146,14 +157,19 @@ class Generation:
         if not (names and self.has_foreign_commits()):
             yield
             return
-        foreign_commit_count = self._count_foreign_commits()
+        foreign_commit_count, own_commit_count = (
+            self._count_foreign_commits(),
+            self._own_commit_count,
+        )
         with contextlib.suppress(OSError):  # `verify` then dumps the maps, and reports a failure.
             self._prefetched = await asyncio.to_thread(self._reader.dump_address_maps, names)
+        may_omit_elements = self._own_commit_count != own_commit_count
         try:
             yield
         finally:
             self._prefetched = Ruleset()
-            if self._count_foreign_commits() != foreign_commit_count:  # The dump may predate them.
+            # The dump may also predate foreign commits. In both cases a further audit follows.
+            if may_omit_elements or self._count_foreign_commits() != foreign_commit_count:
                 self._verified_commit_count, self._expected_commit_count = None, 0
 
     def verify(self) -> None:
@@ -174,9 +190,7 @@ class Generation:
             differences += self._reader.find_differences(installed, self._base)
         if differences:
             raise NftablesError("; ".join(differences[:5]))
-        matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
-        prefixes = {match[0] for match in matches if match} - {self.prefix}
-        self._others = {prefix: installed.select(prefix) for prefix in prefixes}
+        self._others = self._select_others(installed)
         self._verified = Ruleset(dict(loaded.chains), dict(loaded.sets))
         self._verified_commit_count = self._expected_commit_count = commit_count
 
@@ -185,6 +199,7 @@ class Generation:
         self.verify()
         self.commit_beside(build_commands(Ruleset(), self._base))
         self.active = True
+        self._reader.record_expressions(self._base.chains)
 
     def delete_abandoned(self) -> None:
         """Delete the generations of exited processes. An idle successor keeps its own."""
@@ -192,11 +207,25 @@ class Generation:
         for prefix in list(filter(_is_abandoned, self._others)):
             self.commit_beside(build_commands(self._others.pop(prefix), Ruleset()))
 
+    def delete_unused(self) -> None:
+        """Delete the inactive generations of exited processes, which slow every transaction."""
+        digests = self._nftables.netlink.list_comments(TABLE_ID, "dispatch")
+        for prefix, objects in self._select_others(self._reader.list_objects()).items():
+            is_active = any(compute_digest(f"goto {name}") in digests for name in objects.chains)
+            if not is_active and _is_abandoned(prefix):
+                with contextlib.suppress(NftablesError):  # Another agent has deleted it.
+                    self._commit(build_commands(objects, Ruleset()))
+
     def commit_beside(self, commands: list[str]) -> None:
         """Commit `commands`, which change no loaded object and so need no further comparison."""
         self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _select_others(self, installed: Ruleset) -> dict[str, Ruleset]:
+        matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))
+        prefixes = {match[0] for match in matches if match} - {self.prefix}
+        return {prefix: installed.select(prefix) for prefix in prefixes}
 
     def _merge_element_changes(self) -> None:
         while self._element_changes:

@@ -7,7 +7,7 @@ under an agent that does not restore the mark.
 """
 
 from hitless.linux.nftables_netlink import Hook
-from hitless_cloud.services.network.ruleset import Ruleset, declare_chain
+from hitless_cloud.services.network.ruleset import Chain, Ruleset, declare_chain
 
 _MARK = 0x40000000  # One bit of the packet's mark, set only within the forward hook.
 
@@ -25,9 +25,18 @@ def build_marking_rules() -> Ruleset:
 
 
 def build_guard_commands(prefix: str, base: Ruleset) -> list[str]:
-    """Create the table of the agent whose generation has `prefix`, with `base`'s isolation."""
+    """Create the tables of the agent whose generation has `prefix`, with `base`'s isolation."""
     # hitless 0.1.0 lists the family inet as JSON, which libnftables 1.0.6 fails on with this flag.
-    table, isolation = f"ip hitless_{prefix}guard", base.chains["isolation"]
+    isolation = base.chains["isolation"]
+    # A match on the IPv4 header applies to no IPv6 packet.
+    ipv6_rules = tuple(rule for rule in isolation.rules if " ip " not in f" {rule}")
+    return [
+        *_build_table_commands(f"ip hitless_{prefix}guard", isolation),
+        *_build_table_commands(f"ip6 hitless_{prefix}guard", isolation._replace(rules=ipv6_rules)),
+    ]
+
+
+def _build_table_commands(table: str, isolation: Chain) -> list[str]:
     return [
         f"add table {table} {{ flags owner; }}",
         declare_chain(table, "unfiltered", Hook("forward", 2, "accept")),

@@ -12,6 +12,7 @@ CONFIRMATION_INTERVAL_S = 0.1  # After a miss, until the node answers or is drop
 MAX_MISSED_PROBES = 3
 MAX_DETECTION_S = 2 * PROBE_INTERVAL_S + (MAX_MISSED_PROBES - 1) * CONFIRMATION_INTERVAL_S
 MAX_MISSED_LINK_PROBES = 4
+_MAX_SILENT_ROUND_COUNT = 6  # About 2 s.
 _SOL_RAW, _ICMP_FILTER, _ONLY_ECHO_REPLIES = 255, 1, ~1  # A mask of the types to discard.
 _ECHO_REQUEST = bytes.fromhex("0800 8f93 686c 0000")  # Type, code, checksum, identifier, sequence.
 _ECHO_REPLY = bytes.fromhex("0000 9793 686c 0000")
@@ -72,10 +73,38 @@ class LinkProber(_Prober):
             self._send_request(address)
 
 
+class PeerProber(_Prober):
+    """Finds the other network nodes that forward nothing, since they are dead or withdrawn."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._missed_counts: dict[str, int] = {}
+
+    def probe(self, peers: Collection[Gateway]) -> set[str]:
+        """Evaluate the previous round, start the next, and return the silent tunnel addresses."""
+        answered, previous = self._receive_replies(), self._missed_counts
+        self._missed_counts = {
+            address: 0 if address in answered else previous.get(address, -1) + 1
+            for address in (peer.health_address for peer in peers)
+        }
+        for address in self._missed_counts:
+            self._send_request(address)
+        return {
+            peer.tunnel_address
+            for peer in peers
+            if self._missed_counts[peer.health_address] >= MAX_MISSED_PROBES
+        }
+
+
 class GatewayProber(_Prober):
     def __init__(self) -> None:
         super().__init__()
         self._missed_counts: dict[str, int] = {}
+        self._silent_round_count = 0
+
+    def is_isolated(self) -> bool:
+        """Return whether no gateway answers at all, even on its tunnel address."""
+        return self._silent_round_count >= _MAX_SILENT_ROUND_COUNT
 
     def get_interval_s(self) -> float:
         """Return the time until the next round."""
@@ -99,6 +128,12 @@ class GatewayProber(_Prober):
             missed_counts[address] = 0 if address in answered else previous_count + 1
             self._send_request(address)
         self._missed_counts = missed_counts
+        addresses = {a for item in gateways for a in (item.health_address, item.tunnel_address)}
+        is_silent = addresses and addresses.isdisjoint(answered)
+        self._silent_round_count = self._silent_round_count + 1 if is_silent else 0
+        if self._silent_round_count > 1:
+            for gateway in gateways:
+                self._send_request(gateway.tunnel_address)
         live = {
             gateway.tunnel_address
             for gateway in gateways

@@ -11,14 +11,16 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hitless.linux.links import read_link
-from hitless.linux.nftables_netlink import NftablesError
 from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, Routes, RouteTable
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
 from hitless_cloud.compat.codec import Codec
-from hitless_cloud.services.hypervisor.messages import get_interface_name
-from hitless_cloud.services.local import serve_locally
+from hitless_cloud.services.hypervisor import messages as hypervisor_messages
+from hitless_cloud.services.hypervisor.messages import WatchGuests, get_interface_name
+from hitless_cloud.services.local import LocalClient, serve_locally
 from hitless_cloud.services.messages import Acknowledgement, Port, ReportPorts, WatchPorts
 from hitless_cloud.services.network import replies
 from hitless_cloud.services.network.agent import (
@@ -30,17 +32,19 @@ from hitless_cloud.services.network.agent import (
     synchronize_routes,
 )
 from hitless_cloud.services.network.generation import Generation
+from hitless_cloud.services.network.guest_sets import SAVE_INTERVAL_S, GuestSets
 from hitless_cloud.services.network.health import GatewayProber
 from hitless_cloud.services.network.layout import FlowLayout, build_host_base
 from hitless_cloud.services.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
-from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.peers import send_guest_list
-from hitless_cloud.services.network.ruleset import TABLE, Ruleset
+from hitless_cloud.services.network.port_queue import PortQueue
+from hitless_cloud.services.network.ruleset import Ruleset
 from hitless_cloud.services.network.saved_ports import load_ports, save_ports
 from hitless_cloud.services.network.settings import OVERLAY_RULE, UPLINK_TABLE_ID
 from hitless_cloud.services.retry import repeat_forever
 
 _CONNECT_TIMEOUT_S = 2.0
+_ARRIVAL_POLL_INTERVAL_S, _ARRIVAL_TIMEOUT_S = 0.5, 2.0
 _GUEST_LIST_INTERVAL_S = 5.0  # While a guest waits for its start, the list follows every probe.
 _log = logging.getLogger(__name__)
 
@@ -59,12 +63,21 @@ class HostNetworkAgent(NetworkAgent):
         self._listed_ports: tuple[Port, ...] = ()
         self._ports: dict[str, Port] = {}  # By address. An unknown guest's ID is empty.
         self._ports_path = Path(context.runtime_directory, "network-ports")
-        self._server_addresses: set[str] = set()  # See `replies.py`.
+        self._queue = PortQueue()
+        self._is_view_pending = False  # It arrived while earlier rules were loading.
+        self._sets = GuestSets(self.nftables.netlink, context.runtime_directory)
+        self._ports_in_sets: dict[str, Port] | None = None  # None until this agent serves.
+        self._hypervisor = LocalClient(self, hypervisor_messages.SOCKET_NAME)
+        self._arrived_guest_ids: set[str] = set()  # Listed as incoming, and running here.
+        self._view_received = asyncio.Event()
         self._port_rulesets: dict[tuple[str, Port, bool], Ruleset] = {}  # From `_build_filter`.
-        self._unused_sets: list[str] = []
         self._connected_guest_ids: set[str] = set()
         self._applied_rules_revisions: dict[str, int] = {}
         self._unreported_rules_revisions: dict[str, int] = {}
+
+    async def prepare(self) -> None:
+        self.tasks.spawn(repeat_forever(self._detect_arrivals))
+        await super().prepare()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self._uplinks = self._read_uplinks()
@@ -72,6 +85,7 @@ class HostNetworkAgent(NetworkAgent):
             self.gateways = self.read_applied_view().gateways
         await super().start(stored)
         self.tasks.spawn(repeat_forever(self._probe_gateways))
+        self.tasks.spawn(repeat_forever(self._save_flows))
         self.listener = await serve_locally(
             self,
             stored,
@@ -94,23 +108,11 @@ class HostNetworkAgent(NetworkAgent):
         return build_host_base(self.config.network, prefix and prefix + replies.HOST_ENTRY_CHAIN)
 
     def update_rules(self, generation: Generation) -> bool:
-        installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-        self._unused_sets = replies.list_unused_sets(installed_sets, self._ports)
-        incoming = {port.address for _, port, _ in self._port_rulesets if port.incoming}
-        arrived = [
-            key for key, port in self._ports.items() if key in incoming and not port.incoming
-        ]
-        commands = replies.build_set_commands(installed_sets, self._ports)
-        netlink, ports = self.nftables.netlink, self._ports
-        marked = {address for address in ports if replies.is_marked_as_server(netlink, address)}
-        self._server_addresses = servers = marked | {
-            key
-            for key, port in ports.items()
-            if any(map(replies.covers_ephemeral_port, port.rules))
-        }
-        commands += replies.build_marker_commands(servers - marked)
-        if commands := commands + replies.build_untracked_commands(arrived):
-            generation.commit_beside(commands)
+        ports = self._ports
+        if self.serving:
+            self._apply_port_changes(generation)
+        self._sets.create_sets(generation, ports)
+        servers = self._sets.server_addresses
         prefix, built = generation.prefix, self._port_rulesets
         keys = [(prefix, port, address in servers) for address, port in ports.items()]
         self._port_rulesets = {key: built.get(key) or self._build_filter(*key) for key in keys}
@@ -120,39 +122,50 @@ class HostNetworkAgent(NetworkAgent):
         return generation.update(ruleset, LOAD_TIMEOUT_S)
 
     def prepare_activation(self, generation: Generation) -> None:
+        if self._apply_port_changes(generation):
+            self._sets.create_sets(generation, self._ports)
         prefixes = generation.list_other_prefixes()
         if self._ports and replies.is_filter_stateless(self.nftables.netlink, prefixes):
             generation.commit_beside(
-                replies.build_reset_commands(self._ports, self._server_addresses)
+                replies.build_reset_commands(self._ports, self._sets.server_addresses)
             )
 
     def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
-        if reread:
-            installed_sets = self.nftables.netlink.list_sets(TABLE_ID)
-            self._unused_sets = replies.list_unused_sets(installed_sets, self._ports)
-        for name in list(self._unused_sets):
-            with contextlib.suppress(NftablesError):  # Another generation still refers to it.
-                generation.commit_beside([f"delete set {TABLE} {name}"])
-                self._unused_sets.remove(name)
+        self._sets.delete_unused_sets(generation, self._ports, reread=reread)
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchPorts(self.revision))
         if state.revision > self.revision:
             self.revision, self._listed_ports = state.revision, state.ports
             self.gateways = state.gateways or self.gateways
+            self._arrived_guest_ids &= self._list_incoming_ids()
+            self._view_received.set()
             self.converge(rules_changed=self.refresh_view())
 
     def refresh_view(self) -> bool:
         """An unlisted port stays as long as its guest's interface exists."""
+        self._is_view_pending = self._generation.active and self._ruleset_outdated
+        if self._is_view_pending:  # Otherwise frequent changes would keep any from completing.
+            return False
         listed_addresses = {port.address for port in self._listed_ports}
         ports = {
             address: port
             for address, port in self._ports.items()
             if address not in listed_addresses and self._find_guest_interface(address)
         }
-        ports |= {port.address: port for port in self._listed_ports if not port.deleted}
+        for port in self._listed_ports:
+            if not port.deleted:
+                has_arrived = port.guest_id in self._arrived_guest_ids
+                ports[port.address] = replace(port, incoming=False) if has_arrived else port
+        if self._generation.active:
+            ports = self._queue.take_batch(self._ports, ports)
+        else:
+            self._queue.clear()
         previous_ports, self._ports = self._ports, ports
         return ports != previous_ports
+
+    def has_pending_changes(self) -> bool:
+        return self._is_view_pending or not self._queue.is_empty
 
     def adopt_omitted_guests(self) -> list[str]:
         """A guest whose port no predecessor has saved gets no rules: it receives only replies."""
@@ -183,11 +196,13 @@ class HostNetworkAgent(NetworkAgent):
             )
         ports = [port for port in self._ports.values() if port.guest_id]
         self._connected_guest_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
+        # An incoming port may belong to a new migration, which needs its own report.
+        incoming_ids = self._list_incoming_ids() if self.applied_revision != self.revision else ()
         for port in ports:
-            # An incoming port may belong to a new migration, which needs its own report.
-            if self._applied_rules_revisions.get(port.guest_id) != port.rules_revision or (
-                port.incoming and self.applied_revision != self.revision
-            ):
+            applied_revision = self._applied_rules_revisions.get(port.guest_id)
+            if applied_revision not in (None, port.rules_revision):
+                self._sets.save_flows(port)  # No flush may readmit what the report calls closed.
+            if applied_revision != port.rules_revision or port.guest_id in incoming_ids:
                 self._unreported_rules_revisions[port.guest_id] = port.rules_revision
         self._applied_rules_revisions = {port.guest_id: port.rules_revision for port in ports}
 
@@ -195,6 +210,8 @@ class HostNetworkAgent(NetworkAgent):
         problems = compare_routes(self.guest_table.read(), self._build_guest_routes())
         if not self._uplinks:
             return [*problems, "no network node is known"]
+        if self._prober.is_isolated():
+            problems.append(self._describe_isolation())
         return problems + compare_routes(self._uplink_table.read(), self._build_uplink_routes())
 
     async def report_state(self) -> None:
@@ -207,6 +224,52 @@ class HostNetworkAgent(NetworkAgent):
         except RemoteError:
             self._unreported_rules_revisions = revisions | self._unreported_rules_revisions
             raise
+
+    def _apply_port_changes(self, generation: Generation) -> bool:
+        """Adapt the guests' sets to `_ports`. Return whether any were emptied."""
+        previous = self._ports_in_sets
+        if previous is None:
+            previous = load_ports(self._ports_path, self.read_applied_view().revision)
+        if previous is None:  # An earlier bundle's agent does not say whose sets they are.
+            previous = self._ports
+        is_emptied = self._sets.apply_changes(generation, previous, self._ports)
+        arrived = [
+            address
+            for address, port in self._ports.items()
+            if address in previous and previous[address].incoming and not port.incoming
+        ]
+        if arrived and generation.active:
+            generation.commit_beside(replies.build_untracked_commands(arrived))
+        self._ports_in_sets = dict(self._ports)
+        return is_emptied
+
+    def _list_incoming_ids(self) -> set[str]:
+        return {port.guest_id for port in self._listed_ports if port.incoming}
+
+    async def _detect_arrivals(self) -> None:
+        """A port is listed as incoming until every network node confirms, which can take hours."""
+        self._view_received.clear()
+        if not self._list_incoming_ids():
+            await self._view_received.wait()
+            return
+        with contextlib.suppress(OSError, RemoteError):  # The hypervisor may be restarting.
+            async with asyncio.timeout(_ARRIVAL_TIMEOUT_S):
+                listing = await self._hypervisor.call(WatchGuests(-1))
+            running_ids = {item.guest_id for item in listing.guests if item.state == "running"}
+            if (arrived_ids := running_ids & self._list_incoming_ids()) != self._arrived_guest_ids:
+                self._arrived_guest_ids = arrived_ids
+                self.converge(rules_changed=self.refresh_view())
+        await asyncio.sleep(_ARRIVAL_POLL_INTERVAL_S)
+
+    async def _save_flows(self) -> None:
+        await asyncio.sleep(SAVE_INTERVAL_S)
+        for address in list(self._sets.server_addresses):
+            if port := (self._ports_in_sets or {}).get(address):
+                await self._sets.save_flows_slowly(port)
+
+    def _describe_isolation(self) -> str:
+        interface = self.config.network.tunnel_interface
+        return f"no network node answers the pings of {self.context.node} on {interface}"
 
     def _build_filter(self, prefix: str, port: Port, is_server: bool) -> Ruleset:
         return self.layout.build_filter(prefix, [port]).merge(
@@ -262,6 +325,8 @@ class HostNetworkAgent(NetworkAgent):
             if not await self.converged.wait(deadline - time.monotonic()):
                 message = f"guest {request.guest_id} has no port or no interface on this host"
                 raise RemoteError("unavailable", message)
+        if self._prober.is_isolated() and request.guest_id in self._list_incoming_ids():
+            raise RemoteError("unavailable", self._describe_isolation())
         return Acknowledgement()
 
     async def _list_ports(self, peer: Peer, request: ListPorts) -> PortList:

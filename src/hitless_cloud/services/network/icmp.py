@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import (
     IPV4_FAMILY,
+    ChainContent,
     Hook,
     Table,
     pack_expression,
@@ -24,6 +25,7 @@ from hitless_cloud.services.network.ruleset import compute_digest, declare_chain
 from hitless_cloud.services.network.settings import Drift
 
 _TABLE_ID = Table(IPV4_FAMILY, "hitless_icmp")
+_TABLE = f"ip {_TABLE_ID.name}"
 _CHAIN, _HOOK = "errors", Hook("postrouting", 0, "accept")
 # Destination unreachable, source quench and redirect; time exceeded and parameter problem.
 _ERROR_TYPE_RANGES = ((3, 5), (11, 12))
@@ -38,21 +40,37 @@ _REGISTER, _SPARE_REGISTER, _INTERNET_CHECKSUM = 1, 2, 1
 _Field = tuple[int, int]  # Header and offset.
 
 
-def find_translation_drift(nftables: Nftables, config: NetworkConfig) -> Iterator[Drift]:
-    rules = {compute_digest(rule.hex()): rule for rule in _build_rules(config)}
-    netlink, table = nftables.netlink, f"ip {_TABLE_ID.name}"
+class ErrorTranslation:
+    def __init__(self, nftables: Nftables, config: NetworkConfig) -> None:
+        self._nftables = nftables
+        self._rules = {compute_digest(rule.hex()): rule for rule in _build_rules(config)}
+        self._content: ChainContent | None = None  # As first read, or as installed.
 
-    def install_rules() -> None:
-        nftables.commit([f"add table {table}"])  # Also clears the flag `dormant`.
-        nftables.commit([declare_chain(table, _CHAIN, _HOOK)])
-        netlink.replace_rules(_TABLE_ID, _CHAIN, rules)
+    def find_drift(self) -> Iterator[Drift]:
+        netlink = self._nftables.netlink
+        content = netlink.read_rules(_TABLE_ID, _CHAIN)
+        self._content = self._content or content
+        if not (
+            netlink.is_enabled(_TABLE_ID)
+            and netlink.list_chains(_TABLE_ID) == {_CHAIN: _HOOK}
+            and content.comments == tuple(self._rules)
+            and content == self._content
+        ):
+            yield Drift(f"table {_TABLE} differs from the desired rules", self._install_rules)
 
-    if not (
-        netlink.is_enabled(_TABLE_ID)
-        and netlink.list_chains(_TABLE_ID).get(_CHAIN) == _HOOK
-        and netlink.list_comments(_TABLE_ID, _CHAIN) == tuple(rules)
-    ):
-        yield Drift(f"table {table} differs from the desired rules", install_rules)
+    def _install_rules(self) -> None:
+        netlink, commit = self._nftables.netlink, self._nftables.commit
+        commit([f"add table {_TABLE}"])  # Also clears the flag `dormant`.
+        if netlink.list_chains(_TABLE_ID) != {_CHAIN: _HOOK}:
+            commit(
+                [
+                    f"delete table {_TABLE}",
+                    f"add table {_TABLE}",
+                    declare_chain(_TABLE, _CHAIN, _HOOK),
+                ]
+            )
+        netlink.replace_rules(_TABLE_ID, _CHAIN, self._rules)
+        self._content = netlink.read_rules(_TABLE_ID, _CHAIN)
 
 
 def _build_rules(config: NetworkConfig) -> list[bytes]:

@@ -6,6 +6,8 @@ highest revision is never superseded, so they cannot all withdraw (journal/netwo
 
 Hosts tell the network nodes their guests' addresses on the same port. So a node that hears no
 conductor still reaches new guests when it has to forward.
+
+A node that is cordoned, but could forward, also announces that it is on standby.
 """
 
 import contextlib
@@ -22,6 +24,7 @@ MAX_ROUTE_LAG_S = 3.0
 ANNOUNCEMENT_LIFETIME_S = 3.0  # Outlasts a restart of the sender.
 _FORMAT_VERSION = 1
 _GUEST_LIST_VERSION = b"\x81"  # Followed by packed addresses.
+_STANDBY_NOTICE = b"\x82"  # A datagram of its own, which earlier bundles ignore.
 _MAX_LISTED_GUEST_COUNT = 256  # In one datagram.
 _ANNOUNCEMENT = struct.Struct("!Bq?")  # Format version, applied revision, holds health addresses.
 _MAX_DATAGRAMS_PER_EXCHANGE = 1024
@@ -41,6 +44,9 @@ class RevisionExchange:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.bind((tunnel_address, PEER_PORT))
         self._announcements: dict[str, _Announcement] = {}
+        self._standby_times: dict[str, float] = {}  # By peer, of its last notice.
+        self._known_peers: set[str] = set()  # Includes those that have been removed.
+        self._silent_peers: Collection[str] = ()
         self._created_at = time.monotonic()
         self._first_unapplied: _Announcement | None = None
 
@@ -48,7 +54,7 @@ class RevisionExchange:
         self._socket.close()
 
     def exchange(
-        self, addresses: Collection[str], revision: int, *, is_healthy: bool
+        self, addresses: Collection[str], revision: int, *, is_healthy: bool, is_standby: bool
     ) -> dict[str, bytes]:
         """Announce this node's state to the tunnel `addresses`, and read their announcements.
 
@@ -56,10 +62,12 @@ class RevisionExchange:
         """
         guest_lists: dict[str, bytes] = {}
         peers = set(addresses) - {self._address}
-        datagram = _ANNOUNCEMENT.pack(_FORMAT_VERSION, revision, is_healthy)
+        self._known_peers |= peers
+        strangers = set()
         for address in peers:
-            with contextlib.suppress(OSError):  # The peer's copy expires.
-                self._socket.sendto(datagram, (address, PEER_PORT))
+            self._send(_ANNOUNCEMENT.pack(_FORMAT_VERSION, revision, is_healthy), address)
+            if is_standby:
+                self._send(_STANDBY_NOTICE, address)
         if self._first_unapplied and self._first_unapplied.revision <= revision:
             self._first_unapplied = None
         with contextlib.suppress(BlockingIOError):
@@ -67,28 +75,57 @@ class RevisionExchange:
                 content, (address, _) = self._socket.recvfrom(1 + 4 * _MAX_LISTED_GUEST_COUNT)
                 if content.startswith(_GUEST_LIST_VERSION) and len(content) % 4 == 1:
                     guest_lists[address] = guest_lists.get(address, b"") + content[1:]
-                elif address in peers and (announcement := _decode_announcement(content)):
+                elif address not in peers:
+                    if _decode_announcement(content):
+                        strangers.add(address)
+                elif content == _STANDBY_NOTICE:
+                    self._standby_times[address] = time.monotonic()
+                elif announcement := _decode_announcement(content):
                     self._announcements[address] = announcement
                     if announcement.revision > revision:
                         self._first_unapplied = self._first_unapplied or announcement
+        for address in strangers:
+            # A removed node that hears no conductor learns only here that it must stay withdrawn.
+            # No migration waits for it any more, so it counts as outdated before a route changes.
+            newest = revision + (address in self._known_peers)
+            self._send(_ANNOUNCEMENT.pack(_FORMAT_VERSION, newest, is_healthy), address)
         return guest_lists
 
-    def is_superseded(self, revision: int) -> bool:
-        """Return whether `revision` has lagged for MAX_ROUTE_LAG_S, and a healthy peer is ahead."""
+    def set_silent_peers(self, silent: Collection[str]) -> None:
+        """Pings of the health addresses show a peer's death sooner than its announcements."""
+        self._silent_peers = silent
+
+    def is_superseded(self, revision: int, *, is_isolated: bool) -> bool:
+        """Return whether a healthy peer is ahead, and `revision` will not catch up at once.
+
+        That is so if this node hears no conductor, or has lagged for MAX_ROUTE_LAG_S.
+        """
         now, unapplied = time.monotonic(), self._first_unapplied
-        if not unapplied or now - unapplied.received_at < MAX_ROUTE_LAG_S:
+        if not unapplied or (now - unapplied.received_at < MAX_ROUTE_LAG_S and not is_isolated):
             return False
         return any(item.revision > revision for item in self._list_healthy_peers())
 
-    def may_have_healthy_peer(self) -> bool:
-        is_starting = time.monotonic() - self._created_at < ANNOUNCEMENT_LIFETIME_S
-        return is_starting or bool(self._list_healthy_peers())
+    def has_healthy_peer(self) -> bool:
+        return bool(self._list_healthy_peers())
+
+    def may_have_substitute(self) -> bool:
+        """Return whether another node forwards, or will once this one withdraws."""
+        oldest_time = time.monotonic() - ANNOUNCEMENT_LIFETIME_S
+        is_recent = max([self._created_at, *self._standby_times.values()]) > oldest_time
+        return is_recent or self.has_healthy_peer()
+
+    def _send(self, datagram: bytes, address: str) -> None:
+        with contextlib.suppress(OSError):  # The peer's copy expires.
+            self._socket.sendto(datagram, (address, PEER_PORT))
 
     def _list_healthy_peers(self) -> list[_Announcement]:
         oldest_time = time.monotonic() - ANNOUNCEMENT_LIFETIME_S
-        announcements = self._announcements.values()
         return [
-            item for item in announcements if item.is_healthy and item.received_at > oldest_time
+            item
+            for address, item in self._announcements.items()
+            if item.is_healthy
+            and item.received_at > oldest_time
+            and address not in self._silent_peers
         ]
 
 

@@ -1,12 +1,14 @@
 """Which packets a host admits without a security rule: those of flows that the guest opened.
 
-The state is in three sets for each guest, so that no guest can fill another's. They are outside the
+The state is in four sets for each guest, so that no guest can fill another's. They are outside the
 generations, so they outlast a switch, and `udp_flows.py` moves them in a migration.
 
     udp_flows     the UDP flows that the guest opened
     served_ports  ephemeral ports on which the guest has accepted a connection
     exceptions    TCP connections that the guest opened from a port that it serves or may serve;
                   UDP flows that a peer opened; the addresses that the guest pings
+    exceptions_extra  for a server: the addresses that it pings; which of its `exceptions` are
+                  closing; the peers' endpoints of connections for which `exceptions` was full
 
 Any other TCP segment to an ephemeral port counts as a reply. So an outbound connection needs no
 state: it has no limit or timeout, and survives even if no filter saw its handshake.
@@ -16,7 +18,6 @@ the directions apart. A marker in `served_ports` says so to later agents and hos
 """
 
 import ipaddress
-from collections import defaultdict
 from collections.abc import Collection
 
 from hitless.linux.nftables_netlink import NftablesNetlink
@@ -32,9 +33,13 @@ from hitless_cloud.services.network.layout import (
 from hitless_cloud.services.network.names import (
     DEPARTED_SET,
     EXCEPTIONS,
+    EXTRA_EXCEPTIONS,
     FIRST_EPHEMERAL_PORT,
+    HANDSHAKE_TIMEOUT_S,
     LAST_EPHEMERAL_PORT,
+    MAX_EXCEPTION_COUNT,
     SERVED_PORTS,
+    SERVER_MARKER_KEY,
     SHARED_SET,
     TABLE_ID,
     UDP_FLOWS,
@@ -45,15 +50,18 @@ from hitless_cloud.services.network.ruleset import TABLE, Ruleset, compute_diges
 HOST_ENTRY_CHAIN = "host"  # Runs the layout's entry chain between the rules of this module.
 _UNTRACKED_SET = "untracked_guests"
 UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
+_EXCEPTION_TYPE = "inet_proto . inet_service . ipv4_addr . inet_service"
 _GUEST_SETS = {  # Key type, default and longest timeout, size.
     UDP_FLOWS: ("ipv4_addr . inet_service . ipv4_addr . inet_service", "30s", 16384),
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
-    EXCEPTIONS: ("inet_proto . inet_service . ipv4_addr . inet_service", "3650d", 16384),
+    EXCEPTIONS: (_EXCEPTION_TYPE, "3650d", MAX_EXCEPTION_COUNT),
+    EXTRA_EXCEPTIONS: (_EXCEPTION_TYPE, "5d", 65535),
 }
-_SERVER_MARKER, _SERVER_MARKER_KEY = "0 . 0", bytes(8)
+_SERVER_MARKER = "0 . 0"
+_MAX_PRESUMED_PORT_COUNT = 64
 _SEGMENT = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
 _ECHO_REPLY = "icmp type echo-reply"
-_HANDSHAKE_TIMEOUT = "timeout 2m"  # Of a connection that opens or closes.
+_HANDSHAKE_TIMEOUT = f"timeout {HANDSHAKE_TIMEOUT_S}s"
 
 
 def build_set_commands(installed: Collection[str], addresses: Collection[str]) -> list[str]:
@@ -94,7 +102,7 @@ def build_untracked_commands(addresses: Collection[str]) -> list[str]:
 
 
 def is_marked_as_server(netlink: NftablesNetlink, address: str) -> bool:
-    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, _SERVER_MARKER_KEY)
+    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, SERVER_MARKER_KEY)
 
 
 def build_marker_commands(addresses: Collection[str]) -> list[str]:
@@ -107,6 +115,28 @@ def build_reset_commands(addresses: Collection[str], servers: Collection[str]) -
     """Under a stateless generation, a guest may have opened a connection from a served port."""
     commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in servers]
     return commands + build_marker_commands(servers) + build_untracked_commands(addresses)
+
+
+def build_flush_commands(addresses: Collection[str]) -> list[str]:
+    return [f"flush set {TABLE} {kind}{address}" for address in addresses for kind in _GUEST_SETS]
+
+
+def build_closing_commands(previous: Port, port: Port) -> list[str]:
+    """Count the few ports whose TCP rules were removed as served, in case no record says so.
+
+    No filter has recorded a connection that hitless 0.1.0 admitted. A wide range has the guest's
+    own connections too, and those that are older than its rule have no record either.
+    """
+    numbers: set[int] = set()
+    for rule in set(previous.rules) - set(port.rules):
+        last = min(rule.port_max, LAST_EPHEMERAL_PORT)
+        covered = range(max(rule.port_min, FIRST_EPHEMERAL_PORT), last + 1)
+        if rule.protocol == "tcp" and len(covered) <= _MAX_PRESUMED_PORT_COUNT:
+            numbers.update(covered)
+    if not 0 < len(numbers) <= _MAX_PRESUMED_PORT_COUNT:
+        return []
+    elements = ", ".join(f"6 . {number}" for number in numbers)
+    return [f"add element {TABLE} {SERVED_PORTS}{port.address} {{ {elements} }}"]
 
 
 def covers_ephemeral_port(rule: SecurityRule) -> bool:
@@ -138,9 +168,12 @@ def build_guest_rules(prefix: str, port: Port, *, is_server: bool) -> Ruleset:
     if is_server:
         outbound = _list_server_outbound_rules(address, rules)
         unmatched = _list_server_reply_rules(prefix, address) + unmatched
+    recorder = f"{prefix}admitted_{address}"
+    if any(rule.protocol == "udp" for rule in rules):
+        ruleset.add_chain(recorder, *_list_admission_rules(address))
     for name, texts in (
         ("outbound", outbound),
-        ("datagrams", _list_datagram_rules(address, rules)),
+        ("datagrams", _list_datagram_rules(address, rules, recorder)),
         ("unmatched", unmatched),
     ):
         chain = f"{prefix}{name}_{address}"
@@ -184,6 +217,7 @@ def _list_outbound_rules(address: str) -> list[str]:
 def _list_server_outbound_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
     """An update of a full set ends its rule, so the next rule handles the overflow."""
     ports, exceptions = f"@{SERVED_PORTS}{address}", f"@{EXCEPTIONS}{address}"
+    extra = f"@{EXTRA_EXCEPTIONS}{address}"
     port, flow = "meta l4proto . th sport", "meta l4proto . th sport . ip daddr . th dport"
     tcp, udp = f"tcp sport {EPHEMERAL_PORTS}", f"udp sport {EPHEMERAL_PORTS}"
     record_connection = f"update {exceptions} {{ {flow} {_HANDSHAKE_TIMEOUT} }} return"
@@ -197,40 +231,45 @@ def _list_server_outbound_rules(address: str, rules: Collection[SecurityRule]) -
         f"{udp} {flow} {exceptions} update {exceptions} {{ {flow} timeout 30s }} accept",
         f"{udp} {port} {ports} accept",
         *_list_outbound_rules(address),
+        f"icmp type echo-request update {extra} {{ {_format_echo('daddr')} timeout 30s }}",
         "meta l4proto != tcp return",
         f"tcp flags & (syn | ack) == syn | ack {tcp} add {ports} {{ {port} }}"
         f" delete {exceptions} {{ {flow} }} return",
+        f"tcp flags & (fin | rst) != 0 {flow} {exceptions}"
+        f" update {extra} {{ {flow} {_HANDSHAKE_TIMEOUT} }}",
         f"{flow} {exceptions} {record_connection}",
         "tcp flags & syn == 0 return",
         f"{port} {ports} {record_connection}",
-        f"{port} {ports} delete {ports} {{ {port} }}",
+        f"{port} {ports} update {extra} {{ {port} & 0 . ip daddr . th dport }} return",
         f"{tcp} tcp sport >= {first_port} tcp sport <= {last_port} {record_connection}",
     ]
 
 
-def _list_datagram_rules(address: str, rules: Collection[SecurityRule]) -> list[str]:
-    """Admit the guest's own flows, and record those that a security rule admits."""
+def _list_admission_rules(address: str) -> list[str]:
+    """Record a UDP flow that a security rule admits, or only its port if the set is full."""
+    port = "meta l4proto . th dport"
+    return [
+        f"meta l4proto udp update @{kind}{address} {{ {element} timeout 30s }} accept"
+        for kind, element in ((EXCEPTIONS, f"{port} . ip saddr . th sport"), (SERVED_PORTS, port))
+    ]
+
+
+def _list_datagram_rules(address: str, rules: Collection[SecurityRule], recorder: str) -> list[str]:
+    """Admit the guest's own flows, and pass those that a security rule admits to `recorder`.
+
+    These use no anonymous set: the kernel's time to add one grows with the table's number of sets.
+    """
     key, own_flows = "ip daddr . udp dport . ip saddr . udp sport", f"@{UDP_FLOWS}{address}"
     texts = [
         f"{key} {name} update {own_flows} {{ {key} }} accept"
         for name in (own_flows, f"@{SHARED_SET}")
     ]
-    sources = defaultdict(list)
-    for rule in rules:
-        if rule.protocol == "udp":
-            sources[rule.port_min, rule.port_max].append(ipaddress.IPv4Network(rule.source_network))
-    port = "meta l4proto . th dport"
-    for (first_port, last_port), networks in sorted(sources.items()):
-        elements = ", ".join(map(str, ipaddress.collapse_addresses(networks)))
-        condition = f"udp dport >= {first_port} udp dport <= {last_port} ip saddr {{ {elements} }}"
-        texts += [
-            f"{condition} update @{kind}{address} {{ {element} timeout 30s }} accept"
-            for kind, element in (
-                (EXCEPTIONS, f"{port} . ip saddr . th sport"),
-                (SERVED_PORTS, port),
-            )
-        ]
-    return texts
+    return texts + [
+        f"udp dport >= {rule.port_min} udp dport <= {rule.port_max}"
+        f" ip saddr {rule.source_network} jump {recorder}"
+        for rule in dict.fromkeys(rules)
+        if rule.protocol == "udp"
+    ]
 
 
 def _list_reply_rules(prefix: str, port: Port) -> list[str]:
@@ -245,12 +284,23 @@ def _list_reply_rules(prefix: str, port: Port) -> list[str]:
 
 def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
     flow, exceptions = "meta l4proto . th dport . ip saddr . th sport", f"@{EXCEPTIONS}{address}"
+    endpoint, extra = (
+        "meta l4proto . th dport & 0 . ip saddr . th sport",
+        f"@{EXTRA_EXCEPTIONS}{address}",
+    )
     known_segment = f"{_SEGMENT} {flow} {exceptions}"
+    renew_closing = " ".join(
+        f"update {name} {{ {flow} {_HANDSHAKE_TIMEOUT} }}" for name in (exceptions, extra)
+    )
     return [
-        f"tcp flags & (fin | rst) != 0 {known_segment}"
-        f" update {exceptions} {{ {flow} {_HANDSHAKE_TIMEOUT} }} accept",
-        f"tcp flags & (syn | psh) != 0 {known_segment} update {exceptions} {{ {flow} }} accept",
+        f"tcp flags & (fin | rst) != 0 {known_segment} {renew_closing} accept",
+        f"tcp flags & (fin | rst) == 0 tcp flags & (syn | psh) != 0 {known_segment}"
+        f" update {exceptions} {{ {flow} }} delete {extra} {{ {flow} }} accept",
+        # The acknowledgements of a half-closed connection keep its record.
+        f"{_SEGMENT} {flow} {extra} {renew_closing} accept",
         f"{known_segment} accept",
+        f"{_SEGMENT} {endpoint} {extra} update {extra} {{ {endpoint} }} accept",
+        f"{_ECHO_REPLY} {_format_echo('saddr')} {extra} accept",
         f"{_SEGMENT} meta l4proto . th dport @{SERVED_PORTS}{address} goto {prefix}departed",
     ]
 

@@ -5,7 +5,7 @@ import dataclasses
 import hashlib
 import os
 import socket
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from hitless.linux.nftables_netlink import (
@@ -121,8 +121,8 @@ def build_element_commands(
 class RulesetReader:
     """Compares the kernel's objects with expected ones.
 
-    A rule is represented by its comment, the digest of its source text. The way that nft prints a
-    rule varies with its version, and the kernel never edits a rule.
+    A rule's comment is the digest of its source text, since the way that nft prints a rule varies
+    with its version. Its expressions must stay as the kernel returned them after their commit.
     """
 
     def __init__(self, netlink: NftablesNetlink) -> None:
@@ -130,6 +130,15 @@ class RulesetReader:
         # By object name. Decoding and hashing cost more than a dump, and few items change.
         self._element_texts: dict[str, dict[bytes, str]] = {}
         self._digests: dict[str, tuple[Chain, tuple[str, ...]]] = {}
+        self._expression_hashes: dict[str, int] = {}
+
+    def record_expressions(self, names: Collection[str]) -> None:
+        """Read the chains that the caller has just written or deleted."""
+        for name in names:
+            self._expression_hashes.pop(name, None)
+        for name in names:
+            if (content := self._netlink.read_rules(TABLE_ID, name)).comments:
+                self._expression_hashes[name] = content.expressions_hash
 
     def list_objects(self, *, with_sets: bool = True) -> Ruleset:
         """Return the table's objects without their content, which suffices to delete them."""
@@ -164,20 +173,24 @@ class RulesetReader:
     def dump_address_maps(self, names: Iterable[str]) -> Ruleset:
         """Read the maps on a socket of their own, so that another thread can run this.
 
-        A concurrent commit to a map can make its dump omit elements.
+        A concurrent commit to a map can make its dump omit elements. So can a resize, after which
+        others are repeated; such a map is left out.
         """
         maps = Ruleset()
         with contextlib.closing(NftablesNetlink()) as netlink:
             for name in names:
                 items = netlink.dump_elements(TABLE_ID, name)
                 elements = self._format_elements(name, ADDRESS_MAP_TYPE, items)
-                maps.add_set(name, ADDRESS_MAP_TYPE, elements)
+                if len(elements) == len(items):
+                    maps.add_set(name, ADDRESS_MAP_TYPE, elements)
         return maps
 
     def _has_rules(self, name: str, chain: Chain) -> bool:
         if name not in self._digests or self._digests[name][0] != chain:
             self._digests[name] = chain, tuple(map(compute_digest, chain.rules))
-        return self._netlink.list_comments(TABLE_ID, name) == self._digests[name][1]
+        comments, expressions_hash = self._netlink.read_rules(TABLE_ID, name)
+        recorded_hash = self._expression_hashes.get(name, expressions_hash)
+        return comments == self._digests[name][1] and expressions_hash == recorded_hash
 
     def _compare_elements(
         self, name: str, expected: ElementSet, verified: ElementSet | None

@@ -14,10 +14,12 @@ from typing import NamedTuple
 
 from hitless.linux import links
 from hitless.linux.netlink import (
+    LINK_HEADER,
     ROUTE_HEADER,
     RTM_DELNEIGH,
     RTM_DELROUTE,
     RTM_NEWADDR,
+    RTM_NEWLINK,
     RTM_NEWNEIGH,
     RTM_NEWROUTE,
     Message,
@@ -35,6 +37,7 @@ OVERLAY_NEXT_HOP = "169.254.100.1"  # Resolves to the other role's MAC address.
 OVERLAY_RULE = PolicyRule(100, GUEST_TABLE_ID, OVERLAY, realm=1)
 _OVERLAY_MTU = 1500
 _TABLE_IDS = (GUEST_TABLE_ID, UPLINK_TABLE_ID)
+_RULE_PRIORITIES = range(100, 103)
 # RTNLGRP_LINK, _NEIGH, _IPV4_IFADDR, _IPV4_ROUTE, _IPV4_RULE and _IPV4_NETCONF.
 _NOTIFICATION_GROUPS = (1, 3, 5, 7, 8, 24)
 
@@ -50,7 +53,9 @@ class NodeSettings:
         self._netlink = netlink
         self._own_mac = own_mac
         self._peer_mac = peer_mac
-        self._read_overlay()  # Takes the RTNL now, instead of during the switch.
+        self.is_master_unknown = True  # Reading it takes the RTNL, so a notification sets this.
+        if self._read_overlay():  # Takes the RTNL now, instead of during the switch.
+            self.is_master_unknown = links.has_master(netlink, self.overlay_index)
 
     def find_overlay_drift(self) -> Iterator[Drift]:
         if self._read_overlay() is None:
@@ -58,6 +63,10 @@ class NodeSettings:
         if (link := self._read_overlay()) is None:
             return
         netlink, index = self._netlink, link.interface_index
+        self.is_master_unknown = self.is_master_unknown and links.has_master(netlink, index)
+        if self.is_master_unknown:
+            problem = f"{OVERLAY} is a port of another interface"
+            yield Drift(problem, lambda: links.remove_master(netlink, index))
         if link != (expected := links.Link(index, True, _OVERLAY_MTU, self._own_mac)):
             yield Drift(
                 f"{OVERLAY} is {link}, expected {expected}",
@@ -85,7 +94,8 @@ class NodeSettings:
         # An earlier build's rules differ only in their protocol, and it adds them again.
         tolerated = {rule._replace(protocol=0) for rule in desired}
         for rule, deletion in installed.items():
-            if rule.table_id in _TABLE_IDS and rule._replace(protocol=0) not in tolerated:
+            is_owned = rule.table_id in _TABLE_IDS or rule.priority in _RULE_PRIORITIES
+            if is_owned and rule._replace(protocol=0) not in tolerated:
                 delete_rule = functools.partial(self._netlink.execute, deletion)
                 yield Drift(f"{rule} is not expected", delete_rule)
 
@@ -98,7 +108,9 @@ class NodeSettings:
         return link
 
     def _create_overlay(self) -> None:
-        self._netlink.execute(build_link_deletion(OVERLAY), tolerated_codes=[errno.ENODEV])
+        renamed = links.list_vxlan_devices(self._netlink, VXLAN_PORT, self._own_mac)
+        deletions = map(build_link_deletion, (OVERLAY, *renamed))
+        self._netlink.execute(*deletions, tolerated_codes=[errno.ENODEV])
         links.create_vxlan_device(self._netlink, OVERLAY, VXLAN_PORT)
 
 
@@ -142,10 +154,21 @@ class ChangeMonitor:
 
     def _receive_notifications(self) -> None:
         try:
-            if any(map(self._is_relevant, self._netlink.receive_pending())):
-                self._changed.set()
+            messages = self._netlink.receive_pending()
         except OSError:  # The queue overflowed.
+            self._settings.is_master_unknown = True
             self._changed.set()
+            return
+        if any(map(self._is_about_overlay, messages)):
+            self._settings.is_master_unknown = True
+        if any(map(self._is_relevant, messages)):
+            self._changed.set()
+
+    def _is_about_overlay(self, message: Message) -> bool:
+        is_link = message.kind == RTM_NEWLINK
+        return (
+            is_link and LINK_HEADER.unpack_from(message.payload)[2] == self._settings.overlay_index
+        )
 
     def _is_relevant(self, message: Message) -> bool:
         is_foreign = message.port_id != self._own_socket.getsockname()[0]

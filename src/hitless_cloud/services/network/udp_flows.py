@@ -20,7 +20,10 @@ from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.network.names import (
     DEPARTED_SET,
     EXCEPTIONS,
+    EXTRA_EXCEPTIONS,
     FIRST_EPHEMERAL_PORT,
+    HANDSHAKE_TIMEOUT_S,
+    MAX_EXCEPTION_COUNT,
     SERVED_PORTS,
     SHARED_SET,
     TABLE_ID,
@@ -30,7 +33,8 @@ from hitless_cloud.services.network.names import (
 
 _KEY_SIZE = 16
 # An exported key starts with the guest's address, and its size identifies its set.
-_SETS_BY_EXPORTED_SIZE = {12: SERVED_PORTS, 20: EXCEPTIONS}
+_EXCEPTION_SIZE = 20
+_SETS_BY_EXPORTED_SIZE = {12: SERVED_PORTS, _EXCEPTION_SIZE: EXCEPTIONS}
 _RESTORED_TTL = 64
 _RECORD_INTERVAL_S = 1
 _log = logging.getLogger(__name__)
@@ -56,10 +60,31 @@ def export_flows(address: str) -> list[tuple[bytes, int]]:
     with _open_netlink() as netlink:
         for name in _list_set_names(address):
             flows |= netlink.list_expiring_keys(TABLE_ID, name, packed_address, _KEY_SIZE)
-        for size, kind in _SETS_BY_EXPORTED_SIZE.items():
-            keys = netlink.list_expiring_keys(TABLE_ID, kind + address, b"", size - 4)
-            flows |= {packed_address + key: time_ms for key, time_ms in keys.items()}
+        keys = netlink.list_expiring_keys(TABLE_ID, SERVED_PORTS + address, b"", 8)
+        keys |= _list_exceptions(netlink, address)
+    flows |= {packed_address + key: time_ms for key, time_ms in keys.items()}
     return [item for item in flows.items() if item[1]]
+
+
+def _list_exceptions(netlink: NftablesNetlink, address: str) -> dict[bytes, int]:
+    """Return no more keys than fit into EXCEPTIONS, where earlier bundles put all of them."""
+    keys = netlink.list_expiring_keys(TABLE_ID, EXCEPTIONS + address, b"", _KEY_SIZE)
+    extra_keys = netlink.list_expiring_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, b"", _KEY_SIZE)
+    keys |= {key: time_ms for key, time_ms in extra_keys.items() if not _has_guest_port(key)}
+    if len(keys) <= MAX_EXCEPTION_COUNT:
+        return keys
+    by_lifetime = sorted(keys.items(), key=lambda item: item[1], reverse=True)
+    return dict(by_lifetime[:MAX_EXCEPTION_COUNT])
+
+
+def _has_guest_port(key: bytes) -> bool:
+    return key[4:6] != bytes(2)
+
+
+def _is_extra_exception(key: bytes, time_ms: int) -> bool:
+    """Return whether `key` is a peer's TCP endpoint, or a connection that is closing."""
+    is_closing = time_ms <= HANDSHAKE_TIMEOUT_S * 1000
+    return key[0] == socket.IPPROTO_TCP and (is_closing or not _has_guest_port(key))
 
 
 def import_flows(address: str, flows: Sequence[tuple[bytes, int]]) -> None:
@@ -80,6 +105,10 @@ def import_flows(address: str, flows: Sequence[tuple[bytes, int]]) -> None:
                 netlink.add_keys(TABLE_ID, kind + address, keys)
         except FileNotFoundError:  # The network agent is that of hitless 0.1.0.
             netlink.add_keys(TABLE_ID, SHARED_SET, by_size[_KEY_SIZE])
+        keys = [(key[4:], time_ms) for key, time_ms in by_size[_EXCEPTION_SIZE]]
+        keys = [item for item in keys if _is_extra_exception(*item)]
+        with contextlib.suppress(FileNotFoundError):  # The network agent is an earlier bundle's.
+            netlink.add_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, keys)
 
 
 def mark_departed(address: str) -> None:
@@ -148,9 +177,12 @@ def _is_reply(netlink: NftablesNetlink, packet: bytes) -> bool:
         key = packet[16:20] + flow
         return any(netlink.has_element(TABLE_ID, name, key) for name in _list_set_names(address))
     key = bytes((protocol, 0, 0, 0)) + flow
-    return netlink.has_element(TABLE_ID, EXCEPTIONS + address, key) or (
-        protocol == socket.IPPROTO_TCP
-        and not netlink.has_element(TABLE_ID, SERVED_PORTS + address, key[:8])
+    if protocol == socket.IPPROTO_TCP and not netlink.has_element(
+        TABLE_ID, SERVED_PORTS + address, key[:8]
+    ):
+        return True
+    return netlink.has_element(TABLE_ID, EXCEPTIONS + address, key) or netlink.has_element(
+        TABLE_ID, EXTRA_EXCEPTIONS + address, key[:4] + bytes(4) + key[8:]
     )
 
 

@@ -1,0 +1,82 @@
+"""One tenant's valid rules do not keep another tenant's removed rules open."""
+
+from hitless_cloud.services.messages import Port, SecurityRule
+from hitless_cloud.services.network import port_queue
+from hitless_cloud.services.network.port_queue import PortQueue
+from tests.agents.overlay import is_received
+from tests.support.waiting import block_until
+
+
+def build_udp_rules(first_port, port_count):
+    return tuple(
+        SecurityRule("udp", port, port, network)
+        for port in range(first_port, first_port + 2 * port_count, 2)
+        for network in ("192.0.2.0/24", "203.0.113.0/24")
+    )
+
+
+def build_large_ports(revision, count=3):
+    rules = (build_udp_rules(1000 + revision + index, 1000) for index in range(count))
+    return [Port(f"g{i}", f"10.128.1.{i}", item, revision) for i, item in enumerate(rules)]
+
+
+def test_udp_rules_for_ephemeral_ports_add_no_anonymous_sets(overlay):
+    guest, host = overlay.guests[2], overlay.hosts[1]
+
+    def count_anonymous_sets():
+        return host.execute("nft", "--debug=netlink", "list", "ruleset").count(
+            "lookup reg 1 set __"
+        )
+
+    initial_count = count_anonymous_sets()
+    host.conductor.update_state(ports=(guest.build_port(build_udp_rules(40_000, 50), 2),))
+    overlay.wait_until_applied()
+    assert count_anonymous_sets() == initial_count
+    for port, is_permitted in (40_050, True), (40_051, False):
+        server = guest.open_socket(address=("", port))
+        overlay.client.open_socket().sendto(b"probe", (guest.floating_address, port))
+        assert is_received(server, 5 if is_permitted else 0.2) == is_permitted
+
+
+def test_removal_precedes_the_large_changes_of_other_guests(overlay, monkeypatch):
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    batches, apply_routes = [], host.agent.apply_routes
+
+    def record_batch(**keywords):
+        batches.append({port.guest_id: port.rules_revision for port in host.agent._ports.values()})
+        apply_routes(**keywords)
+
+    monkeypatch.setattr(host.agent, "apply_routes", record_batch)
+    host.conductor.update_state(ports=(*build_large_ports(1), guest.build_port((), 2)))
+    block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 60)
+    first_batch = next(batch for batch in batches if batch[guest.guest_id] == 2)
+    assert len(first_batch) <= 2
+    assert len(batches[-1]) == 4
+    assert not overlay.client.is_answered(guest.floating_address)
+    reports = host.conductor.reports
+    block_until(lambda: any("g2" in item.applied_rules_revisions for item in reports))
+
+
+def test_waiting_port_keeps_its_rules_and_revision_and_is_not_starved(monkeypatch):
+    queue, now = PortQueue(), 0
+    monkeypatch.setattr(port_queue, "time", type("Clock", (), {"monotonic": lambda: now}))
+    (large,), (replacement,) = build_large_ports(1, 1), build_large_ports(2, 1)
+    current = {large.address: large}
+    for now in range(30):
+        small = Port("small", "10.128.2.1", build_udp_rules(1000 + now, 1), now)
+        current = queue.take_batch(current, {large.address: replacement, small.address: small})
+        if current[large.address] == replacement:
+            break
+        assert current == {large.address: large, small.address: small}
+    assert 0 < now < 29
+
+
+def test_successor_first_deletes_the_generations_of_killed_successors(overlay):
+    host = overlay.hosts[0]
+    (active,) = host.list_generations()
+    host.stop_agent()
+    host.execute("nft", "add chain inet hitless r2_00000000_entry")
+    successor = host.prepare_agent(2)
+    generations = host.list_generations()
+    host.switch_agent(successor)
+    assert generations == [active, successor._generation.prefix]
