@@ -16,4 +16,4 @@ def test_newest_packets_are_returned(monkeypatch, frame_count, expected_count):
     packets = [index.to_bytes(4) for index in range(40_000)]
     for packet in packets:
         path.inject(packet)
-    assert path.get_last_packets(frame_count) == packets[len(packets) - expected_count :]
+    assert path.log.get_last_packets(frame_count) == packets[len(packets) - expected_count :]

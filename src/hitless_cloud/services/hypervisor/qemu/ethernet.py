@@ -75,30 +75,39 @@ def find_tap_index(link: int) -> int | None:
     return None
 
 
+class FrameLog:
+    """Counts the frames sent to QEMU, and keeps the last `max_length`."""
+
+    def __init__(self, max_length: int) -> None:
+        self.frame_count = 0
+        self._frames: collections.deque[bytes] = collections.deque(maxlen=max_length)
+
+    def add_frame(self, frame: bytes) -> None:
+        self.frame_count += 1
+        self._frames.append(frame)
+
+    def get_last_packets(self, frame_count: int) -> list[bytes]:
+        """Return the IPv4 packets among the last `frame_count` frames, as far as logged."""
+        frames = list(self._frames)[-frame_count:] if frame_count > 0 else []
+        return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(IPV4_FRAME_HEADER)]
+
+
 class InboundPath(PacketPath):
     def __init__(
         self, poller: Poller, host_tun: int, link: int, slot: PacketSlot, gate: Gate
     ) -> None:
         super().__init__(poller, host_tun, link, slot, gate)
-        self.frame_count = 0
-        self._log: collections.deque[bytes] = collections.deque(maxlen=0)
+        self.log = FrameLog(0)
 
     def inject(self, packet: bytes) -> None:
         self.send_frame(IPV4_FRAME_HEADER + packet)
 
     def send_frame(self, frame: bytes) -> None:
         if self._write(frame):
-            self.frame_count += 1
-            self._log.append(frame)
+            self.log.add_frame(frame)
 
     def set_logging(self, enabled: bool) -> None:
-        self.frame_count = 0
-        self._log = collections.deque(maxlen=_LOG_LENGTH if enabled else 0)
-
-    def get_last_packets(self, frame_count: int) -> list[bytes]:
-        """Return the IPv4 packets among the last `frame_count` frames, as far as logged."""
-        frames = list(self._log)[-frame_count:] if frame_count > 0 else []
-        return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(IPV4_FRAME_HEADER)]
+        self.log = FrameLog(_LOG_LENGTH if enabled else 0)
 
     def _write_and_record(self, content: bytes) -> None:
         """A socket has no write count, so the slot's is 0 until the kernel has sent `content`."""

@@ -6,7 +6,8 @@ how many of them it got. The rest are delivered again at the destination.
 
 If the guest continues at the source, the rest must still be there, but QEMU purges its network
 queues at the stop. So the frames pass a `filter-buffer`, which is not purged and whose timer runs
-only while the guest does.
+only while the guest does. Frames that have passed it and found the receive queue full are still
+purged, so in that case all the rest are sent again, and some may arrive twice.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from typing import Any
 
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError
-from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME
+from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME, FrameLog
 from hitless_cloud.services.hypervisor.qemu.machines import (
     ENDED_STATUSES,
     FRAME_BUFFER_ID,
@@ -38,6 +39,7 @@ _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
 _MAX_PASS_COUNT = 30
+_REPEAT_BATCH_LENGTH = 256  # Far below the length of the link's queue.
 _FRAME_BUFFER = {
     "qom-type": "filter-buffer",
     "id": FRAME_BUFFER_ID,
@@ -149,16 +151,36 @@ class Sender:
         await self._outcome.wait_until_completed()
         self._machine.outbound.drain()
         self._machine.outbound.hold()
-        received_count = await self._query_queue_index() - self._first_index
-        inbound = self._machine.inbound
-        count = (inbound.frame_count - received_count) % _QUEUE_INDEX_MODULUS
-        # The upper half is negative: the guest also received frames from before the log.
-        return inbound.get_last_packets(count) if count < _QUEUE_INDEX_MODULUS // 2 else []
+        index = await self._query_queue_index()
+        return self._select_unreceived_packets(self._machine.inbound.log, index)
 
     def cancel(self) -> None:
+        if self.pause_start_time:  # Its query precedes the commands that continue the guest.
+            self._table.tasks.spawn_isolated(self._repeat_purged_packets(self._machine.inbound.log))
         self._machine.inbound.set_logging(False)
         self._table.continue_machine(self._machine)
         self._machine.release_packets()
+
+    def _select_unreceived_packets(self, log: FrameLog, queue_index: int) -> list[bytes]:
+        count = (log.frame_count - (queue_index - self._first_index)) % _QUEUE_INDEX_MODULUS
+        # The upper half is negative: the guest also received frames from before the log.
+        return log.get_last_packets(count) if count < _QUEUE_INDEX_MODULUS // 2 else []
+
+    async def _repeat_purged_packets(self, log: FrameLog) -> None:
+        machine, deadline = self._machine, time.monotonic() + _STEP_TIMEOUT_S
+        with contextlib.suppress(OSError):  # QEMU has exited.
+            status = await self._query_queue_status()
+            if status["last-avail-idx"] != status["shadow-avail-idx"]:  # The queue had room.
+                return
+            packets = self._select_unreceived_packets(log, status["last-avail-idx"])
+            for start in range(0, len(packets), _REPEAT_BATCH_LENGTH):
+                while machine.has_unread_frames() and time.monotonic() < deadline:
+                    await asyncio.sleep(0.001)
+                await self._table.poller.wait_until_running()
+                if machine.state != "running" or machine.deleting:
+                    return
+                for packet in packets[start : start + _REPEAT_BATCH_LENGTH]:
+                    machine.inbound.inject(packet)
 
     async def _is_suspended(self) -> bool:
         return bool((await self._machine.monitor.execute("query-status"))["status"] == "suspended")
@@ -202,9 +224,11 @@ class Sender:
         return is_drained and self._first_index != earlier_index
 
     async def _query_queue_index(self) -> int:
+        return int((await self._query_queue_status())["last-avail-idx"])
+
+    async def _query_queue_status(self) -> Any:
         arguments = {"path": NETWORK_DEVICE_PATH, "queue": 0}
-        status = await self._machine.monitor.execute("x-query-virtio-queue-status", arguments)
-        return int(status["last-avail-idx"])
+        return await self._machine.monitor.execute("x-query-virtio-queue-status", arguments)
 
     def _handle_event(self, name: str, data: dict[str, Any]) -> None:
         self._outcome.handle_event(name, data)
