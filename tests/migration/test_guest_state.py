@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import signal
 import socket
 from pathlib import Path
@@ -70,11 +71,13 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
     async with run_scripted_guest() as (cluster, spec):
         assert await execute(spec, "result = os.pwrite(5, b'disk' * 1024, 0)") == 4096
         cluster.storage.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, cluster.storage.pid, os.WSTOPPED)
         statement = "result = os.preadv(5, [memoryview(ram)[:4096]], 0)"
         read = asyncio.create_task(execute(spec, statement))
         await asyncio.sleep(0.2)
         migration = await cluster.start_migration(spec)
-        await asyncio.sleep(0.5)  # A copy of the RAM takes 40 ms.
+        await asyncio.sleep(3)  # A copy of the RAM takes 40 ms.
+        assert not read.done()
         cluster.storage.send_signal(signal.SIGCONT)
         assert await read == 4096
         assert (await migration.finish()).status == "switched"
@@ -90,8 +93,21 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
         (WRITE_IN_CHILD.format(disposition="SIG_DFL"), "new"),
         (WRITE_IN_CHILD.format(disposition="SIG_IGN"), "new"),
         ("import builtins; builtins.second = mmap.mmap(3, 0); second[:3] = b'new'", "new"),
+        pytest.param(
+            "with mmap.mmap(3, 0) as second: second[:3] = b'new'",
+            "new",
+            marks=mark_known_issue("untracked-ram-writes"),
+        ),
     ],
-    ids=["pwrite", "remove", "dontneed", "child", "child that the kernel reaps", "second mapping"],
+    ids=[
+        "pwrite",
+        "remove",
+        "dontneed",
+        "child",
+        "child that the kernel reaps",
+        "second mapping",
+        "brief mapping",
+    ],
 )
 async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
     statement, expected
@@ -105,7 +121,9 @@ async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
         assert await execute(spec, statement) is None
         (source.directory / "armed-continue").touch()
         assert (await migration.finish()).status == "switched"
-        assert await execute(spec, "result = ram[:3].decode()") == expected
+        actual = await execute(spec, "result = ram[:3].decode()")
+        with expect_known_issue():
+            assert actual == expected
 
 
 @pytest.mark.parametrize(

@@ -220,4 +220,7 @@ class HypervisorService(AgentBase):
     async def _watch_guests(self, peer: Peer, request: WatchGuests) -> GuestList:
         if request.after_revision == self._revision:
             await self._changed.wait(WATCH_TIMEOUT_S)
+        if self._socket is None:  # A connection that `release_state` missed would list no guest.
+            peer.close()
+            raise ConnectionError("this hypervisor has handed off its guests")
         return GuestList(self._revision, self._runtime.get_reports())
