@@ -455,3 +455,20 @@ async def test_preflight_finds_a_schema_step_whose_role_has_no_node():
         )
         with pytest.raises(BlockedError, match="drop: runs on role='database', which has no node"):
             await cloud.apply()
+
+
+@on_virtual_loop
+async def test_node_that_loses_its_bundle_before_its_reboot_gets_it_again():
+    async with Cloud(fleet=FLEET) as cloud:
+        node = cloud.world.nodes["host-0"]
+        reboot = node.reboot
+
+        async def lose_bundle_first(*arguments):
+            del node.staged["2"]
+            node.reboot = reboot
+            return await reboot(*arguments)
+
+        node.reboot = lose_bundle_first
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize", 600)
+        assert cloud.list_records(records.Paused) == []

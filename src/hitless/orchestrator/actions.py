@@ -11,7 +11,7 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.parts import list_excluded_components
 from hitless.orchestrator.preflight import check_nodes
-from hitless.protocol.node_api import StepOutcome
+from hitless.protocol.node_api import NodeRefusedError, StepOutcome
 
 T = TypeVar("T")
 _MAX_ATTEMPT_COUNT = 3  # Of an action that restarts of the node agent interrupt.
@@ -161,6 +161,8 @@ class NodeActions:
                 await nodes.reboot(
                     node, intent.step_id, new_release, intent.boot_id, intent.release
                 )
+            except NodeRefusedError as error:
+                raise BlockedError(Blocker("step_failed", node, str(error))) from None
             except ConnectionError:
                 await asyncio.sleep(0.1)  # The reboot itself may have closed the connection.
         return outcome
