@@ -14,5 +14,5 @@ their hosts and the deferred ones as cordoned. If their memory is needed for 20 
 **Test.** `tests/orchestrator/drain/test_unavailable_hosts.py`: `test_upgrade_sends_no_guest_to_a_deferred_host` and
 `test_manual_drain_uses_only_reachable_hosts_or_names_the_others`.
 
-**Wrong guess.** The first test passed without the fix, because best fit did not choose the deferred host. It is now
-the fullest.
+**Wrong guesses.** With one deferred host, even the fullest, the first test passed without the fix, because the
+planner happened to choose others. It now defers five of eight.

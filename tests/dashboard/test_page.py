@@ -69,6 +69,18 @@ async def test_driver_without_capabilities_shows_its_nodes_and_what_it_lacks(cor
     assert not await page.evaluate(HAS_OVERFLOW)
 
 
+async def test_search_answers_an_ambiguous_or_impossible_name(core_page):
+    page = core_page
+    await sign_in(page, TOKENS["viewer"])
+    await expect(page.locator("#fleet .cell")).to_have_count(2)
+    for text, expected in (("web", "2 nodesweb-1"), ("a/b", "no node of the cloud")):
+        await page.fill("#node-name", text)
+        await page.press("#node-name", "Enter")
+        await expect(page.locator("#node-facts")).to_contain_text(expected)
+        await wait_for_refreshes(page, 2)
+        await expect(page.locator("#node-note")).to_contain_text("no entry")
+
+
 async def test_node_is_opened_by_keyboard_and_refreshes(start_servers, fleet):
     servers = await start_servers(2)
     async with open_page(await servers.find_follower_url()) as page:

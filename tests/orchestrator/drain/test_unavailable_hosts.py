@@ -51,13 +51,13 @@ def start_drain(cloud, host):
 
 @on_virtual_loop
 async def test_upgrade_sends_no_guest_to_a_deferred_host(unreachable_hosts):
-    filler = {"name": "filler", "hosts": [3], "count": 1, "memory_mib": 128}  # The best fit.
-    async with Cloud(fleet=REBOOTS, guests={"named_guests": [filler]}) as cloud:
-        cut_host(cloud, unreachable_hosts, host := cloud.hosts[3])
+    async with Cloud(fleet=REBOOTS) as cloud:
+        for host in (deferred_hosts := cloud.hosts[3:]):
+            cut_host(cloud, unreachable_hosts, host)
         await asyncio.sleep(10)
-        await cloud.apply(max_deferred_hosts=1)
-        await cloud.wait_until(lambda: cloud.list_changed_hosts("1") == [host], 900, 1)
-        assert host not in {move.destination for move in list_moves(cloud)}
+        await cloud.apply(max_deferred_hosts=5)
+        await cloud.wait_until(lambda: cloud.list_changed_hosts("1") == deferred_hosts, 900, 1)
+        assert {move.destination for move in list_moves(cloud)}.isdisjoint(deferred_hosts)
 
 
 @on_virtual_loop

@@ -19,6 +19,7 @@ from hitless.server.leadership import Leadership
 MAX_LINE_COUNT = 200  # Of the journal's tail, and of one node's history.
 MAX_PAUSE_COUNT = 1000
 _POLL_INTERVAL_S = 0.5
+_MAX_CHART_PERIOD_S = 86400
 _HANDOFF_BUCKETS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2)
 _MIGRATION_BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.35, 0.5)
 _MIGRATION_PAUSE = re.compile(r"\bpause_ms=(\d{1,9}(?:\.\d+)?)(?!\S)", re.ASCII)
@@ -48,11 +49,19 @@ class OperationStart(NamedTuple):
 class UpgradeEvidence:
     """Of the latest upgrade, with its rollbacks and the releases that replaced it."""
 
-    def __init__(self) -> None:
+    def __init__(self, previous: "UpgradeEvidence | None" = None, start_time: float = 0) -> None:
+        """It takes over those pauses of `previous` that the charts' longest period can show."""
+
+        def list_recent(pauses: list[Pause]) -> list[Pause]:
+            return [pause for pause in pauses if pause.time > start_time - _MAX_CHART_PERIOD_S]
+
         self.starts: list[OperationStart] = []
-        self.is_finished = False
-        self.handoff_pauses: list[Pause] = []
-        self.migration_pauses: list[Pause] = []
+        self.finished_at: float | None = None
+        self.previous_finished_at: float | None = previous.finished_at if previous else None
+        self.handoff_pauses: list[Pause] = list_recent(previous.handoff_pauses if previous else [])
+        self.migration_pauses: list[Pause] = list_recent(
+            previous.migration_pauses if previous else []
+        )
         self.migration_counts = collections.Counter[str]()  # By result.
         self.analysis: records.Entry | None = None  # The latest EvidenceRecorded with a test.
 
@@ -161,12 +170,12 @@ class JournalFollower:
     def _add_evidence(self, entry: records.Entry) -> None:
         match entry.record:
             case records.OperationStarted(plan):
-                if self.upgrade.is_finished or not self.upgrade.starts:
-                    self.upgrade = UpgradeEvidence()
+                if self.upgrade.finished_at is not None:
+                    self.upgrade = UpgradeEvidence(self.upgrade, entry.time)
                 start = OperationStart(entry.time, plan.direction, plan.target_release)
                 self.upgrade.starts.append(start)
             case records.OperationFinished():
-                self.upgrade.is_finished = True
+                self.upgrade.finished_at = entry.time
             case records.ActionFinished(node, handoff_pause_ms=float(pause_ms)):
                 add_pause(self.upgrade.handoff_pauses, Pause(entry.time, round(pause_ms, 2), node))
                 self._handoff_histogram.observe(pause_ms / 1000)

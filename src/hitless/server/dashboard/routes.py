@@ -93,6 +93,7 @@ async def _build_snapshot(monitor: Monitor, call: Call) -> Snapshot:
         migrations=migrations,
         migration_counts=dict(upgrade.migration_counts),
         operation_starts=upgrade.starts,
+        previous_finished_at=upgrade.previous_finished_at,
         handoff_pauses=upgrade.handoff_pauses,
         migration_pauses=upgrade.migration_pauses,
         api_samples=await monitor.prober.list_samples(call.term),

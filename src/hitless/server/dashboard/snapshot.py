@@ -27,6 +27,7 @@ class NodeSummary(HostStatus, frozen=True, kw_only=True):
     unreachable_components: tuple[str, ...]
     # It was observed in maintenance, where a cordon or an unreachable member is expected.
     is_maintained: bool
+    is_completed: bool  # Also if it is deferred.
 
 
 class RecordedAnalysis(msgspec.Struct):
@@ -51,7 +52,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     cap_holder_count: int
     migrations: list[Migration]  # The first few that are running.
     migration_counts: dict[str, int]  # Finished ones, by result.
-    operation_starts: list[OperationStart]  # The upgrade that the pauses belong to, and successors.
+    operation_starts: list[OperationStart]  # The latest upgrade, and its successors.
+    previous_finished_at: float | None  # Of the upgrade before that one.
     handoff_pauses: list[Pause]
     migration_pauses: list[Pause]
     api_state: ApiState
@@ -71,6 +73,10 @@ def summarize_nodes(
     """Return the hosts and the other nodes. Their states are those of `state`, not of `fleet`."""
     hosts_by_name = {host.name: host for host in fleet.hosts}
     hosts, other_nodes = list[NodeSummary](), list[NodeSummary]()
+    operation = state.get_unfinished_operation()
+    completed_hosts = operation.completed_hosts if operation else set()
+    blockers = operation.pause.blockers if operation and operation.pause else ()
+    lost_nodes = {b.subject.partition("/")[0] for b in blockers if b.reason == "member_unreachable"}
     for node, node_state in zip(fleet.nodes, _list_node_states(state, fleet), strict=True):
         members, host = fleet.members_by_node.get(node.name, ()), hosts_by_name.get(node.name)
         unreachable = tuple(sorted({item.component for item in members if not item.reachable}))
@@ -89,7 +95,10 @@ def summarize_nodes(
             pending_reboot=reboot.release if reboot else "",
             role=node.role,
             unreachable_components=unreachable,
-            is_maintained=node.name in fleet.maintained_nodes or node.name in state.maintenances,
+            is_maintained=node.name not in lost_nodes
+            and (node.name in fleet.maintained_nodes or node.name in state.maintenances),
+            is_completed=node_state == "completed"
+            or (node_state == "deferred" and node.name in completed_hosts),
         )
         (hosts if host else other_nodes).append(summary)
     return hosts, other_nodes

@@ -20,7 +20,8 @@ export function renderCharts(snapshot) {
   for (const kind of ["handoff", "migration"]) {
     const pauses = snapshot[`${kind}_pauses`].map(([time, value, node, count]) => ({ time, value, node, count }));
     const shown = pauses.filter(({ time }) => time >= period.start);
-    const unreportedCount = kind === "migration" ? (snapshot.migration_counts.completed ?? 0) - sumValues(pauses, (item) => item.count) : 0;
+    const latest = pauses.filter(({ time }) => time > (snapshot.previous_finished_at ?? 0));
+    const unreportedCount = kind === "migration" ? (snapshot.migration_counts.completed ?? 0) - sumValues(latest, (item) => item.count) : 0;
     drawChart(getElement(`${kind}-chart`), period, shown, [], markers);
     setChildren(getElement(`${kind}-summary`), describePauses(kind, shown),
       unreportedCount > 0 && ` The driver reported no pause for ${formatCount(unreportedCount, "migration")}.`);
@@ -39,12 +40,12 @@ export function renderCharts(snapshot) {
   setChildren(getElement("api-summary"), describeProbes(snapshot, shown));
 }
 
-function choosePeriod({ status: { time: end }, operation_starts: starts }, samples) {
+function choosePeriod({ status: { time: end }, operation_starts: starts, previous_finished_at: previousEnd }, samples) {
   const period_s = Number(getElement("range").value);
   if (period_s) return { start: end - period_s, end };
   const upgradeStart = starts[0]?.[0] ?? end;
   const contextStart = Math.max(upgradeStart - CONTEXT_S, samples[0]?.startTime ?? upgradeStart);
-  return { start: Math.min(contextStart, upgradeStart, end - MIN_PERIOD_S), end };
+  return { start: Math.max(Math.min(contextStart, upgradeStart, end - MIN_PERIOD_S), previousEnd ?? 0), end };
 }
 
 function describePauses(kind, pauses) {

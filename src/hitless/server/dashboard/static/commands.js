@@ -2,7 +2,7 @@
 
 import { describeElement, getElement, setChildren } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
-import { isActive, listNodes } from "./nodes.js";
+import { isActive, isCompleted, listNodes } from "./nodes.js";
 import { describeBlockers, formatOperation } from "./panels.js";
 
 const WINDOW_HOURS = [1, 2, 4, 8, 24];
@@ -14,6 +14,15 @@ let confirmation = null; // { name, snapshot, isSending }
 
 const describeParagraph = (text) => describeElement("p", {}, text);
 const describeField = (label, control) => describeElement("label", {}, label, control);
+
+function describeWindowField(status) {
+  const isClosing = status.window_end <= status.time || status.blockers.some(({ reason }) => reason === "window_closing");
+  return describeField(`Window (its end is ${formatTime(status.window_end)})`, describeElement("select", { name: "window" },
+    !isClosing && describeElement("option", { key: "", value: "" }, "Keep its end"),
+    WINDOW_HOURS.map((hours) => describeElement("option", { key: hours, value: hours * 3600 }, `End in ${formatCount(hours, "hour")}`))));
+}
+
+const readWindow = (fields) => Number(fields.get("window")) || null;
 
 const COMMANDS = {
   pause: {
@@ -28,33 +37,30 @@ const COMMANDS = {
   resume: {
     verb: "Resume",
     isAvailable: (status) => status.state === "paused",
-    describeBody: ({ status }) => {
-      const isClosing = status.window_end <= status.time || status.blockers.some(({ reason }) => reason === "window_closing");
-      return [
-        describeParagraph("You accept these blockers as resolved:"),
-        describeBlockers(status.blockers),
-        describeField(`Window (its end is ${formatTime(status.window_end)})`, describeElement("select", { name: "window" },
-          !isClosing && describeElement("option", { value: "" }, "Keep its end"),
-          WINDOW_HOURS.map((hours) => describeElement("option", { value: hours * 3600 }, `End in ${formatCount(hours, "hour")}`)))),
-      ];
-    },
-    buildRequest: (fields, snapshot) => ({ pause_digest: snapshot.pause_digest, window_s: Number(fields.get("window")) || null }),
+    describeBody: ({ status }) => [
+      describeParagraph("You accept these blockers as resolved:"),
+      describeBlockers(status.blockers),
+      describeWindowField(status),
+    ],
+    buildRequest: (fields, snapshot) => ({ pause_digest: snapshot.pause_digest, window_s: readWindow(fields) }),
   },
   rollback: {
     verb: "Roll back",
     isAvailable: (status) => status.can_roll_back,
+    isLive: true, // A refusal at each further node could make an urgent rollback impossible.
     describeBody: (snapshot) => {
       const { source_release: source, policy } = snapshot.status;
-      const changed = listNodes(snapshot).filter(({ state }) => state === "completed" || state === "in_maintenance");
+      const changed = listNodes(snapshot).filter((node) => isCompleted(node) || node.state === "in_maintenance");
       const extent = changed.length ? ` So far it has reached ${formatCount(changed.length, "node")}.` : "";
       return [
-        describeParagraph(`The upgrade stops, and every layer returns to release ${source}.${extent}`),
+        describeParagraph(`The upgrade stops, and every layer returns to release ${source}.${extent} Nodes that it has rebooted reboot again.`),
         describeField("Hosts at a time", describeElement("input", {
           name: "limit", type: "number", min: 1, max: 100000, required: "", value: policy.max_hosts_in_maintenance,
         })),
+        describeWindowField(snapshot.status),
       ];
     },
-    buildRequest: (fields) => ({ max_hosts_in_maintenance: Number(fields.get("limit")) }),
+    buildRequest: (fields) => ({ max_hosts_in_maintenance: Number(fields.get("limit")), window_s: readWindow(fields) }),
   },
 };
 
@@ -65,6 +71,12 @@ export function renderCommands(currentConnection) {
     getElement(name).hidden = !(role === "operator" && isActive(status) && command.isAvailable(status));
     getElement(name).disabled = isStale;
   }
+  const command = dialog.open && COMMANDS[confirmation.name];
+  if (command.isLive && status.operation_id === confirmation.snapshot.status.operation_id) {
+    setChildren(getElement("confirmation-body"), command.describeBody(connection.snapshot));
+  }
+  setChildren(getElement("confirmation-progress"),
+    confirmation?.isSending && "The command was sent, and has no answer yet. Closing this dialog does not withdraw it.");
   getElement("confirm").disabled = isStale || Boolean(confirmation?.isSending);
 }
 
@@ -82,12 +94,13 @@ function openConfirmation(name) {
   setChildren(getElement("confirm"), verb);
   setChildren(getElement("cancel"), "Cancel");
   dialog.showModal();
+  renderCommands(connection);
 }
 
 async function sendCommand(sent) {
   const request = COMMANDS[sent.name].buildRequest(new FormData(form), sent.snapshot);
   sent.isSending = true;
-  setChildren(getElement("cancel"), "Close"); // That does not withdraw the command.
+  setChildren(getElement("cancel"), "Close");
   renderCommands(connection);
   try {
     await connection.sendRequest(`/${sent.name}`, { operation_id: sent.snapshot.status.operation_id, ...request });
@@ -101,7 +114,9 @@ async function sendCommand(sent) {
     }
   }
   sent.isSending = false;
-  if (!connection.isClosed) connection.poll();
+  if (connection.isClosed) return;
+  renderCommands(connection);
+  connection.poll();
 }
 
 for (const name of Object.keys(COMMANDS)) getElement(name).addEventListener("click", () => openConfirmation(name));

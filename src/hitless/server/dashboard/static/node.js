@@ -2,10 +2,13 @@
 
 import { describeElement, getElement, setChildren } from "./dom.js";
 import { formatCount, formatMemory } from "./format.js";
-import { getNodeHash, getSelectedName, getStateLabel, listNodes } from "./nodes.js";
+import { describeNodeLink, getNodeHash, getSelectedName, getStateLabel, listNodes } from "./nodes.js";
 import { describeFacts, describeJournal } from "./panels.js";
 
 const MAX_LINE_COUNT = 200;
+const MAX_MATCH_COUNT = 10;
+const isPathSegment = (name) => !/^\.\.?$|\//.test(name); // No node has any other name.
+const listMatches = (text) => names.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
 const panel = getElement("node");
 let view = null; // The open node: { connection, name, detail, error, isLoading }.
 let names = [];
@@ -17,12 +20,12 @@ export function renderNode(connection) {
   if (!name) return void (view = null);
   const isNew = view?.name !== name || view.connection !== connection;
   if (isNew) {
-    view = { connection, name, detail: null, error: "", isLoading: false };
+    view = { connection, name, detail: isPathSegment(name) ? null : {}, error: "", isLoading: false };
     getSelection().removeAllRanges(); // A selection would hold the previous node's history.
   }
   renderView(view);
   if (isNew) panel.focus();
-  if (!view.isLoading) loadDetail(view);
+  if (!view.isLoading && isPathSegment(name)) loadDetail(view);
 }
 
 async function loadDetail(loaded) {
@@ -39,7 +42,7 @@ async function loadDetail(loaded) {
 
 function renderView({ connection: { snapshot }, name, detail, error }) {
   const node = listNodes(snapshot).find((item) => item.name === name);
-  const facts = node ? listFacts(node, snapshot.status, detail) : [["State", "no node of the cloud has this name"]];
+  const facts = node ? listFacts(node, snapshot.status, detail) : [describeMatches(name)];
   const history = detail?.history ?? [];
   let note = history.length < MAX_LINE_COUNT ? "newest first" : `the latest ${MAX_LINE_COUNT} entries`;
   if (!history.length) note = detail ? "the journal has no entry for this node" : "loading";
@@ -47,6 +50,13 @@ function renderView({ connection: { snapshot }, name, detail, error }) {
   setChildren(getElement("node-facts"), describeFacts(facts));
   setChildren(getElement("node-note"), error ? describeElement("b", { class: "error" }, `not updating: ${error}`) : note);
   setChildren(getElement("node-history"), describeJournal(history));
+}
+
+function describeMatches(text) {
+  const matches = listMatches(text);
+  if (!matches.length) return ["State", "no node of the cloud has this name"];
+  const links = matches.slice(0, MAX_MATCH_COUNT).map((name) => describeElement("div", {}, describeNodeLink(name)));
+  return ["Names that contain this text", formatCount(matches.length, "node"), links];
 }
 
 function listFacts(node, status, detail) {
@@ -76,7 +86,7 @@ panel.addEventListener("keydown", (event) => event.key === "Escape" && closePane
 getElement("node-search").addEventListener("submit", (event) => {
   event.preventDefault();
   const text = getElement("node-name").value.trim();
-  const matches = names.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
+  const matches = listMatches(text);
   const equal = matches.find((name) => name === text) ?? matches.find((name) => name.length === text.length);
   location.hash = getNodeHash(equal ?? (matches.length === 1 ? matches[0] : text));
 });

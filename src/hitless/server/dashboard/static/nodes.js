@@ -5,6 +5,7 @@ import { describeElement } from "./dom.js";
 export const listNodes = (snapshot) => [...snapshot.other_nodes, ...snapshot.hosts];
 export const isActive = (status) => Boolean(status.direction) && !status.finished_at;
 export const isUnreachable = (node) => !node.reachable && !node.is_maintained;
+export const isCompleted = (node) => node.is_completed || node.state === "completed";
 export const isCordoned = (node) => node.cordons.length > 0 && !node.is_maintained;
 export const getNodeHash = (name) => `#${new URLSearchParams({ node: name })}`;
 export const getSelectedName = () => new URLSearchParams(location.hash.slice(1)).get("node");
@@ -17,5 +18,5 @@ export function getStateLabel(state, status) {
 // Returns how many of `nodes` the operation has completed, and how many it changes.
 export function countProgress(nodes) {
   const changed = nodes.filter((node) => node.state !== "idle");
-  return [changed.filter((node) => node.state === "completed").length, changed.length];
+  return [changed.filter(isCompleted).length, changed.length];
 }

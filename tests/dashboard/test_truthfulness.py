@@ -1,0 +1,118 @@
+"""The dialogs do what they say, and the figures agree with the journal."""
+
+import asyncio
+
+import pytest
+from playwright.async_api import expect
+
+from hitless.orchestrator.policy import Policy
+from hitless.server.messages import ApplyRequest, PolicyChange
+from tests.dashboard.servers import TOKENS
+from tests.support.browser import open_page, sign_in, wait_for_refreshes
+from tests.support.waiting import wait_until
+
+
+async def wait_for_state(client, state):
+    async def has_state():
+        return (await client.get_status()).state == state
+
+    await wait_until(has_state, 90)
+
+
+async def test_rollback_dialog_follows_the_upgrade_and_keeps_the_window(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    client = servers.client
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#rollback")
+        await expect(page.locator("dialog")).to_contain_text("it has reached 1 node.")
+        change = PolicyChange(soak_s=0, max_hosts_in_maintenance=2, window_s=1800)
+        window_end = (await client.change_policy(change)).window_end
+        await wait_for_state(client, "ready_to_finalize")
+        await expect(page.locator("dialog")).to_contain_text("it has reached 2 nodes.")
+        await expect(page.locator("[name=limit]")).to_have_value("2")
+        await page.click("#confirm")
+        await wait_for_state(client, "rolled_back")
+    status = await client.get_status()
+    assert status.window_end == pytest.approx(window_end, abs=60)
+    assert status.policy.max_hosts_in_maintenance == 2
+
+
+async def test_dialogs_refuse_a_dropped_comment_and_another_window(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    async with open_page(servers.urls[0]) as page:
+        error = page.locator("#confirmation-error")
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#pause")
+        await page.fill("[name=comment]", "disk alarm")
+        await servers.client.pause("first")
+        await page.click("#confirm")
+        await expect(error).to_contain_text("you have paused it already: first")
+        await page.click("#cancel")
+
+        await page.click("#resume")
+        await servers.client.change_policy(PolicyChange(window_s=6 * 3600))
+        await page.click("#confirm")
+        await expect(error).to_contain_text("its window or blockers have changed")
+
+
+async def test_dialog_says_that_its_command_was_sent(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    async with open_page(servers.urls[0]) as page:
+        await page.route("**/rollback", lambda _route: None)  # It is never answered.
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#rollback")
+        await page.click("#confirm")
+        await expect(page.locator("dialog")).to_contain_text("The command was sent")
+
+
+async def test_deferred_host_still_counts_as_done(start_servers, fleet):
+    servers = await start_servers(1, is_soaking=True)
+    await servers.client.pause("")
+    fleet.agents["node-0"].power_off()
+    await servers.client.request("POST", "/v1/hosts/node-0/defer", dict)
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["operator"])
+        await expect(page.locator("#attention")).to_contain_text("Deferred: 1 node")
+        await expect(page.locator("#summary")).to_contain_text("Hosts done1 of 2")
+        await page.click("#rollback")
+        await expect(page.locator("dialog")).to_contain_text("it has reached 1 node.")
+
+
+async def test_node_that_is_lost_in_maintenance_is_listed(start_servers, fleet, hold_path):
+    servers = await start_servers(1)
+    hold_path.touch()
+    await servers.client.apply(ApplyRequest("2", Policy(soak_s=0)))
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["viewer"])
+        await expect(page.locator("#maintenance")).to_contain_text("node-0")
+        fleet.agents["node-0"].power_off()
+        hold_path.unlink()
+        await wait_for_state(servers.client, "paused")
+        await expect(page.locator("#attention")).to_contain_text("Unreachable: 1 nodenode-0")
+
+
+async def test_each_period_of_the_charts_has_its_own_upgrades(start_servers, api, hold_path):
+    servers = await start_servers(1, is_soaking=True)
+    client = servers.client
+    async with open_page(servers.urls[0]) as page:
+        handoffs, probes = page.locator("#handoff-summary"), page.locator("#api-summary")
+        await sign_in(page, TOKENS["operator"])
+        api.status_code = 500
+        await expect(probes.locator(".error")).to_be_visible()
+        api.status_code = 200
+        await asyncio.sleep(2)
+        await page.click("#rollback")
+        await page.click("#confirm")
+        await wait_for_state(client, "rolled_back")
+        await expect(handoffs).to_contain_text("2 handoffs")
+
+        hold_path.touch()
+        await client.apply(ApplyRequest("2", Policy(soak_s=0)))
+        await wait_for_refreshes(page, 2)
+        await expect(handoffs).to_contain_text("No handoff pause")
+        await expect(probes.locator(".error")).to_have_count(0)
+        await page.select_option("#range", "3600")
+        await expect(handoffs).to_contain_text("2 handoffs")
+        await expect(probes.locator(".error")).to_be_visible()
+        hold_path.unlink()
