@@ -9,6 +9,7 @@ from hitless_cloud.services.api.operation import MAX_PAGE_BYTES, ApiError
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import scheduling
 from tests.control.test_api import get_error
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -100,3 +101,34 @@ async def test_host_that_does_not_start_a_guest_is_chosen_last(cloud, monkeypatc
     await schedule_guests(cloud.database, view=view)
 
     assert [(await cloud.get_placement(key))["host"] for key in server_ids] == ["host-1", "host-0"]
+
+
+async def test_one_tenant_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
+    monkeypatch.setattr(scheduling, "MAX_GUESTS_PER_HOST", 2)
+    await cloud.add_node("host-0")
+    for client in [cloud.client] * 3 + [await cloud.add_tenant("bob")]:
+        (await client.post("/v1/servers", json={"memory_mib": 1})).raise_for_status()
+
+    for _ in range(2):
+        await cloud.schedule_guests()
+
+    guests = (await cloud.admin.get("/admin/guests")).json()["items"]
+    assert sorted(item["tenant"] for item in guests if item["host"]) == ["alice", "alice", "bob"]
+
+
+@mark_known_issue("failed-start-stays-on-its-host")
+async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkeypatch):
+    monkeypatch.setattr(scheduling, "SLOW_START_S", 0)
+    await cloud.add_node("host-0")
+    server_id = (await cloud.create_server())["id"]
+    view = scheduling.FleetView()
+    await schedule_guests(cloud.database, view=view)
+    await cloud.add_node("host-1")
+
+    for _ in range(3):
+        view.record_starting_guests(await cloud.database.fetch(scheduling.STARTING_GUESTS_SQL))
+        await schedule_guests(cloud.database, view=view)
+
+    placement = await cloud.get_placement(server_id)
+    with expect_known_issue():
+        assert placement["host"] == "host-1"

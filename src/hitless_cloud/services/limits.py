@@ -4,3 +4,5 @@ MAX_MEMORY_MIB = 1 << 24
 MAX_RULE_COUNT = 2000
 MAX_VOLUME_SIZE_GB = 17_179  # The storage server exports 16,000 GiB.
 MAX_PENDING_SERVER_COUNT = 10_000  # Of one tenant. Each lengthens every pass of the schedulers.
+# Of one tenant on one host. With the most rules each, they fill half of the reply that lists them.
+MAX_GUESTS_PER_HOST = 200

@@ -1,5 +1,6 @@
 """The scheduler's transactions."""
 
+import collections
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -9,6 +10,7 @@ import msgspec
 
 from hitless.database.client import Connection
 from hitless.placement.model import Guest, Host
+from hitless_cloud.services.limits import MAX_GUESTS_PER_HOST
 from hitless_cloud.services.store import history, ledger, migrations, operations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
 
@@ -30,11 +32,15 @@ STARTING_GUESTS_SQL = """
 SELECT id, host FROM guests WHERE state = 'starting' AND unrouted_since IS NULL AND NOT deleted"""
 
 _PENDING_GUESTS_SQL = f"""
-SELECT g.key, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
+SELECT g.key, g.tenant, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
     SELECT * FROM guests g WHERE host IS NULL AND state = 'pending' AND NOT deleted AND key > $1
     AND (NOT {ledger.IS_PROBE} OR pool = $2)
     ORDER BY key LIMIT {BATCH_SIZE}
 ) g"""
+
+_GUEST_COUNTS_SQL = """
+SELECT tenant, host, count(*) FROM guests
+WHERE tenant = ANY ($1) AND host IS NOT NULL AND state <> 'exited' AND NOT deleted GROUP BY 1, 2"""
 
 _STILL_PENDING_SQL = f"""
 SELECT id::text FROM guests
@@ -62,6 +68,7 @@ _guest_decoder = msgspec.json.Decoder(Guest)
 
 class PendingGuest(NamedTuple):
     key: int
+    tenant: str
     requested_host: str | None
     guest: Guest
 
@@ -74,6 +81,7 @@ class FleetView:
         self._responsive_until = 0.0
         self._hosts: dict[str, Host] = {}  # Without their guests.
         self._start_times: dict[tuple[object, str], float] = {}  # By guest ID and host.
+        self._guest_counts: dict[str, collections.Counter[str]] = {}  # By tenant and host.
 
     def record_starting_guests(self, rows: Iterable[asyncpg.Record]) -> None:
         """Takes the rows of `STARTING_GUESTS_SQL`."""
@@ -93,6 +101,11 @@ class FleetView:
         revisions = {name: host.revision for name, host in self._hosts.items()}
         changes = await operations.list_hosts(connection, revisions, with_guests=False)
         self._hosts = {name: host for name, host in (self._hosts | changes).items() if host}
+        self._guest_counts = {item.tenant: collections.Counter() for item in pending}
+        for tenant, host, count in await connection.fetch(
+            _GUEST_COUNTS_SQL, list(self._guest_counts)
+        ):
+            self._guest_counts[tenant][host] = count
         guests = [item.guest for item in pending]
         group_hosts = await ledger.load_relevant_hosts(connection, guests, ())
         return ledger.Capacity([*self._hosts.values(), *group_hosts])
@@ -109,16 +122,21 @@ class FleetView:
             for is_slow in (False, True)
         ]
         unplaceable: set[tuple[object, ...]] = set()  # Claims only reduce the capacity.
-        for _, requested_host, guest in pending:
+        for _, tenant, requested_host, guest in pending:
             is_probe = guest.pool.startswith(ledger.PROBE_POOL_PREFIX)
             if is_probe and (requested := capacity.hosts.get(requested_host or "")):
                 guest = msgspec.structs.replace(guest, pool=requested.pool, memory_mib=0)
-            demand = (guest.memory_mib, guest.pool, guest.group_id, requested_host)
+            demand = (tenant, guest.memory_mib, guest.pool, guest.group_id, requested_host)
             if demand in unplaceable:
                 continue
-            for candidates in [[requested_host]] if requested_host else tiers:
+            counts = self._guest_counts[tenant]
+            open_tiers = (
+                [key for key in tier if counts[key] < MAX_GUESTS_PER_HOST] for tier in tiers
+            )
+            for candidates in [[requested_host]] if requested_host else open_tiers:
                 if host := capacity.claim_best_host(guest, candidates):
                     proposals[guest] = host
+                    counts[host] += 1
                     break
             else:
                 unplaceable.add(demand)
@@ -130,7 +148,10 @@ async def list_pending_guests(
 ) -> list[PendingGuest]:
     """Return one batch in order of arrival. Of the probe guests, only those of `node`."""
     rows = await connection.fetch(_PENDING_GUESTS_SQL, after_key, ledger.PROBE_POOL_PREFIX + node)
-    return [PendingGuest(key, host, _guest_decoder.decode(guest)) for key, host, guest in rows]
+    return [
+        PendingGuest(key, tenant, host, _guest_decoder.decode(guest))
+        for key, tenant, host, guest in rows
+    ]
 
 
 async def place_guests(change: LedgerChange, proposals: Mapping[Guest, str]) -> bool:
