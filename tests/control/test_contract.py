@@ -122,6 +122,16 @@ async def test_indirect_use_of_a_dropped_column_stops_the_commit(cloud, driver, 
     await assert_rollback_works(cloud, driver)
 
 
+async def test_trigger_may_read_a_view_that_keeps_the_old_name(cloud, driver, session):
+    await activate_release(cloud, driver)
+    await session.execute("CREATE VIEW labels AS SELECT label_key AS label FROM servers")
+    await create_trigger(session, "guests", "(SELECT max(label) FROM labels)")
+
+    await driver.commit_contract(BUNDLE)
+
+    assert (await driver.get_version()).contracted == "2"
+
+
 async def test_trigger_that_reads_a_new_column_stops_only_the_undo(cloud, driver, session):
     await driver.advance_schema_step(BUNDLE, EXPAND)
     await create_trigger(session, "servers", "NEW.label_key")

@@ -56,6 +56,8 @@ async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
         overloads.setdefault(f"{kind} {name}", set()).update(_split_identifiers(source))
     for hook, hook_table, definition in await connection.fetch(_WRITE_HOOKS_SQL):
         reached = _find_reached_texts(_split_identifiers(definition), routines)
+        # PostgreSQL itself tracks the columns of a view, which may give a new one the old name.
+        reached = {text: names for text, names in reached.items() if not text.startswith("view ")}
         tables = {hook_table}.union(*reached.values())
         for text, identifiers in reached.items():
             for table, column in removed_columns:
