@@ -15,4 +15,4 @@ their hosts and the deferred ones as cordoned. If their memory is needed for 20 
 `test_manual_drain_uses_only_reachable_hosts_or_names_the_others`.
 
 **Wrong guesses.** With one deferred host, even the fullest, the first test passed without the fix, because the
-planner happened to choose others. It now defers five of eight.
+planner happened to choose others. It now defers the first five of eight.

@@ -52,7 +52,7 @@ def start_drain(cloud, host):
 @on_virtual_loop
 async def test_upgrade_sends_no_guest_to_a_deferred_host(unreachable_hosts):
     async with Cloud(fleet=REBOOTS) as cloud:
-        for host in (deferred_hosts := cloud.hosts[3:]):
+        for host in (deferred_hosts := cloud.hosts[:5]):
             cut_host(cloud, unreachable_hosts, host)
         await asyncio.sleep(10)
         await cloud.apply(max_deferred_hosts=5)
