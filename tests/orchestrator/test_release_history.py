@@ -472,3 +472,17 @@ async def test_node_that_loses_its_bundle_before_its_reboot_gets_it_again():
         await cloud.apply()
         await cloud.wait_for_state("ready_to_finalize", 600)
         assert cloud.list_records(records.Paused) == []
+
+
+@on_virtual_loop
+async def test_upgrade_that_has_replaced_the_backups_rollback_is_adopted():
+    async with Cloud() as cloud:
+        await run_upgrade(cloud)
+        await cloud.roll_back()
+        await cloud.wait_until(lambda: cloud.list_changed_hosts("1"))
+        await pause_upgrade(cloud)
+        await asyncio.sleep(10)
+        entry_count = len(cloud.world.journal)
+        await run_upgrade(cloud)
+        status = await restore_backup(cloud, entry_count)
+        assert (status.state, status.direction, status.can_roll_back) == ("paused", "upgrade", True)

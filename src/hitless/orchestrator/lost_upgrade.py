@@ -75,6 +75,8 @@ def infer_cloud_upgrade(
         upgrade = describe_operation(discarded)
         if discarded.is_activated and version.cap == old:  # Only a rollback lowers the cap.
             return dataclasses.replace(upgrade, is_rollback=True, is_decided=not running)
+        if "deactivate" in discarded.finished_steps and version.cap != old:  # Applied again.
+            return dataclasses.replace(upgrade, is_rollback=False, operation=None)
         return upgrade
     if discarded and discarded.plan.target_release == old and not discarded.is_rollback:
         names = {step.name for step in discarded.plan.steps if step.kind == "contract"}
