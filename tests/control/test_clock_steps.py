@@ -7,12 +7,16 @@ from hitless_cloud.services.store import expiry
 from tests.support.waiting import wait_until
 
 COUNT_KEYS_SQL = "SELECT count(*) FROM idempotency_keys"
+# No transaction that began before them is still running.
+SETTLED_KEYS_SQL = """
+SELECT FROM idempotency_keys WHERE age(xmin) > age(pg_snapshot_xmin(pg_current_snapshot())::xid)"""
 
 
 async def test_key_is_pruned_by_elapsed_time_alone(cloud):
     pruner = expiry.KeyPruner(cloud.database)
     await pruner.prune_keys()
     await cloud.database.execute("UPDATE idempotency_keys SET created_at = '2000-01-01'")
+    await wait_until(lambda: cloud.database.fetch(SETTLED_KEYS_SQL))
     await pruner.prune_keys()
     assert await cloud.database.fetch_value(COUNT_KEYS_SQL) == 1
     await cloud.database.execute(
