@@ -11,7 +11,7 @@ at priority 100, a bridge as the master of `overlay`, or a new name for `overlay
 priorities 100 to 102, and the device's master. A renamed device is recognized by its options and its MAC address, and is
 replaced. Another program's VXLAN device is still only reported.
 
-**Cost.** One listing of the chains in each full audit and each check. The master is read only there and after a
+**Cost.** One listing of the chains in each full audit and each check. The master is read only when an agent is created and after a
 notification, because that takes the RTNL. An operator's own policy rules at these priorities are now deleted, as documented.
 
 **Test.** `test_query_reports_each_change_and_the_agent_repairs_it` in `tests/agents/test_foreign_changes.py`.

@@ -72,9 +72,9 @@ def disable_periodic_audit(monkeypatch):
 
 @contextlib.contextmanager
 def suspend_repairs(agent):
-    agent._apply, agent._announce_health = lambda scope: None, lambda: None
+    agent._apply = agent._write_health_addresses = lambda *arguments: None
     yield
-    del agent._apply, agent._announce_health
+    del agent._apply, agent._write_health_addresses
 
 
 def read_live_state(node):

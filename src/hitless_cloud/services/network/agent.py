@@ -87,6 +87,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         super().__init__(context, codec)
         self.layout = layout
         self.netlink = Netlink()
+        self.own_netlinks = [self.netlink]  # Their changes are not foreign.
         self.nftables = Nftables()
         self.settings = NodeSettings(self.netlink, self.own_mac, self.peer_mac)
         self.guest_table = RouteTable(self.netlink, GUEST_TABLE_ID, self.config.node.tunnel_address)
@@ -183,7 +184,7 @@ class NetworkAgent(AgentBase, abc.ABC):
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self.serving = True
-        self._monitor = ChangeMonitor(self.settings, self.netlink, self._kernel_changed)
+        self._monitor = ChangeMonitor(self.settings, self.own_netlinks, self._kernel_changed)
         self.converge(rules_changed=False)
         self.tasks.spawn(repeat_forever(self.report_state))
         self.tasks.spawn_isolated(self._store_sockets(stored.get(_SOCKETS_KEY)))
@@ -270,7 +271,6 @@ class NetworkAgent(AgentBase, abc.ABC):
     def _repair_settings(self, scope: _Scope) -> None:
         """In this order, a new node denies everything before it forwards anything."""
         if scope == "everything":
-            self.settings.is_master_unknown = True  # An idle agent receives no notifications.
             _repair_drift(self._find_hook_drift())
         _repair_drift(self.find_table_drift())
         if self._guard_problem:

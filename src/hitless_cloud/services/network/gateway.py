@@ -1,6 +1,7 @@
 """The network agent of a network node: stateless 1:1 NAT, and a route to each guest's host."""
 
 import asyncio
+import contextlib
 import errno
 import ipaddress
 import logging
@@ -8,11 +9,12 @@ import random
 import socket
 import time
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from hitless.linux.links import limit_address_lifetime
-from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, build_address_change
-from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule
+from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, Netlink, build_address_change
+from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, RouteTable
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless_cloud.compat.codec import Codec
@@ -62,6 +64,12 @@ def _is_local_address(address: str) -> bool:
     return True
 
 
+def _write_routes(table: RouteTable, changes: Mapping[str, tuple[NextHop, ...] | None]) -> None:
+    """A destination with None is deleted."""
+    table.delete([key for key, next_hops in changes.items() if next_hops is None])
+    table.replace({key: next_hops for key, next_hops in changes.items() if next_hops is not None})
+
+
 class GatewayNetworkAgent(NetworkAgent):
     own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
     # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
@@ -72,6 +80,12 @@ class GatewayNetworkAgent(NetworkAgent):
         super().__init__(context, codec, layout)
         if missing := [key for key in _REQUIRED_KEYS if not getattr(self.config.network, key)]:
             raise ConfigurationError(f"{context.config_path}: [network] lacks {missing}")
+        # The frequent changes wait for the RTNL in a thread, so that heartbeats and pings go on.
+        self._writer, self._writer_netlink = ThreadPoolExecutor(1), Netlink()
+        self._writer_table = RouteTable(
+            self._writer_netlink, GUEST_TABLE_ID, self.config.node.tunnel_address
+        )
+        self.own_netlinks.append(self._writer_netlink)
         self._error_translation = ErrorTranslation(self.nftables, self.config.network)
         self._private_network = ipaddress.IPv4Network(self.config.network.private_network)
         self._floating_network = ipaddress.IPv4Network(self.config.network.floating_network)
@@ -109,6 +123,8 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def stop(self) -> None:
         await super().stop()
+        await asyncio.to_thread(self._writer.shutdown)  # No write may follow the successor's.
+        self._writer_netlink.close()
         for item in self._peers, self._peer_prober, self._tunnel_link, self._public_link:
             item.close()
 
@@ -158,7 +174,6 @@ class GatewayNetworkAgent(NetworkAgent):
                 f"revision {state.revision} is older than the installed {self.revision}"
             )
         is_newer = state.revision > self.revision or self._is_provisional
-        self._is_provisional = False
         if not (is_newer or self._unconfirmed_addresses):
             return
         while self._unconfirmed_addresses:  # The reply has those that are right.
@@ -166,7 +181,10 @@ class GatewayNetworkAgent(NetworkAgent):
         if is_newer:
             for route in state.routes:
                 self._set_route(route)
+            if self.applied_revision == self.revision >= 0 and not self.failure:
+                await self._write_changed_routes()
             self.revision, self._draining = state.revision, state.draining
+            self._is_provisional = False
         self.converge(rules_changed=bool(self._previous_floating_addresses))
 
     def adopt_omitted_guests(self) -> list[str]:
@@ -189,9 +207,7 @@ class GatewayNetworkAgent(NetworkAgent):
             self._resolve_interfaces()
             synchronize_routes(self.guest_table, self.guest_table.read(), self._routes)
         else:
-            changed = self._changed_destinations
-            self.guest_table.delete([key for key in changed if key not in self._routes])
-            self.guest_table.replace({k: self._routes[k] for k in changed if k in self._routes})
+            _write_routes(self.guest_table, self._get_route_changes())
         self._changed_destinations = set()
         if self._announced_draining != self._draining or (reread and self._find_health_problems()):
             self._move_traffic()
@@ -214,6 +230,20 @@ class GatewayNetworkAgent(NetworkAgent):
             self._reported_revision = revision
         else:
             await self.converged.wait(60)
+
+    def _get_route_changes(self) -> dict[str, tuple[NextHop, ...] | None]:
+        return {key: self._routes.get(key) for key in self._changed_destinations}
+
+    async def _write_changed_routes(self) -> None:
+        """Leaves to `apply_routes` what fails, or changes again meanwhile."""
+        if changes := self._get_route_changes():
+            loop = asyncio.get_running_loop()
+            with contextlib.suppress(OSError):
+                await loop.run_in_executor(self._writer, _write_routes, self._writer_table, changes)
+                self._changed_destinations |= changes.keys()
+                self._changed_destinations -= {
+                    key for key, next_hops in changes.items() if self._routes.get(key) == next_hops
+                }
 
     def _is_replaced(self) -> bool:
         """Return whether another node has taken this draining node's traffic."""
@@ -289,8 +319,13 @@ class GatewayNetworkAgent(NetworkAgent):
 
     async def _renew_health(self) -> None:
         await asyncio.sleep(HEALTH_LIFETIME_S / 3)
-        if not self.failure:
-            self._announce_health()
+        is_healthy = self._is_healthy()
+        if not self.failure and (is_healthy or self._find_health_problems()):
+            await asyncio.get_running_loop().run_in_executor(
+                self._writer, self._write_health_addresses, self._writer_netlink, is_healthy
+            )
+            if self._is_healthy() != is_healthy:
+                self._announce_health()
 
     async def _check_health(self) -> None:
         await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
@@ -359,14 +394,16 @@ class GatewayNetworkAgent(NetworkAgent):
             self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
 
     def _announce_health(self) -> None:
+        self._write_health_addresses(self.netlink, self._is_healthy())
+        self._announced_draining = self._draining
+
+    def _write_health_addresses(self, netlink: Netlink, is_healthy: bool) -> None:
         """The kernel answers the probes, so a restart of this agent moves no traffic.
 
         The addresses expire unless they are renewed: without its agent a node learns no routes.
         """
-        healthy = self._is_healthy()
         for interface, address in self._list_health_addresses():
-            kind = RTM_NEWADDR if healthy else RTM_DELADDR
+            kind = RTM_NEWADDR if is_healthy else RTM_DELADDR
             message = build_address_change(kind, socket.if_nametoindex(interface), address)
             message = limit_address_lifetime(message, HEALTH_LIFETIME_S)
-            self.netlink.execute(message, tolerated_codes=[errno.EADDRNOTAVAIL])
-        self._announced_draining = self._draining
+            netlink.execute(message, tolerated_codes=[errno.EADDRNOTAVAIL])

@@ -140,9 +140,11 @@ def find_sysctl_drift(desired: Mapping[str, int]) -> Iterator[Drift]:
 class ChangeMonitor:
     """Sets `changed` when the kernel reports a change that may affect a setting or a route."""
 
-    def __init__(self, settings: NodeSettings, own_netlink: Netlink, changed: asyncio.Event):
+    def __init__(
+        self, settings: NodeSettings, own_netlinks: Collection[Netlink], changed: asyncio.Event
+    ):
         self._settings = settings
-        self._own_socket = own_netlink.socket
+        self._own_sockets = [netlink.socket for netlink in own_netlinks]
         self._changed = changed
         self._netlink = Netlink()
         self._netlink.socket.bind((0, sum(1 << group - 1 for group in _NOTIFICATION_GROUPS)))
@@ -171,7 +173,7 @@ class ChangeMonitor:
         )
 
     def _is_relevant(self, message: Message) -> bool:
-        is_foreign = message.port_id != self._own_socket.getsockname()[0]
+        is_foreign = all(message.port_id != item.getsockname()[0] for item in self._own_sockets)
         if message.kind in (RTM_NEWROUTE, RTM_DELROUTE):
             is_own_table = ROUTE_HEADER.unpack_from(message.payload)[4] in _TABLE_IDS
             return is_own_table and is_foreign

@@ -1,0 +1,20 @@
+# Network nodes' agents missed pings and heartbeats on a busy machine (partly open)
+
+**Found by** model runs of `morrow.toml` (K39), and seen again in small labs that ran beside many others.
+
+**Symptom.** Only network nodes' agents fell silent ("did not answer ping in 2 s", "sends no heartbeat"). Upgrades paused,
+and at 9,000 guests the watchdog killed the agents.
+
+**Likely cause, not proven by a trace.** They renewed their health addresses every 2 s and wrote each route on the event loop.
+Both wait for the RTNL, which all namespaces of a lab share, and which the creation of guests holds. An idle host's agent
+makes no such call. The first guess, the cause of [rule-starvation.md](rule-starvation.md), was wrong: network nodes load no
+security rules.
+
+**Fix.** A thread with its own socket does the renewals and the route changes. A revision counts as applied only after it.
+
+**Open.** An agent's start, a withdrawal and a repair still wait for the RTNL on the event loop, so "did not answer start in
+30 s" can recur. `morrow.toml` was not run again.
+
+**Cost.** One thread, and a thread switch for each batch of routes.
+
+**Tests.** `tests/agents/test_blocked_kernel.py`; its second test is the expected failure.

@@ -1,0 +1,49 @@
+"""A network node's event loop, which sends its heartbeats, does not wait for the kernel's RTNL."""
+
+import threading
+
+from hitless.linux.netlink import RTM_NEWADDR, RTM_NEWROUTE, Netlink
+from hitless_cloud.services.messages import ReportRoutes, Route
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.waiting import block_until
+
+
+def test_routes_and_health_addresses_are_written_beside_the_event_loop(overlay, monkeypatch):
+    gateway, guest = overlay.gateways[0], overlay.guests[0]
+    block_until(lambda: ReportRoutes(5) in gateway.conductor.reports)
+    execute_batch, loop_thread = Netlink.execute_batch, gateway.call(threading.current_thread)
+    is_released, writes = threading.Event(), []
+
+    def execute_when_released(netlink, messages):
+        if messages and netlink in gateway.agent.own_netlinks:
+            writes.append((messages[0].kind, threading.current_thread() is loop_thread))
+            if messages[0].kind == RTM_NEWROUTE:
+                is_released.wait(10)
+        return execute_batch(netlink, messages)
+
+    monkeypatch.setattr(Netlink, "execute_batch", execute_when_released)
+    block_until(lambda: writes)
+    overlay.update_routes(Route(guest.address, guest.floating_address, "172.16.0.22"))
+    block_until(lambda: RTM_NEWROUTE in dict(writes))
+    applied_revision = gateway.call(lambda: gateway.agent.applied_revision)
+    is_released.set()
+    assert set(writes) == {(RTM_NEWADDR, False), (RTM_NEWROUTE, False)}
+    assert applied_revision == 5
+    block_until(lambda: ReportRoutes(6) in gateway.conductor.reports)
+    assert gateway.query_problems() == ()
+
+
+@mark_known_issue("blocked-network-node")
+def test_start_writes_nothing_on_the_event_loop(overlay, monkeypatch):
+    gateway, execute_batch, threads = overlay.gateways[0], Netlink.execute_batch, set()
+
+    def record_thread(netlink, messages):
+        if messages:
+            threads.add(threading.current_thread())
+        return execute_batch(netlink, messages)
+
+    successor = gateway.prepare_agent(2)
+    monkeypatch.setattr(Netlink, "execute_batch", record_thread)
+    gateway.switch_agent(successor)
+    with expect_known_issue():
+        assert gateway.call(threading.current_thread) not in threads
