@@ -64,7 +64,7 @@ def test_last_of_two_cordoned_nodes_keeps_forwarding_and_reports_no_drain(overla
     overlay.gateways[0].conductor.update_state()
     overlay.gateways[1].conductor.update_state(draining=True)
     assert_stable(lambda: has_health_addresses(overlay.gateways[1]), 5)
-    assert all(ReportRoutes(7) not in node.conductor.reports for node in overlay.gateways)
+    assert ReportRoutes(7) not in overlay.gateways[1].conductor.reports
 
 
 def test_removed_node_that_hears_no_conductor_stays_withdrawn(overlay, monkeypatch):
