@@ -6,9 +6,10 @@
 
 **Cause.** The cordon left a disabled service alone, and Nova clears any reason that starts with `AUTO: `.
 
-**Fix.** The cordon replaces such a reason. Each load of a host disables a cordoned service that is enabled, after a
+**Fix.** The cordon replaces such a reason. Each load of a host, and a check every 5 s, disables a cordoned service that is enabled, after a
 write that a superseded leader fails. A service with hitless's reason and no recorded cordon is shown as `nova`.
 
-**Cost.** An idle leader does not poll, so a service that an administrator enables is disabled only at the next command.
+**Cost.** While any cordon exists, the leader lists Nova's services every 5 s. A service that an administrator enables
+can get a server within that time.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.

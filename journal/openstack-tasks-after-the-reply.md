@@ -14,7 +14,7 @@ Glance's own wait at exit was rejected: it depends on the WSGI server's settings
 pause. The APIs were rejected because a service user need not be an administrator.
 
 **Cost.** A task does not name its Glance replica, so each replica also waits for the others' earlier imports. A
-cinder-volume that is never idle pauses the upgrade. A stuck row blocks for a day, unless it is reset. The pre-stop
+cinder-volume that is never idle pauses the upgrade, and a rollback queues behind a wait. A stuck row blocks for a day, unless it is reset. The pre-stop
 command is that of the running release, so it protects only a bundle that this version has generated.
 
 **Still open.** cinder-backup resets each `creating` backup of its host at its start, also one that was assigned while

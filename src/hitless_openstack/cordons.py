@@ -2,11 +2,13 @@
 
 import asyncio
 import collections
+import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
+from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.server_locks import ServerLocks
@@ -16,6 +18,7 @@ DISABLED_REASON = "cordoned by hitless"
 SETTLE_TIMEOUT_S = 300.0
 # A build that has had no host for this long is not between the scheduler's choice and its claim.
 SCHEDULING_TIMEOUT_S = 60.0
+WATCH_INTERVAL_S = 5.0
 _POLL_INTERVAL_S = 0.5
 
 
@@ -61,6 +64,15 @@ class Cordons:
                         is_cordoned = service.host in state.cordons
                     if is_cordoned:
                         await self._disable_service(service.host)
+
+    async def watch_cordons(self) -> None:
+        """An idle leader loads no host. Returns once it is superseded."""
+        with contextlib.suppress(StaleEpochError):
+            while True:
+                await asyncio.sleep(WATCH_INTERVAL_S)
+                if self._store.state.cordons:
+                    with contextlib.suppress(ConnectionError, BlockedError):
+                        await self.enforce_cordons(await self._nova.list_compute_services(""))
 
     async def _disable_service(self, host: str) -> bool:
         """Return whether `host` has a compute service."""

@@ -31,6 +31,7 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+from hitless.rpc.tasks import TaskSet
 from hitless_openstack.agents import Agent, Agents
 from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.client import Client
@@ -80,6 +81,7 @@ class OpenStackDriver:
         )
         self._guest_checks = GuestChecks(self._nova, self._occupancies, len(config.nodes))
         self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
+        self._tasks = TaskSet()
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
 
@@ -87,12 +89,15 @@ class OpenStackDriver:
         await self._database.refresh_connections()
 
     async def close(self) -> None:
+        await self._tasks.cancel()
         if self._evidence:
             await self._evidence.cancel_probes()
         await self._database.close()
 
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
+        await self._tasks.cancel()
+        self._tasks.spawn_isolated(self._cordons.watch_cordons())
 
     async def list_nodes(self) -> list[Node]:
         await self._membership.readmit_nodes()

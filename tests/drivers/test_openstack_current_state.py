@@ -11,7 +11,7 @@ import pytest
 from hitless.orchestrator.driver import BlockedError
 from hitless.protocol.node_api import StaleEpochError, StepOutcome
 from hitless_lab.simulator.driver import SimulatedDriver
-from hitless_openstack import cache_expiry, membership, migrations
+from hitless_openstack import cache_expiry, cordons, membership, migrations
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from hitless_openstack.node.main import PROBLEM_PREFIX
@@ -32,6 +32,7 @@ from tests.drivers.test_openstack import (  # noqa: F401
     start_migration,
 )
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.support.waiting import wait_until
 
 PAUSED = 3  # A power state.
 
@@ -95,6 +96,13 @@ async def test_cordoned_service_that_is_enabled_is_disabled_again(nova, driver):
     await driver.uncordon("a", "operator")
     await driver.list_hosts({})
     assert nova.services["a"]["status"] == "enabled"
+
+
+async def test_idle_leader_enforces_a_cordon(nova, create_driver, monkeypatch):
+    monkeypatch.setattr(cordons, "WATCH_INTERVAL_S", 0.05)
+    await (await create_driver()).cordon("a", "operator")
+    nova.services["a"] |= {"status": "enabled", "disabled_reason": None}
+    await wait_until(lambda: nova.services["a"]["status"] == "disabled", 30)
 
 
 async def test_superseded_leader_enforces_no_cordon(nova, create_driver):
