@@ -8,7 +8,7 @@ import msgspec
 
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.forecast import FIXED_STEPS_S, compute_forecast
 from hitless.orchestrator.plan import Plan
 from hitless.orchestrator.status import Status
 from hitless.orchestrator.survey import list_hosts
@@ -49,7 +49,10 @@ class Forecaster:
             self._refresh = self._tasks.spawn_isolated(self._estimate_finish(status))
             if self._expected_finish is None:
                 await asyncio.wait([self._refresh], timeout=_MAX_WAIT_S)
-        return msgspec.structs.replace(status, expected_finish=self._expected_finish)
+        # Work remains, so an estimate that has passed since its computation moves on.
+        earliest = max(status.time, status.soak_end or 0) + FIXED_STEPS_S
+        finish = self._expected_finish and max(self._expected_finish, earliest)
+        return msgspec.structs.replace(status, expected_finish=finish)
 
     async def _estimate_finish(self, status: Status) -> None:
         if (operation := self._orchestrator.state.get_unfinished_operation()) is None:
