@@ -26,6 +26,8 @@ class Reservations:
         self._store = store
         self._hosts = hosts
         self._providers = providers
+        # By guest ID, until its next reservation: the hosts that a soft policy has refused.
+        self._avoided_hosts: dict[str, frozenset[str]] = {}
 
     async def reserve(self, moves: Sequence[Move]) -> bool:
         """Return False after a race that a new plan avoids."""
@@ -57,6 +59,8 @@ class Reservations:
             if refusals := await self._check_capacity(demands):
                 raise ReservationRefusedError(*refusals) from None
             return False
+        for move in moves:
+            self._avoided_hosts.pop(move.guest_id, None)
         return True
 
     async def _find_resources(self, move: Move) -> Resources | None:
@@ -168,7 +172,10 @@ class Reservations:
                 continue
             if group.id not in occupied:
                 occupied[group.id] = set(self._count_members(group))
-            if move.destination in occupied[group.id]:
+            # The planner repeats a refused destination only if it can use no other.
+            if move.destination in occupied[group.id] - self._avoided_hosts.get(
+                move.guest_id, set()
+            ):
                 conflicts.append((move, group.id))
             occupied[group.id].add(move.destination)
         refusals = []
@@ -182,7 +189,11 @@ class Reservations:
                 promised.add(min(alternatives))
                 detail = f"{move.destination} has a member of soft-anti-affinity group {group_id}"
                 refused_hosts = full_hosts | occupied[group_id]
-                refusals.append(DestinationRefusal(move.guest_id, refused_hosts, detail))
+                refused_hosts |= self._avoided_hosts.get(move.guest_id, set())
+                self._avoided_hosts[move.guest_id] = refused_hosts
+                refusals.append(
+                    DestinationRefusal(move.guest_id, refused_hosts, detail, is_preference=True)
+                )
         return refusals
 
     def _list_failed_destinations(self, guest_id: str) -> set[str]:

@@ -326,3 +326,11 @@ async def test_refused_metrics_hold_the_upgrade_until_the_soak_is_waived(monkeyp
         assert [item.subject for item in cloud.get_status().blockers] == ["canary"]
         await cloud.resume(soak_s=0)
         await cloud.wait_for_state("ready_to_finalize")
+
+
+async def test_soft_anti_affinity_yields_if_the_planner_cannot_use_the_alternative(nova, driver):
+    add_group(nova, "soft-anti-affinity", servers := [nova.add_server("a"), nova.add_server("b")])
+    planner = create_drain_planner(driver)
+    planner._context.deferred_hosts = {"c", "d"}
+    assert await planner.reserve("a", "all_guests")
+    assert await list_destinations(driver) == {servers[0].id: "b"}

@@ -98,6 +98,8 @@ class DestinationRefusal(msgspec.Struct, frozen=True):
     guest_id: str
     hosts: frozenset[str]
     detail: str
+    # If no other host is left, the planner asks for one of `hosts` again, which must then succeed.
+    is_preference: bool = False
 
 
 class ReservationRefusedError(Exception):

@@ -85,6 +85,8 @@ class Planner:
         result = await self._selector.search_all_hosts(candidates)
         if isinstance(result, str):
             return result
+        if self._fleet.refusals.drop_preferences():
+            return None
         now = asyncio.get_running_loop().time()
         self._fleet.refusals.expire_in_pause(now)
         self._stall_time = now if self._stall_time is None else self._stall_time
@@ -267,6 +269,8 @@ class Planner:
                 if plan.evictions or not plan.is_feasible:
                     plan = search_drain(self._fleet, source, guests, scope, plan)
                 if not plan.is_feasible:
+                    if self._fleet.refusals.drop_preferences():
+                        continue
                     return [describe_shortage(self._fleet, source, plan)]
             if plan.evictions:
                 await self._evict(host, plan)
@@ -299,12 +303,16 @@ class Planner:
         except ReservationRefusedError as error:
             is_reserved = False
             for refusal in error.refusals:
-                self._exclude_hosts(refusal.guest_id, sorted(refusal.hosts), refusal.detail)
+                if refusal.is_preference:
+                    self._fleet.refusals.add_preference(refusal.guest_id, refusal.hosts)
+                else:
+                    self._exclude_hosts(refusal.guest_id, sorted(refusal.hosts), refusal.detail)
         finally:
             for move in moves if is_reserved else ():
                 self._migrations.track(move, host)
         if is_reserved:
             self._refusal_counts.pop(host, None)
+            self._fleet.refusals.drop_preferences(move.guest_id for move in moves)
         else:
             self._count_refusal(host, assignments)
         return is_reserved
@@ -421,6 +429,8 @@ class Planner:
                 plan = search_drain(
                     self._fleet, source, missing, scope, plan, allow_evictions=False
                 )
+            if self._fleet.refusals.drop_preferences(guest.guest_id for guest in plan.unplaced):
+                plan.unplaced.clear()  # The next pass places them.
             if plan.moves:
                 await self._reserve_moves(source.name, plan.moves)
             for guest in plan.unplaced:

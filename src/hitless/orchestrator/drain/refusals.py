@@ -23,6 +23,7 @@ class Refusals:
     def __init__(self) -> None:
         self._by_guest: dict[str, dict[str, _Refusal]] = {}
         self._latest_by_pool: dict[str, str] = {}
+        self._avoided_hosts: dict[str, set[str]] = {}  # By guest ID; only preferences.
         self._retry_time: float | None = None
 
     def add(self, guest_id: str, hosts: Iterable[Host], cause: str) -> None:
@@ -32,7 +33,18 @@ class Refusals:
             self._latest_by_pool[host.pool] = guest_id
         self._retry_time = None
 
+    def add_preference(self, guest_id: str, avoided_hosts: Iterable[str]) -> None:
+        self._avoided_hosts.setdefault(guest_id, set()).update(avoided_hosts)
+
+    def drop_preferences(self, guest_ids: Iterable[str] | None = None) -> bool:
+        """Return whether there was any. The default is every guest."""
+        keys = list(self._avoided_hosts if guest_ids is None else guest_ids)
+        dropped = [self._avoided_hosts.pop(key, None) for key in keys]
+        return any(dropped)
+
     def excludes(self, guest: Guest, host: Host) -> bool:
+        if host.name in self._avoided_hosts.get(guest.guest_id, ()):
+            return True
         refusals = self._by_guest.get(guest.guest_id)
         refusal = refusals.get(host.name) if refusals else None
         return refusal is not None and host.claimed_mib >= refusal.claimed_mib
