@@ -11,3 +11,5 @@ environment file, so that an enabled unit cannot start the removed release at a 
 
 **Test.** `tests/deployment/test_systemd_switch.py`:
 `test_unit_that_an_interrupted_switch_has_added_is_stopped_by_the_rollback`.
+
+**Rerun.** The script that showed the bug passes.

@@ -10,3 +10,5 @@
 `readiness_command` instead would kill a healthy process during an outage of what it depends on.
 
 **Test.** `tests/node/test_unready_processes.py`.
+
+**Rerun.** The script that showed the bug passes.

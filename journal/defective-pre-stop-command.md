@@ -10,3 +10,5 @@
 rollback to a release without one goes on.
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_defective_pre_stop_command_does_not_block_the_rollback`.
+
+**Rerun.** The script that showed the bug passes.

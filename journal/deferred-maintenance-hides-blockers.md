@@ -9,3 +9,5 @@
 **Fix.** Only active maintenances count.
 
 **Test.** `tests/orchestrator/drain/test_unavailable_hosts.py`: `test_deferred_maintenance_hides_no_blocker`.
+
+**Rerun.** The script that showed the bug passes.

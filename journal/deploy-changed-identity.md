@@ -11,3 +11,5 @@ nbdkit's next start.
 nodes are checked before the control nodes get files that name them.
 
 **Test.** `test_changed_role_storage_address_or_control_nodes_conflict` in `tests/deployment/test_generation.py`.
+
+**Rerun.** The script of operator/11 passes.

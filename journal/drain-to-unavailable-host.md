@@ -16,3 +16,5 @@ their hosts and the deferred ones as cordoned. If their memory is needed for 20 
 
 **Wrong guesses.** With one deferred host, even the fullest, the first test passed without the fix, because the
 planner happened to choose others. It now defers the first five of eight.
+
+**Rerun.** The script that showed the bug passes.

@@ -11,3 +11,5 @@
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_running_unit_outranks_an_old_or_empty_disk`. It replaces
 a test that expected the downgrade; that test's check of the pre-stop command is now made with a unit of an unknown
 release.
+
+**Rerun.** The script that showed the bug passes.

@@ -10,3 +10,5 @@
 it without end.
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_unit_is_reported_while_the_temporary_directory_is_full`.
+
+**Rerun.** The script that showed the bug passes.

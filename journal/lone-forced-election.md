@@ -11,3 +11,5 @@ returned, the others cloned it, and 10 of 10 acknowledged volumes were gone.
 while it sees no majority, which covers an older command.
 
 **Test.** `tests/failover/cases.py`, `lone_member_cannot_be_forced_to_lead`.
+
+**Rerun.** The script that showed the bug passes.

@@ -12,3 +12,5 @@ longer reports success.
 
 **Test.** `tests/orchestrator/drain/test_unavailable_hosts.py`:
 `test_rollback_goes_on_beside_a_migration_that_does_not_end` and the two `test_manual_drain_` tests before it.
+
+**Rerun.** The script that showed the bug passes.

@@ -11,3 +11,5 @@ reservations after any exception.
 
 **Test.** `tests/orchestrator/drain/test_unavailable_hosts.py`:
 `test_next_leader_releases_the_reservations_of_a_manual_drain`.
+
+**Rerun.** The script that showed the bug passes.

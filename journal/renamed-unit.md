@@ -9,3 +9,5 @@
 **Fix.** It is replaced whenever the unit changes, which stops the previous one.
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_release_with_another_unit_stops_the_previous_one`.
+
+**Rerun.** The script that showed the bug passes.

@@ -9,3 +9,5 @@
 **Fix.** Each invocation must pass `readiness_command`. A restarted unit counts as serving up to a second later.
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_restarted_unit_serves_only_once_it_is_ready_again`.
+
+**Rerun.** The script that showed the bug passes.

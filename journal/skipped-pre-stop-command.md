@@ -9,3 +9,5 @@
 **Fix.** A removal runs it too.
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_pre_stop_command_runs_when_the_method_changes`.
+
+**Rerun.** The script that showed the bug passes.

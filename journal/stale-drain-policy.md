@@ -10,3 +10,5 @@
 
 **Test.** `tests/orchestrator/drain/test_unavailable_hosts.py`:
 `test_changed_throttle_applies_to_the_running_operation`.
+
+**Rerun.** The script that showed the bug passes.

@@ -11,3 +11,5 @@ does.
 
 **Test.** `tests/deployment/test_systemd_switch.py`:
 `test_unit_that_ignores_sigterm_is_killed_after_its_stop_timeout`.
+
+**Rerun.** The script that showed the bug passes.

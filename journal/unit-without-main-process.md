@@ -10,3 +10,5 @@
 
 **Test.** `tests/deployment/test_systemd_switch.py`:
 `test_unit_that_is_no_service_fails_its_switch_and_nothing_else`.
+
+**Rerun.** The script that showed the bug passes.

@@ -12,3 +12,5 @@ for good, so it is put back, and dropped if it fails again after another file ha
 keeps its gaps, and needs a new base backup.
 
 **Test.** `tests/failover/cases.py`, `archive_has_the_history_of_skipped_timelines`.
+
+**Rerun.** The script that showed the bug passes.
