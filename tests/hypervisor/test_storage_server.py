@@ -90,7 +90,7 @@ async def test_guest_of_a_lost_export_waits_until_it_is_restored(host, creator):
     await guest.call("write", 0, "data")
     if creator != "this server":
         restart_storage(host)
-        await wait_until(is_attachable)
+    await wait_until((host.directory / "records" / SPEC.volume.export_name).exists)
     path = host.directory / "volumes" / SPEC.volume.export_name
     backup_path = path.rename(host.directory / "backup")
     restart_storage(host)
@@ -105,6 +105,7 @@ async def test_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     restart_storage(host)
     guest = await host.start_guest(SPEC)
     await guest.call("write", 0, "data")
+    await wait_until((host.directory / "records" / SPEC.volume.export_name).exists)
     host.kill_storage()
     (host.directory / "volumes" / SPEC.volume.export_name).unlink()
     shutil.rmtree(host.directory / "records")

@@ -18,13 +18,15 @@ CLIENT_TIMEOUT_S = 20  # A client that outlasts it reconnects, and repeats its r
 _KEEPALIVE_IDLE_S, _KEEPALIVE_INTERVAL_S = 10, 2
 _ACTIVATION_DESCRIPTOR = 3
 # nbdkit sets these variables. The rename keeps a power loss from leaving an export of 0 bytes.
+# The sync runs in the background, because nbdkit opens no other export meanwhile.
 _CREATE_COMMAND = """
 record="$records/${disk##*/}"
 if [ -e "$record" ]; then
     echo "$disk is lost: restore it, or delete $record to continue with zeros" >&2
     exit 1
 fi
-truncate -s "$size" "$disk.new" && mv "$disk.new" "$disk" && sync "$disk" && : >"$record"
+truncate -s "$size" "$disk.new" && mv "$disk.new" "$disk" || exit
+{ sync "$disk" && : >"$record"; } &
 """
 
 
