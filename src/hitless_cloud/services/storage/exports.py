@@ -14,6 +14,7 @@ from hitless_cloud.services.messages import BYTES_PER_GB, VolumeSpec
 _TIMEOUT_S = 10.0  # For each reply.
 _TRIM_BYTES = 1 << 31  # A command's length has 32 bits.
 _ALIGNMENT_BYTES = 1 << 20
+_BLOCK = struct.Struct("4096x")
 _DISCONNECT_REQUEST = wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -35,7 +36,8 @@ async def verify_export(volume: VolumeSpec) -> None:
     async with _open_export(volume, wire.EXPORT_FLUSH | wire.EXPORT_FUA) as (stream, _):
         if await _is_second_client_admitted(volume):
             raise OSError("it admits two connections at once; the server must lock each export")
-        await _run_command(stream, wire.FLUSH, 0, 0)  # The refusal was not the server's exit.
+        await _run_command(stream, wire.READ, 0, _BLOCK.size)  # The refusal was not its exit.
+        await _receive(stream[0], _BLOCK)
 
 
 async def _is_second_client_admitted(volume: VolumeSpec) -> bool:
