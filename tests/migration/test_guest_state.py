@@ -185,7 +185,7 @@ async def test_migration_waits_until_the_guest_has_accepted_its_own_connection()
     async with run_scripted_guest() as (cluster, spec):
         assert await execute(spec, CREATE_UNACCEPTED_CONNECTION) is None
         migration = await cluster.start_migration(spec)
-        await asyncio.sleep(1.5)
+        await asyncio.sleep(3)
         statements = "s = open_socket(101); s.settimeout(2); move_socket(s.accept()[0], 103)"
         assert await execute(spec, statements) is None
         assert (await migration.finish()).status == "switched"
