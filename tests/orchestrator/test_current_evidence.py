@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hitless.orchestrator import records
+from hitless.orchestrator.decisions import actions
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.scripted_checks import ScriptedHooks, script_node_checks
@@ -170,3 +171,19 @@ async def test_pause_names_the_cordon_of_a_chosen_canary():
         await cloud.apply(soak_s=60, canary_hosts=("host-0",))
         [blocker] = (await cloud.wait_for_state("paused")).blockers
         assert "it is cordoned by operator" in blocker.detail
+
+
+@on_virtual_loop
+async def test_pause_during_the_last_step_holds_the_operation():
+    async with Cloud() as cloud:
+        await cloud.apply(finalize=True)
+        operation = cloud.orchestrator.state.operation
+        last_step = operation.plan.steps[-1].name
+        action = actions.AdvanceStep(last_step, operation.plan.steps[-1])
+        running = cloud.orchestrator.executor.observed.current_pass.running
+        await cloud.wait_until(lambda: action in running, interval_s=0.001)
+        await cloud.orchestrator.pause(actor=ACTOR)
+        await asyncio.sleep(60)
+        assert (cloud.get_status().state, last_step in operation.finished_steps) == ("paused", True)
+        await cloud.resume()
+        await cloud.wait_for_state("finalized", timeout_s=60)

@@ -263,3 +263,31 @@ async def test_host_that_loses_its_restore_before_the_gate_is_switched_again(mon
         await cloud.resume()
         await cloud.wait_for_state("rolled_back", timeout_s=600)
         cloud.assert_settled("1")
+
+
+@on_virtual_loop
+async def test_new_leader_does_not_fail_a_job_whose_host_is_rebooting():
+    async with Cloud(fleet=REBOOTING_FLEET) as cloud:
+        await cloud.apply(finalize=True)
+        await get_manual(cloud).postpone_reboot("host-1", actor=ACTOR)
+        await cloud.wait_for_state("finalized")
+        command = asyncio.create_task(get_manual(cloud).reboot_host("host-1", actor=ACTOR))
+        await cloud.wait_until(lambda: not cloud.world.nodes["host-1"].is_powered)
+        await asyncio.sleep(10)  # The host returns just after the new leader's first retries.
+        cloud.leaders.kill()
+        await asyncio.gather(command, return_exceptions=True)
+        await asyncio.sleep(120)
+        assert cloud.orchestrator.state.job_failures == {}
+        cloud.assert_settled("2")
+
+
+@on_virtual_loop
+async def test_passed_gate_removes_the_cordon_of_a_failed_job():
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        await cloud.orchestrator.environment.driver.cordon("host-1", "failed")
+        cloud.orchestrator.state.job_failures["host-1"] = (Blocker("step_failed", "host-1", ""),)
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")
+        cloud.assert_settled("1")

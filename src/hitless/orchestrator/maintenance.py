@@ -24,6 +24,7 @@ from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
 from hitless.orchestrator.hooks import HookKind
+from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.orchestrator.replacement import has_same_platform
 from hitless.orchestrator.reporting import find_rollback_boundary
 from hitless.orchestrator.state import Operation
@@ -514,6 +515,8 @@ class NodeMaintenance:
             if result != "abandoned" or node not in self._recorder.state.deferred_hosts:
                 raise BlockedError(*blockers)
             self._reporter.report_failure(Failure(tuple(blockers)))  # It must give up its slot.
+        if result == "completed" and node in self._recorder.state.job_failures:
+            await self.actions.call(lambda: self._driver.uncordon(node, FAILURE_CORDON_OWNER))
         if self._needs_cordon:  # Also of a removed node, which may rejoin.
             pause = self._operation.pause
             is_preferred = result == "completed" and not (pause and pause.needs_resume)

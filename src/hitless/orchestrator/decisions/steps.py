@@ -8,7 +8,7 @@ from hitless.orchestrator.decisions import actions, soaks
 from hitless.orchestrator.decisions.admission import admit_next_node
 from hitless.orchestrator.decisions.canaries import needs_canary_soak
 from hitless.orchestrator.decisions.draft import Draft
-from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker
+from hitless.orchestrator.decisions.limits import find_suspended_node, find_window_blocker, is_held
 from hitless.orchestrator.decisions.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.decisions.signals import require_step_signals
 from hitless.orchestrator.driver import Blocker
@@ -41,7 +41,7 @@ def advance_steps(draft: Draft) -> None:
     if (
         len(results) == len(operation.plan.steps)
         and _may_follow(draft, tuple(results), results)
-        and not soaks.is_evidence_stopping(draft)
+        and not (soaks.is_evidence_stopping(draft) or is_held(operation))
         and draft.observe(actions.ClearPreferredHosts("operation"))
     ):
         draft.propose(records.OperationFinished(operation.rules.result))

@@ -66,6 +66,8 @@ class JobRunner:
 
     async def _change(self) -> None:
         job, is_gated = self._job, self._job.kind != "switch"
+        if (pending := self._maintenance.pending) and pending.action == "reboot":
+            await self._apply("reboot")  # Until then the node answers no other call.
         if job.runs_guests or job.kind == "reboot":
             await self._actions.call(lambda: self._driver.cordon(self._node, CORDON_OWNER))
         if not self._maintenance.has_actions:

@@ -1,0 +1,13 @@
+# An operation finished during an operator's pause
+
+**Found by** a model-run test of the dashboard (dashboard/10).
+
+**Symptom.** A pause during the last contract step was acknowledged, and the operation then ended without a `resume`.
+
+**Cause.** The end of the operation was the only decision that ignored the pause.
+
+**Fix.** It waits while an operator holds the operation. The running step still completes.
+
+**Cost.** None.
+
+**Test.** `tests/orchestrator/test_current_evidence.py`.
