@@ -6,7 +6,9 @@ read may reach the peer, which would then acknowledge data that the copy has not
 
 import contextlib
 import enum
+import errno
 import fcntl
+import functools
 import select
 import socket
 import struct
@@ -15,7 +17,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from hitless.linux import packets
+from hitless.linux import packets, socket_control
 from hitless.linux.packets import Address
 
 _TCP_REPAIR = 19
@@ -24,6 +26,9 @@ _TCP_QUEUE_SEQ = 21
 _TCP_REPAIR_OPTIONS = 22
 _TCP_TIMESTAMP = 24
 _TCP_REPAIR_WINDOW = 29
+_TCP_INQ = 36
+TCP_URG = 0x20  # With an urgent pointer of 0, Linux marks the segment's first byte.
+_FORCED_REUSE = 2  # SO_REUSEADDR in repair mode.
 _REPAIR_ON, _REPAIR_OFF_WITHOUT_PROBE = 1, -1
 _NO_QUEUE, _RECEIVE_QUEUE, _SEND_QUEUE = range(3)
 _SIOCINQ, _SIOCOUTQ, _SIOCOUTQNSD = 0x541B, 0x5411, 0x894B
@@ -32,6 +37,10 @@ _OPTION_MSS, _OPTION_WINDOW_SCALE, _OPTION_SACK, _OPTION_TIMESTAMP = 2, 3, 4, 8
 _WINDOW = struct.Struct("=5I")  # snd_wl1, snd_wnd, max_window, rcv_wnd, rcv_wup.
 _U32 = struct.Struct("=I")
 _MAX_USER_MSS = 32767
+_ATTEMPT_COUNTS = struct.Struct(
+    "=2xBB136xI"
+)  # In tcp_info: retransmits, probes, segments received.
+_MIN_TIMEOUT_ATTEMPT_COUNT = 8  # The default timeout is 924 s, and an interval at most 120 s.
 
 
 class TcpState(enum.IntEnum):
@@ -64,6 +73,18 @@ class Connection(msgspec.Struct, frozen=True, forbid_unknown_fields=True, array_
     window_scales: tuple[int, int] | None  # Send, receive.
     sack: bool
     timestamp: int | None
+
+
+class UrgentMark(NamedTuple):
+    offset: int  # Of the urgent byte in `Connection.unread`.
+    is_read: bool  # With MSG_OOB. It stays in the queue.
+
+
+class ReceiveDetails(NamedTuple):
+    """What the format of `Connection` cannot express."""
+
+    urgent_mark: UrgentMark | None = None
+    has_fin_before_reset: bool = False
 
 
 class Options(NamedTuple):
@@ -102,10 +123,37 @@ def close_without_reset(connection: socket.socket) -> None:
     connection.close()
 
 
-def read_connection(connection: socket.socket) -> Connection:
+def read_connection(connection: socket.socket) -> tuple[Connection, ReceiveDetails]:
     """Return the state of a socket that is or was connected, and leave it unchanged."""
     with _enter_repair_mode(connection):
         return _read_repair_state(connection)
+
+
+def has_opened(state: Connection) -> bool:
+    """Return False for a `connect` that failed: no peer has offered it a window."""
+    return state.max_send_window > 0 or not is_closed(state)
+
+
+def is_closed(state: Connection) -> bool:
+    """Return whether `state` is that of a socket in the state CLOSE."""
+    is_finished = state.peer_ending == "fin" and state.local_fin == "acknowledged"
+    return is_finished or state.peer_ending == "reset"
+
+
+def is_error_from_reset(connection: socket.socket, state: Connection) -> bool:
+    """Return whether a RST caused the pending error, and no timeout or ICMP message can have.
+
+    Reading the error would clear it, and nothing can give a socket ETIMEDOUT in a short time.
+    """
+    information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _ATTEMPT_COUNTS.size)
+    retransmit_count, probe_count, received_count = _ATTEMPT_COUNTS.unpack(information)
+    if not has_opened(state):
+        return bool(received_count)
+    if connection.getsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT):
+        return not retransmit_count and not probe_count and state.send_window > 0
+    max_probe_count = connection.getsockopt(socket.SOL_TCP, socket.TCP_KEEPCNT)
+    attempt_count = max(retransmit_count, probe_count)
+    return bool(probe_count < max_probe_count and attempt_count < _MIN_TIMEOUT_ATTEMPT_COUNT)
 
 
 def get_initial_sequence(connection: socket.socket) -> int:
@@ -115,25 +163,53 @@ def get_initial_sequence(connection: socket.socket) -> int:
         return (_get_number(connection, _TCP_QUEUE_SEQ) - 1) % 2**32
 
 
-def set_initial_sequence(connection: socket.socket, sequence: int) -> None:
+def set_initial_sequence(connection: socket.socket, sequence: int, local: Address) -> None:
     """Make the next `connect` repeat an earlier SYN. A peer may refuse a different one."""
     with _enter_repair_mode(connection):
         _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
         _set_number(connection, _TCP_QUEUE_SEQ, sequence)
+        connection.bind(local)  # Connections to other peers can have the same port.
 
 
 def cancel_repair(connection: socket.socket) -> None:
     """Make a socket usable after a process died inside `read_connection`."""
     if connection.getsockopt(socket.SOL_TCP, _TCP_REPAIR):
+        is_inline = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
+        if is_inline != _FORCED_REUSE:  # See `_read_receive_queue`.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_OOBINLINE, is_inline)
+            if _has_peek_offset(connection):
+                connection.setsockopt(socket.SOL_SOCKET, socket_control.SO_PEEK_OFF, -1)
         _leave_repair_mode(connection, reuse=1)
 
 
-def restore_connection(
-    connection: socket.socket, state: Connection, local: Address, peer: Address
+def restore_refused_connection(
+    connection: socket.socket,
+    state: Connection,
+    local: Address,
+    peer: Address,
+    inject: Callable[[bytes], None],
 ) -> None:
-    """Give a new socket `state`. It sends nothing before `resume_connection`, which must follow.
+    """Repeat a `connect` that failed. No listener of a local `peer` may exist yet."""
+    set_initial_sequence(connection, 1, local)
+    connection.setsockopt(socket.SOL_IP, socket.IP_TTL, 1)  # The first router drops the SYN.
+    connection.connect_ex(peer)
+    connection.setsockopt(socket.SOL_IP, socket.IP_TTL, -1)
+    inject(packets.build_tcp_segment(peer, local, 0, 2, packets.TCP_RST | packets.TCP_ACK, 0))
+    if state.peer_ending != "reset":  # The guest has read the error.
+        connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
 
-    Its buffers must have room for the queues until then.
+
+def restore_connection(
+    connection: socket.socket,
+    state: Connection,
+    local: Address,
+    peer: Address,
+    inject: Callable[[bytes], None],
+    urgent_mark: UrgentMark | None,
+) -> None:
+    """Give a new socket `state`. It sends no data before `resume_connection`, which must follow.
+
+    Its buffers must have room for the queues until then. `inject` is as for that function.
     """
     _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
     for queue, sequence in (
@@ -147,13 +223,12 @@ def restore_connection(
     connection.bind(local)
     connection.connect(peer)
     _restore_options(connection, state)
-    _fill_queue(connection, state.unread)
-
-    receive_end = (state.receive_sequence + len(state.unread)) % 2**32
-    # snd_wl1 precedes every future segment, so the peer's next window update always counts.
-    window = ((receive_end - 1) % 2**32, state.send_window, state.max_send_window)
-    window_option = _WINDOW.pack(*window, state.receive_window, receive_end)
-    connection.setsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, window_option)
+    start = 0
+    if urgent_mark is not None:
+        _restore_urgent_byte(connection, state, local, peer, inject, urgent_mark)
+        start = urgent_mark.offset + 1
+    _fill_queue(connection, state.unread[start:])
+    _set_windows(connection, state, len(state.unread), state.receive_window)
 
     _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
     _fill_queue(connection, state.unacknowledged)
@@ -162,18 +237,55 @@ def restore_connection(
     _leave_repair_mode(connection, reuse=0)
 
 
+def _restore_urgent_byte(
+    connection: socket.socket,
+    state: Connection,
+    local: Address,
+    peer: Address,
+    inject: Callable[[bytes], None],
+    mark: UrgentMark,
+) -> None:
+    """Fill the receive queue up to and with that byte. Only a segment can set the mark."""
+    _fill_queue(connection, state.unread[: mark.offset])
+    _set_windows(connection, state, mark.offset, 1)
+    _set_option(connection, socket.TCP_QUICKACK, 0)  # The ACK must cover the whole queue.
+    sequence, flags = state.receive_sequence + mark.offset, packets.TCP_ACK | TCP_URG
+    payload = state.unread[mark.offset : mark.offset + 1]
+    inject(packets.build_tcp_segment(peer, local, sequence, state.send_sequence, flags, 0, payload))
+    if not _has_urgent_byte(connection):
+        raise OSError(f"the connection from {peer} to {local} did not take its urgent byte")
+    if mark.is_read:
+        connection.recv(1, socket.MSG_OOB)
+
+
+def _set_windows(
+    connection: socket.socket, state: Connection, unread_size: int, receive_window: int
+) -> None:
+    receive_end = (state.receive_sequence + unread_size) % 2**32
+    # snd_wl1 precedes every future segment, so the peer's next window update always counts.
+    window = ((receive_end - 1) % 2**32, state.send_window, state.max_send_window)
+    window_option = _WINDOW.pack(*window, receive_window, receive_end)
+    connection.setsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, window_option)
+
+
 def resume_connection(
     connection: socket.socket,
     state: Connection,
     local: Address,
     peer: Address,
     inject: Callable[[bytes], None],
+    has_fin_before_reset: bool,
 ) -> None:
     """`inject` passes a packet to the socket's namespace, and returns once it is processed."""
     _fill_queue(connection, state.unsent)
     if state.local_fin == "unsent":
         connection.shutdown(socket.SHUT_WR)
-    if (segment := build_peer_segment(state, local, peer)) is not None:
+    if has_fin_before_reset:
+        sequence = state.receive_sequence + len(state.unread)
+        for offset, flag in enumerate((packets.TCP_FIN, packets.TCP_RST)):
+            fields = (sequence + offset, state.send_sequence, flag | packets.TCP_ACK, 0xFFFF)
+            inject(packets.build_tcp_segment(peer, local, *fields))
+    elif (segment := build_peer_segment(state, local, peer)) is not None:
         inject(segment)
 
 
@@ -193,16 +305,16 @@ def build_peer_segment(state: Connection, local: Address, peer: Address) -> byte
     )
 
 
-def _read_repair_state(connection: socket.socket) -> Connection:
+def _read_repair_state(connection: socket.socket) -> tuple[Connection, ReceiveDetails]:
     information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 8)
     state, options = TcpState(information[0]), parse_options(information)
     peer_ending = _get_peer_ending(connection, state)
-    peer_fin = peer_ending == "fin"
 
     _set_option(connection, _TCP_REPAIR_QUEUE, _RECEIVE_QUEUE)
     receive_next = _get_number(connection, _TCP_QUEUE_SEQ)
-    receive_end = receive_next - peer_fin
-    unread = _peek_queue(connection, _get_queue_size(connection, _SIOCINQ))
+    unread, urgent_mark = _read_receive_queue(connection)
+    has_fin_before_reset = peer_ending == "reset" and _has_received_fin(connection, len(unread))
+    receive_end = receive_next - (peer_ending == "fin" or has_fin_before_reset)
 
     # Both sizes count a FIN. The kernel marks data as sent while the send queue is selected, so
     # they are read first.
@@ -222,7 +334,7 @@ def _read_repair_state(connection: socket.socket) -> Connection:
     _, send_window, max_send_window, receive_window, window_start = _WINDOW.unpack(window_option)
     used_window = (receive_next - window_start) % 2**32
     timestamp = advance_timestamp(_get_number(connection, _TCP_TIMESTAMP))
-    return Connection(
+    repair_state = Connection(
         send_sequence=(send_end - queued_size) % 2**32,
         unacknowledged=queued[: queued_size - unsent_size],
         unsent=queued[queued_size - unsent_size :],
@@ -239,13 +351,54 @@ def _read_repair_state(connection: socket.socket) -> Connection:
         sack=options.sack,
         timestamp=timestamp if options.timestamps else None,
     )
+    return repair_state, ReceiveDetails(urgent_mark, has_fin_before_reset)
+
+
+def _read_receive_queue(connection: socket.socket) -> tuple[bytes, UrgentMark | None]:
+    """A read ends at an urgent byte, and so does SIOCINQ without SO_OOBINLINE."""
+    if not socket_control.get_memory_usage(connection).receive_bytes:
+        return b"", None
+    override = functools.partial(socket_control.override_option, connection, socket.SOL_SOCKET)
+    # Leaving repair mode overwrites SO_REUSEADDR, so it can keep this value for `cancel_repair`.
+    is_inline = connection.getsockopt(socket.SOL_SOCKET, socket.SO_OOBINLINE)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_inline)
+    with override(socket.SO_OOBINLINE, 0):
+        offset = _get_queue_size(connection, _SIOCINQ)
+        is_read = not _has_urgent_byte(connection)
+    with override(socket.SO_OOBINLINE, 1), contextlib.ExitStack() as stack:
+        size = _get_queue_size(connection, _SIOCINQ)
+        if 0 < offset < size or _has_peek_offset(connection):
+            stack.enter_context(override(socket_control.SO_PEEK_OFF, 0))
+        content = _peek_queue(connection, offset) + _peek_queue(connection, size - offset)
+    return content, UrgentMark(offset, is_read) if offset < size else None
+
+
+def _has_urgent_byte(connection: socket.socket) -> bool:
+    try:
+        connection.recv(1, socket.MSG_OOB | socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError as error:
+        return error.errno != errno.EINVAL
+    return True
+
+
+def _has_peek_offset(connection: socket.socket) -> bool:
+    with contextlib.suppress(OSError):  # TCP has the option since Linux 6.10.
+        return connection.getsockopt(socket.SOL_SOCKET, socket_control.SO_PEEK_OFF) >= 0
+    return False
+
+
+def _has_received_fin(connection: socket.socket, unread_size: int) -> bool:
+    """TCP_INQ counts a FIN. A read of the send queue returns it, and keeps the pending error."""
+    _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+    with socket_control.override_option(connection, socket.SOL_TCP, _TCP_INQ, 1):
+        flags = socket.MSG_PEEK | socket.MSG_DONTWAIT
+        messages = connection.recvmsg(1, socket.CMSG_SPACE(_U32.size), flags)[1]
+    return (socket.SOL_TCP, _TCP_INQ, _U32.pack(unread_size + 1)) in messages
 
 
 def _get_peer_ending(connection: socket.socket, state: TcpState) -> Literal["none", "fin", "reset"]:
     if state is TcpState.CLOSE:
-        poller = select.poll()  # Reading SO_ERROR would clear it.
-        poller.register(connection, select.POLLERR)
-        return "reset" if any(events & select.POLLERR for _, events in poller.poll(0)) else "fin"
+        return "reset" if socket_control.poll_events(connection) & select.POLLERR else "fin"
     return "fin" if state in (TcpState.CLOSE_WAIT, TcpState.LAST_ACK, TcpState.CLOSING) else "none"
 
 

@@ -15,6 +15,7 @@ abort needs no undo.
 import contextlib
 import errno
 import functools
+import itertools
 import logging
 import socket
 from collections.abc import Iterable, Sequence
@@ -23,11 +24,11 @@ from hitless.linux import packets, tcp_repair
 from hitless.linux.accept_ring import AcceptRing
 from hitless.linux.packets import Address
 from hitless.linux.tcp_diag import TableEntry
-from hitless.linux.tcp_repair import Connection, TcpState
+from hitless.linux.tcp_repair import Connection, TcpState, UrgentMark
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration import sockets
+from hitless_cloud.services.hypervisor.migration import socket_options, sockets
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
 from hitless_cloud.services.hypervisor.migration.rebuild_log import Rebuild, RebuildLog
@@ -83,6 +84,7 @@ class Handshakes:
         This also rebuilds the connections that a dead hypervisor had taken.
         """
         try:
+            _check_listeners(listeners, entries)
             self._log.reserve_space(entries)
             self._open_ring()
             self._take_accept_queues(listeners)
@@ -125,10 +127,11 @@ class Handshakes:
             if (reply := isolated.probe()) is None:  # It has expired.
                 return
             self._log.add_entry(key, Rebuild(is_half_open=True))
-            isolated.send_segment(reply.ack, reply.sequence, packets.TCP_ACK)
+            with sockets.admit_connection(listeners, entry.local[1]):
+                isolated.send_segment(reply.ack, reply.sequence, packets.TCP_ACK)
         self._take_accept_queues(listeners)
         if self._log.unfinished[key].state is None:
-            detail = f"a listener of port {entry.local[1]} defers a connection"
+            detail = f"a listener of port {entry.local[1]} did not complete a handshake"
             raise sockets.NotTransferableError(detail)
 
     def _take_accept_queues(self, listeners: Sequence[socket.socket]) -> None:
@@ -144,11 +147,11 @@ class Handshakes:
         """Log the connection, and remove it without a packet to its peer."""
         with accepted:
             local, peer = accepted.getsockname(), sockets.read_peer(accepted)
-            connection = tcp_repair.read_connection(accepted)
+            connection, details = tcp_repair.read_connection(accepted)
             if peer is not None and connection.peer_ending != "reset":
                 buffer_size = accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
                 segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, _MAX_SEGMENT_BYTES)
-                replay = _build_replay(local, peer, connection, segment_size)
+                replay = _build_replay(local, peer, connection, segment_size, details.urgent_mark)
                 if self._log.unfinished.get((local, peer), Rebuild()).is_half_open:
                     del replay[1:]
                 # The SYN must follow this socket's last received sequence number: that of its FIN.
@@ -185,6 +188,14 @@ class Handshakes:
         return states
 
 
+def _check_listeners(listeners: Sequence[socket.socket], entries: Sequence[TableEntry]) -> None:
+    ports = {entry.local[1] for entry in entries}
+    for listener in listeners:
+        if (port := listener.getsockname()[1]) in ports and socket_options.is_filtering(listener):
+            detail = f"a connection of port {port}, which has keys or a filter, is not accepted"
+            raise sockets.NotTransferableError(detail)
+
+
 def find_accept_ring(guest: Guest) -> int | None:
     """Return its holder. The other descriptors of a process guest's migration are sockets."""
     descriptors = guest.migration_descriptors
@@ -192,7 +203,11 @@ def find_accept_ring(guest: Guest) -> int | None:
 
 
 def _build_replay(
-    local: Address, peer: Address, connection: Connection, segment_size: int
+    local: Address,
+    peer: Address,
+    connection: Connection,
+    segment_size: int,
+    urgent_mark: UrgentMark | None,
 ) -> list[bytes]:
     """Return the peer's SYN, its ACK, its data and its FIN."""
     sequence, ack = connection.receive_sequence, connection.send_sequence  # Each follows its SYN.
@@ -204,9 +219,11 @@ def _build_replay(
         build_segment(sequence - 1, 0, packets.TCP_SYN, 0xFFFF, options=options),
         build_segment(sequence, ack, packets.TCP_ACK, window),
     ]
-    for offset in range(0, len(content), segment_size):
-        payload = content[offset : offset + segment_size]
-        replay.append(build_segment(sequence + offset, ack, packets.TCP_ACK, window, payload))
+    urgent_offsets = [urgent_mark.offset] if urgent_mark else []
+    offsets = sorted({*range(0, len(content), segment_size), *urgent_offsets, len(content)})
+    for start, end in itertools.pairwise(offsets):
+        flags = packets.TCP_ACK | tcp_repair.TCP_URG * (start in urgent_offsets)
+        replay.append(build_segment(sequence + start, ack, flags, window, content[start:end]))
     if connection.peer_ending == "fin":
         flags = packets.TCP_FIN | packets.TCP_ACK
         replay.append(build_segment(sequence + len(content), ack, flags, window))

@@ -19,6 +19,7 @@ from hitless.linux.tcp_repair import Connection, TcpState
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE
 from hitless_cloud.services.hypervisor.migration import sockets
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor, IsolatedConnection
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
@@ -164,7 +165,8 @@ class Orphans:
 
     def _get_queue(self, entry: TableEntry) -> SendQueue | None:
         with enter_network_namespace(self._guest.network_namespace):
-            return tcp_diag.get_orphan_queue(entry.local, entry.peer)
+            interface_index = socket.if_nametoindex(GUEST_INTERFACE)
+            return tcp_diag.get_orphan_queue(entry.local, entry.peer, interface_index)
 
     async def _replace_orphan(self, entry: TableEntry) -> bool:
         """Return whether the orphan no longer exists."""

@@ -1,21 +1,24 @@
 """Reads the sockets of a parked guest, and recreates them for its copy. These functions block."""
 
+import collections
 import contextlib
-import fcntl
 import functools
 import itertools
 import os
+import select
 import socket
 import stat
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from hitless.linux import libc, packets, tcp_repair
+from hitless.linux import libc, packets, socket_control, tcp_diag, tcp_repair
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.packets import Address
+from hitless.linux.socket_control import SO_BUF_LOCK, SO_PEEK_OFF, SO_RCVBUFFORCE
 from hitless.linux.tcp_repair import Connection, TcpState
 from hitless.protocol.guest import (
     MAX_INSTALL_COUNT,
@@ -24,43 +27,17 @@ from hitless.protocol.guest import (
     encode_control,
 )
 from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE, get_user_id
+from hitless_cloud.services.hypervisor.migration import datagrams, socket_options, socket_restore
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
+from hitless_cloud.services.hypervisor.migration.socket_restore import Extension, restore_socket
+from hitless_cloud.services.hypervisor.migration.socket_restore import (
+    is_local_host as is_local_host,
+)
 
-MAX_SOCKET_COUNT = 2048  # Each takes about 0.17 ms of the pause, which ends after 350 ms.
-_SO_PEERNAME, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_PEEK_OFF, _SO_BUF_LOCK = 28, 32, 33, 42, 72
-_SO_MEMINFO, _IP_PKTINFO, _SIOCGSKNS = 55, 8, 0x894C
-# In `options`: an earlier descriptor of the same socket. A build that does not know it refuses.
-_DUPLICATE_OPTION = "duplicate_of"
-_MIN_DATAGRAM_OVERHEAD_BYTES = 256  # The kernel charges a receive buffer at least this much more.
+MAX_SOCKET_COUNT = 2048  # Each takes about 0.2 ms of the pause, which ends after 350 ms.
+_SO_PEERNAME = 28
 _MAX_WINDOW_BYTES = 0xFFFF << 14
-_COMMON_OPTIONS = {
-    "reuse_address": (socket.SOL_SOCKET, socket.SO_REUSEADDR),
-    "reuse_port": (socket.SOL_SOCKET, socket.SO_REUSEPORT),
-    "receive_timeout": (socket.SOL_SOCKET, socket.SO_RCVTIMEO),
-    "send_timeout": (socket.SOL_SOCKET, socket.SO_SNDTIMEO),
-    "type_of_service": (socket.SOL_IP, socket.IP_TOS),
-    "time_to_live": (socket.SOL_IP, socket.IP_TTL),
-}
-_OPTIONS: dict[str, dict[str, tuple[int, int]]] = {
-    "tcp": _COMMON_OPTIONS
-    | {
-        "keepalive": (socket.SOL_SOCKET, socket.SO_KEEPALIVE),
-        "linger": (socket.SOL_SOCKET, socket.SO_LINGER),
-        "receive_low_water": (socket.SOL_SOCKET, socket.SO_RCVLOWAT),
-        "no_delay": (socket.SOL_TCP, socket.TCP_NODELAY),
-        "cork": (socket.SOL_TCP, socket.TCP_CORK),
-        "keepalive_idle": (socket.SOL_TCP, socket.TCP_KEEPIDLE),
-        "keepalive_interval": (socket.SOL_TCP, socket.TCP_KEEPINTVL),
-        "keepalive_count": (socket.SOL_TCP, socket.TCP_KEEPCNT),
-        "user_timeout": (socket.SOL_TCP, socket.TCP_USER_TIMEOUT),
-        "unsent_low_water": (socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT),
-    },
-    "udp": _COMMON_OPTIONS
-    | {
-        "broadcast": (socket.SOL_SOCKET, socket.SO_BROADCAST),
-        "packet_information": (socket.SOL_IP, _IP_PKTINFO),
-    },
-}
 _TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
 
 
@@ -79,7 +56,7 @@ def describe_orphan(
         blocking=False,
         local=local,
         peer=peer,
-        options={},
+        options=dict(socket_restore.ORPHAN_OPTIONS),
         buffer_sizes=(buffer_size, buffer_size),
         buffer_locks=0,
         connection=connection,
@@ -116,6 +93,7 @@ def read_sockets(
     """Return `orphans`, then the sockets of a parked guest by ascending descriptor."""
     states: list[SocketState] = []
     states_by_inode: dict[int, SocketState] = {}
+    accept_counts = collections.Counter[Address]()
     unnumbered = ((None, orphan) for orphan in orphans)
     for descriptor, connection in itertools.chain(unnumbered, _iterate_sockets(guest)):
         if time.monotonic() > deadline:
@@ -126,20 +104,86 @@ def read_sockets(
         else:
             states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
             states_by_inode[inode] = states[-1]
+            if states[-1].backlog is not None:
+                accept_counts[states[-1].local] += tcp_repair.get_accept_queue_length(connection)
+    _check_descendants(guest)
     check_local_connections(states, guest.spec.address)
-    return states
+    _mark_requirements(states, accept_counts, guest.spec.address)
+    return states + _describe_local_orphans(states, guest.spec.address)
+
+
+def _check_descendants(guest: Guest) -> None:
+    """Only the sockets of the guest's first process move."""
+    if not (pids := _list_children(guest.pid)):
+        return
+    shared_links = set(_read_socket_links(guest.pid).values())
+    while pids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+            pid = pids.pop()
+            pids += _list_children(pid)
+            if not shared_links.issuperset(_read_socket_links(pid).values()):
+                raise NotTransferableError("a child process of the guest has its own sockets")
+
+
+def _list_children(pid: int) -> list[int]:
+    children: list[int] = []
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+            children += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
+    return children
+
+
+def _mark_requirements(
+    states: Sequence[SocketState], accept_counts: Mapping[Address, int], guest_address: str
+) -> None:
+    """Make a build refuse the `states` that it would accept and then restore incompletely."""
+    group_sizes = collections.Counter[Address]()
+    for state in states:
+        if state.datagrams and "reuse_port" in state.options:
+            group_sizes[state.local] += datagrams.estimate_queue_size(state.datagrams)
+    for state in states:
+        hosts = [sender[0] for sender, _ in state.datagrams]
+        if state.peer and state.connection and state.connection.peer_ending != "none":
+            hosts.append(state.peer[0])
+        if any(is_local_host(host, guest_address) for host in hosts):
+            state.options[Extension.LOOPBACK_QUEUE] = b""
+        if state.backlog is not None:
+            can_overflow = accept_counts[state.local] > state.backlog + 1
+        else:
+            is_member = state.protocol == "udp" and "reuse_port" in state.options
+            other_size = group_sizes[state.local] - datagrams.estimate_queue_size(state.datagrams)
+            can_overflow = (
+                is_member and other_size > 0 and group_sizes[state.local] > state.buffer_sizes[1]
+            )
+        if can_overflow:
+            state.options[Extension.GROUP_QUEUE] = b""
+
+
+def _describe_local_orphans(states: Sequence[SocketState], guest_address: str) -> list[SocketState]:
+    """Describe the closed ends of loopback connections, which no probe reaches.
+
+    Without one, the kernel would answer the open end's next ACK with a RST.
+    """
+    keys, orphans = {(state.local, state.peer) for state in states}, []
+    for state in states:
+        connection, peer = state.connection, state.peer
+        if connection is None or peer is None or (peer, state.local) in keys:
+            continue
+        is_half_closed = (connection.peer_ending, connection.local_fin) == ("fin", "none")
+        if is_half_closed and is_local_host(peer[0], guest_address):
+            send_next = connection.receive_sequence + len(connection.unread) + 1
+            orphan = describe_finished_connection(send_next, connection.send_sequence, "none", None)
+            orphans.append(describe_orphan(peer, state.local, orphan))
+    return orphans
 
 
 def _describe_duplicate(descriptor: int | None, original: SocketState) -> SocketState:
-    options = {_DUPLICATE_OPTION: msgspec.msgpack.encode(original.descriptor)}
+    options: dict[str, bytes] = {
+        Extension.DUPLICATE_OF: msgspec.msgpack.encode(original.descriptor)
+    }
     return SocketState(
         descriptor, original.protocol, False, original.local, None, options, (0, 0), 0
     )
-
-
-def is_local_host(host: str, guest_address: str) -> bool:
-    """Return whether packets between `host` and the guest stay on its loopback interface."""
-    return host == guest_address or host.startswith("127.")
 
 
 def check_local_connections(states: Sequence[SocketState], guest_address: str) -> None:
@@ -174,6 +218,7 @@ def create_socket(guest: Guest, state: SocketState) -> socket.socket:
             type=_TYPES["tcp"] | socket.SOCK_NONBLOCK, proto=socket.IPPROTO_TCP
         )
     try:
+        _set_owner(guest, [connection])
         restore_socket(connection, state, guest.spec.address, guest.inbound.inject)
     except OSError:
         connection.close()
@@ -186,13 +231,63 @@ def replay_handshake(guest: Guest, listeners: Sequence[socket.socket], state: So
     if state.protocol != "tcp" or not state.datagrams:
         return
     replay = [packet for _, packet in state.datagrams]
-    guest.inbound.inject(replay[0])  # The listener's own buffer size must select the window scale.
-    with contextlib.ExitStack() as stack:
+    with admit_connection(listeners, state.local[1]), contextlib.ExitStack() as stack:
+        guest.inbound.inject(replay[0])  # The listener's own buffer size selects the window scale.
         for listener in listeners:
             if listener.getsockname()[1] == state.local[1]:
                 stack.enter_context(_reserve_receive_buffer(listener, sum(map(len, replay))))
         for packet in replay[1:]:
             guest.inbound.inject(packet)
+
+
+@contextlib.contextmanager
+def admit_connection(listeners: Sequence[socket.socket], port: int) -> Iterator[None]:
+    """Make the listeners of `port` queue one more connection, even if it has no data.
+
+    With SO_REUSEPORT the kernel can choose any of them, including one whose queue is full.
+    """
+    with contextlib.ExitStack() as stack:
+        for listener in listeners:
+            if listener.getsockname()[1] != port:
+                continue
+            length = tcp_repair.get_accept_queue_length(listener)
+            if length > (backlog := tcp_repair.get_backlog(listener)):
+                stack.callback(listener.listen, backlog)
+                listener.listen(length)
+            if listener.getsockopt(*(deferral := (socket.SOL_TCP, socket.TCP_DEFER_ACCEPT))):
+                stack.enter_context(socket_control.override_option(listener, *deferral, 0))
+        yield
+
+
+def _check_replays(guest: Guest, states: Sequence[SocketState]) -> None:
+    """Raise OSError unless each replayed connection exists, with all of its data."""
+    with enter_network_namespace(guest.network_namespace):
+        interface_index = socket.if_nametoindex(GUEST_INTERFACE)
+        for state in states:
+            if state.protocol != "tcp" or not state.datagrams or state.peer is None:
+                continue
+            segments = [packets.parse_tcp_segment(packet) for _, packet in state.datagrams]
+            has_fin = bool(segments[-1].flags & packets.TCP_FIN)
+            expected = (
+                TcpState.CLOSE_WAIT if has_fin else TcpState.ESTABLISHED,
+                sum(len(segment.payload) for segment in segments) + has_fin,
+            )
+            if len(segments) == 1:
+                expected = (TcpState.SYN_RECV, 0)
+            actual = tcp_diag.get_receive_state(state.local, state.peer, interface_index)
+            if actual != expected:
+                raise OSError(
+                    f"the unaccepted connection from {state.peer} to {state.local} is"
+                    f" {actual[0].name} with {actual[1]} bytes, not {expected[0].name}"
+                    f" with {expected[1]}"
+                )
+
+
+def _set_owner(guest: Guest, connections: Sequence[socket.socket]) -> None:
+    """With SO_REUSEPORT, the guest's later sockets can share a port only with its own user's."""
+    user_id = get_user_id(guest.spec.address)
+    for connection in connections:
+        os.fchown(connection.fileno(), user_id, -1)
 
 
 @contextlib.contextmanager
@@ -202,14 +297,14 @@ def _reserve_receive_buffer(listener: socket.socket, data_size: int) -> Iterator
     if size >= (required_size := 4 * data_size):
         yield
         return
-    locks = listener.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
+    locks = listener.getsockopt(socket.SOL_SOCKET, SO_BUF_LOCK)
     clamp = listener.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP)
-    listener.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, required_size // 2)
+    listener.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, required_size // 2)
     try:
         yield
     finally:
-        listener.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, size // 2)
-        listener.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, locks)
+        listener.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, size // 2)
+        listener.setsockopt(socket.SOL_SOCKET, SO_BUF_LOCK, locks)
         listener.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, clamp or _MAX_WINDOW_BYTES)
 
 
@@ -226,13 +321,12 @@ def cancel_reading(guest: Guest) -> None:
         if connection.proto == socket.IPPROTO_TCP:
             tcp_repair.cancel_repair(connection)
         elif connection.proto == socket.IPPROTO_UDP:
-            connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
+            connection.setsockopt(socket.SOL_SOCKET, SO_PEEK_OFF, -1)
 
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
-    originals = [state for state in states if _DUPLICATE_OPTION not in state.options]
-    address, inject = guest.spec.address, guest.inbound.inject
+    originals = [state for state in states if Extension.DUPLICATE_OF not in state.options]
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
             connections = [
@@ -241,25 +335,17 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
                 )
                 for state in originals
             ]
-        # Listeners come first: only a socket in repair mode may share a port unconditionally.
-        pairs = sorted(
-            zip(originals, connections, strict=True), key=lambda pair: bool(pair[0].peer)
-        )
-        for state, connection in pairs:
-            if state.peer is None:
-                restore_socket(connection, state, address, inject)
-            else:
-                _begin_restore(connection, state)
-        for state, connection in pairs:
-            if state.peer is not None:  # Its other end may be local, and must exist by now.
-                _finish_restore(connection, state, address, inject)
+        _set_owner(guest, connections)
+        pairs = list(zip(originals, connections, strict=True))
+        socket_restore.restore_sockets(pairs, guest.spec.address, guest.inbound.inject)
         listeners = [connection for state, connection in pairs if state.backlog is not None]
         for state in states:
             replay_handshake(guest, listeners, state)
+        _check_replays(guest, states)
         # The others are closed at the end of this block, and then deliver their data as orphans.
         numbers = {state.descriptor: connection.fileno() for state, connection in pairs}
         for state in states:
-            if (original := state.options.get(_DUPLICATE_OPTION)) is not None:
+            if (original := state.options.get(Extension.DUPLICATE_OF)) is not None:
                 numbers[state.descriptor] = numbers[msgspec.msgpack.decode(original, type=int)]
         descriptors = sorted(pair for pair in numbers.items() if pair[0] is not None)
         for start in range(0, len(descriptors), MAX_INSTALL_COUNT):
@@ -275,13 +361,17 @@ def check_socket_count(guest: Guest) -> None:
 
 
 def _list_socket_descriptors(guest: Guest) -> list[int]:
-    directory, descriptors = f"/proc/{guest.pid}/fd", []
-    for descriptor in sorted(map(int, os.listdir(directory))):
+    return sorted(item for item in _read_socket_links(guest.pid) if item > USERFAULT_DESCRIPTOR)
+
+
+def _read_socket_links(pid: int) -> dict[int, str]:
+    """Return, by descriptor, the name of each socket's inode."""
+    directory, links = f"/proc/{pid}/fd", {}
+    for descriptor in map(int, os.listdir(directory)):
         with contextlib.suppress(FileNotFoundError):  # A running guest has closed it.
-            is_own = descriptor > USERFAULT_DESCRIPTOR
-            if is_own and os.readlink(f"{directory}/{descriptor}").startswith("socket:"):
-                descriptors.append(descriptor)
-    return descriptors
+            if (link := os.readlink(f"{directory}/{descriptor}")).startswith("socket:"):
+                links[descriptor] = link
+    return links
 
 
 def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
@@ -300,16 +390,6 @@ def get_protocol(descriptor: int | None, connection: socket.socket) -> Literal["
     raise MigrationError("not_migratable", detail)
 
 
-def _read_options(protocol: str, connection: socket.socket) -> dict[str, bytes]:
-    return {name: connection.getsockopt(*key, 16) for name, key in _OPTIONS[protocol].items()}
-
-
-@functools.cache
-def _get_default_options(protocol: str) -> dict[str, bytes]:
-    with socket.socket(type=_TYPES[protocol]) as connection:
-        return _read_options(protocol, connection)
-
-
 def read_peer(connection: socket.socket) -> Address | None:
     try:  # Unlike getpeername, this works while a connection is opening and after it has ended.
         address = connection.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, 16)
@@ -321,11 +401,22 @@ def read_peer(connection: socket.socket) -> Address | None:
 def read_socket(
     descriptor: int | None, protocol: Literal["tcp", "udp"], connection: socket.socket
 ) -> SocketState:
-    peer = read_peer(connection)
+    peer, events = read_peer(connection), socket_control.poll_events(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None
     connecting = state is TcpState.SYN_SENT
-    connected = peer is not None and state is not None and not connecting
-    options = _read_options(protocol, connection).items() - _get_default_options(protocol).items()
+    options = socket_options.read_options(protocol, connection, peer)
+    _check_transient_state(connection, state, peer, options, events)
+    repair_state, queue = None, datagrams.Datagrams()
+    if protocol == "udp":
+        queue, error_code = datagrams.read_queue(connection)
+        if error_code:
+            options[Extension.PENDING_ERROR] = msgspec.msgpack.encode(error_code)
+    elif peer is not None and not connecting:
+        repair_state = _read_connection(connection, options)
+    if events & select.POLLRDHUP and (repair_state is None or repair_state.peer_ending == "none"):
+        is_complete = protocol == "udp" and events & select.POLLHUP
+        direction = socket.SHUT_RDWR if is_complete else socket.SHUT_RD
+        options[Extension.SHUTDOWN] = msgspec.msgpack.encode(direction)
     get_option = functools.partial(connection.getsockopt, socket.SOL_SOCKET)
     return SocketState(
         descriptor=descriptor,
@@ -333,108 +424,43 @@ def read_socket(
         blocking=os.get_blocking(connection.fileno()),
         local=connection.getsockname(),
         peer=peer,
-        options=dict(options),
+        options=options,
         buffer_sizes=(get_option(socket.SO_SNDBUF), get_option(socket.SO_RCVBUF)),
-        buffer_locks=get_option(_SO_BUF_LOCK),
+        buffer_locks=get_option(SO_BUF_LOCK),
         backlog=tcp_repair.get_backlog(connection) if state is TcpState.LISTEN else None,
-        connection=tcp_repair.read_connection(connection) if connected else None,
+        connection=repair_state,
         initial_sequence=tcp_repair.get_initial_sequence(connection) if connecting else None,
-        datagrams=_peek_datagrams(connection) if protocol == "udp" else (),
+        datagrams=queue,
     )
 
 
-def _peek_datagrams(connection: socket.socket) -> tuple[tuple[Address, bytes], ...]:
-    """Omits what exceeds the buffer: a backlog that the guest did not read (`ReceiveBuffers`)."""
-    datagrams = []
-    free_size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-    connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
-    try:
-        while free_size >= 0:
-            payload, sender = connection.recvfrom(1 << 16, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-            datagrams.append((sender, payload))
-            free_size -= len(payload) + _MIN_DATAGRAM_OVERHEAD_BYTES
-    except BlockingIOError:
-        pass
-    finally:
-        connection.setsockopt(socket.SOL_SOCKET, _SO_PEEK_OFF, -1)
-    return tuple(datagrams)
-
-
-def restore_socket(
-    connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
+def _check_transient_state(
+    connection: socket.socket,
+    state: TcpState | None,
+    peer: Address | None,
+    options: Mapping[str, bytes],
+    events: int,
 ) -> None:
-    _begin_restore(connection, state)
-    _finish_restore(connection, state, address, inject)
+    """Wait for the guest to consume what cannot be read without destroying it."""
+    subject = f"a socket of port {connection.getsockname()[1]}"
+    if state is None and socket_control.get_memory_usage(connection).send_bytes:
+        raise NotTransferableError(f"{subject} has an unfinished datagram")
+    has_error_queue = "SO_TIMESTAMPING" in options or (state is None and "IP_RECVERR" in options)
+    is_readable = peer is not None and state in (None, TcpState.CLOSE) and not has_error_queue
+    if events & select.POLLERR and not is_readable:
+        raise NotTransferableError(f"{subject} has an error that the guest has not read")
 
 
-def _begin_restore(connection: socket.socket, state: SocketState) -> None:
-    send_size, receive_size = state.buffer_sizes
-    # The queues can exceed the buffer sizes, and take more memory in another layout.
-    _set_buffer_sizes(connection, 2 * send_size + (1 << 20), 2 * receive_size + (1 << 20))
-    if state.connection is not None and state.peer is not None:
-        tcp_repair.restore_connection(connection, state.connection, state.local, state.peer)
-
-
-def _finish_restore(
-    connection: socket.socket, state: SocketState, address: str, inject: Callable[[bytes], None]
-) -> None:
-    def inject_from(host: str, packet: bytes) -> None:
-        if is_local_host(host, address):
-            _inject_local_packet(connection, packet)
-        else:
-            inject(packet)
-
-    if state.connection is not None and (peer := state.peer) is not None:
-        inject_segment = functools.partial(inject_from, peer[0])
-        tcp_repair.resume_connection(
-            connection, state.connection, state.local, peer, inject_segment
-        )
-    if state.initial_sequence is not None:
-        tcp_repair.set_initial_sequence(connection, state.initial_sequence)
-    for name, value in state.options.items():
-        connection.setsockopt(*_OPTIONS[state.protocol][name], value)
-    if state.connection is None and state.local[1]:
-        connection.bind(state.local)
-    for sender, payload in state.datagrams if state.protocol == "udp" else ():
-        host = state.local[0]
-        if host == "0.0.0.0":
-            host = sender[0] if is_local_host(sender[0], address) else address
-        queued_size = _get_queued_size(connection)
-        inject_from(sender[0], packets.build_udp_datagram(sender, (host, state.local[1]), payload))
-        # With SO_REUSEPORT, another socket of the port may have received it.
-        if _get_queued_size(connection) == queued_size and "reuse_port" not in state.options:
-            raise OSError(f"the socket {state.local} did not queue a datagram from {sender}")
-    _set_buffer_sizes(connection, *state.buffer_sizes)
-    if state.backlog is not None:
-        # Recent kernels derive it from the buffer's size. It would change the window scale.
-        connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 0)
-    connection.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, state.buffer_locks)
-    if state.backlog is not None:
-        connection.listen(state.backlog)
-    elif state.connection is None and state.peer is not None:
-        with contextlib.suppress(BlockingIOError):  # A TCP socket repeats its SYN.
-            connection.connect(state.peer)
-    connection.setblocking(state.blocking)
-
-
-def _inject_local_packet(connection: socket.socket, packet: bytes) -> None:
-    """Send `packet` in the namespace of `connection`. A TUN drops a local source address."""
-    namespace = fcntl.ioctl(connection, _SIOCGSKNS)
-    try:
-        with enter_network_namespace(namespace):
-            sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
-    finally:
-        os.close(namespace)
-    with sender:
-        sender.sendto(packet, (socket.inet_ntoa(packet[16:20]), 0))
-
-
-def _get_queued_size(connection: socket.socket) -> int:
-    """Return the memory of the receive queue, which an empty datagram also increases."""
-    return connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO)
-
-
-def _set_buffer_sizes(connection: socket.socket, send_size: int, receive_size: int) -> None:
-    # The kernel doubles the values.
-    connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, send_size // 2)
-    connection.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, receive_size // 2)
+def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Connection:
+    """Add to `options` what the result cannot express."""
+    state, details = tcp_repair.read_connection(connection)
+    if state.peer_ending == "reset" and not tcp_repair.is_error_from_reset(connection, state):
+        subject = f"a connection of port {connection.getsockname()[1]}"
+        raise NotTransferableError(f"{subject} has failed, and the guest has not read the error")
+    if details.urgent_mark is not None:
+        options[Extension.URGENT_MARK] = msgspec.msgpack.encode(details.urgent_mark)
+    if details.has_fin_before_reset:
+        options[Extension.FIN_BEFORE_RESET] = b""
+    if state.peer_ending == "reset" and not tcp_repair.has_opened(state):
+        options[Extension.REFUSED_CONNECT] = b""
+    return state

@@ -1,0 +1,197 @@
+"""Sockets that share a port or an address pair move together between real hypervisors."""
+
+import asyncio
+import contextlib
+import fcntl
+import socket
+import struct
+
+import pytest
+
+from tests.migration.test_guest_state import execute, run_scripted_guest
+from tests.support.waiting import wait_until
+
+PORT, SIOCOUTQ = 9000, 0x5411
+CREATE_LISTENER = f"move_socket(socket.create_server(('', {PORT})), 101)"
+ACCEPT = "s = open_socket(101); s.settimeout(5); move_socket(s.accept()[0], {})"
+FAIL_INSTALL = ("", "intercept(sockets, 'install_sockets', fail)")
+
+
+@pytest.fixture
+def stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+async def connect_client(stack, spec, source_address=None, timeout_s=5):
+    address = (spec.address, PORT)
+    client = await asyncio.to_thread(socket.create_connection, address, timeout_s, source_address)
+    client.settimeout(5)
+    return stack.enter_context(client)
+
+
+async def wait_until_acknowledged(clients):
+    await wait_until(lambda: not any(any(fcntl.ioctl(c, SIOCOUTQ, bytes(4))) for c in clients))
+
+
+async def abort_and_migrate(cluster, spec):
+    """The source rebuilds the unaccepted connections in each attempt."""
+    cluster.hosts[1].arm_patch()
+    assert "injected failure" in (await cluster.migrate(spec)).detail
+    for _ in range(2):
+        outcome = await cluster.migrate(spec)
+        assert outcome.status == "switched", outcome
+
+
+CREATE_GROUPS = f"""
+for index in range(8):
+    move_socket(socket.create_server(("", {PORT}), reuse_port=True, backlog=2), 110 + index)
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    receiver.bind(("", {PORT}))
+    move_socket(receiver, 120 + index)
+"""
+PEEK_DATAGRAMS = """
+result = [[] for _ in range(8)]
+for index, payloads in enumerate(result):
+    receiver = open_socket(120 + index)
+    receiver.setsockopt(socket.SOL_SOCKET, 42, 0)  # SO_PEEK_OFF.
+    try:
+        while True:
+            payloads.append(receiver.recv(99, socket.MSG_PEEK | socket.MSG_DONTWAIT).decode())
+    except BlockingIOError:
+        receiver.setsockopt(socket.SOL_SOCKET, 42, -1)
+"""
+ACCEPT_REQUESTS = """
+result = []
+while ready := select.select(range(110, 118), [], [], 0)[0]:
+    result.append(open_socket(ready[0]).accept()[0].recv(99).decode())
+"""
+
+
+async def test_full_queues_of_a_reuse_port_group_move(stack):
+    async with run_scripted_guest(FAIL_INSTALL) as (cluster, spec):
+        assert await execute(spec, CREATE_GROUPS) is None
+        clients = []
+        for index in range(48):
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.sendto(b"%d" % index, (spec.address, PORT))
+            with contextlib.suppress(TimeoutError):  # That listener's queue is full.
+                clients.append(await connect_client(stack, spec, timeout_s=0.1))
+                clients[-1].sendall(b"%d" % len(clients))
+        await wait_until_acknowledged(clients)
+        expected_datagrams = await execute(spec, PEEK_DATAGRAMS)
+        assert min(len(clients), sum(map(len, expected_datagrams))) > 10
+        await abort_and_migrate(cluster, spec)
+        assert await execute(spec, PEEK_DATAGRAMS) == expected_datagrams
+        requests = await execute(spec, ACCEPT_REQUESTS)
+        assert sorted(int(item) for item in requests if item) == [*range(1, len(clients) + 1)]
+        join_group = f"socket.create_server(('', {PORT}), reuse_port=True)"
+        assert await execute(spec, join_group) is None
+
+
+async def test_unaccepted_connection_keeps_the_data_after_an_urgent_byte(stack):
+    async with run_scripted_guest(FAIL_INSTALL) as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        client = await connect_client(stack, spec)
+        client.sendall(bytes(100))
+        client.send(b"!", socket.MSG_OOB)
+        client.sendall(bytes(20_000))
+        await wait_until_acknowledged([client])
+        await abort_and_migrate(cluster, spec)
+        assert await execute(spec, ACCEPT.format(102)) is None
+        assert await execute(spec, "result = open_socket(102).recv(1, socket.MSG_OOB)[0]") == 33
+        assert await execute(spec, "result = read_sizes(102)") == [100, 20_000]
+
+
+async def test_idle_client_of_a_deferring_listener_moves(stack):
+    async with run_scripted_guest(FAIL_INSTALL) as (cluster, spec):
+        option = "socket.SOL_TCP, socket.TCP_DEFER_ACCEPT"
+        statements = f"{CREATE_LISTENER}; open_socket(101).setsockopt({option}, 255)"
+        assert await execute(spec, statements) is None
+        client = await connect_client(stack, spec)
+        await abort_and_migrate(cluster, spec)
+        assert await execute(spec, f"result = open_socket(101).getsockopt({option})") >= 255
+        assert await execute(spec, "result = select.select([101], [], [], 0)[0]") == []
+        client.sendall(bytes(7))
+        assert await execute(spec, ACCEPT.format(102) + "; result = read_sizes(102)") == [7]
+
+
+async def test_ended_connections_move_with_a_later_one_of_the_same_addresses(stack):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        source_address = None
+        for descriptor in (104, 103):
+            with await connect_client(stack, spec, source_address) as client:
+                source_address = client.getsockname()
+                assert await execute(spec, ACCEPT.format(descriptor)) is None
+                client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        assert "ConnectionResetError" in await execute(spec, "read_sizes(103)")
+        client = await connect_client(stack, spec, source_address)
+        assert await execute(spec, ACCEPT.format(102)) is None
+        outcome = await cluster.migrate(spec)
+        assert outcome.status == "switched", outcome
+        client.sendall(bytes(7))
+        assert await execute(spec, "result = [read_sizes(102), read_sizes(103)]") == [[7], [0]]
+        assert "ConnectionResetError" in await execute(spec, "read_sizes(104)")
+
+
+async def test_closed_connection_does_not_keep_the_port_of_its_listener(stack):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        client = await connect_client(stack, spec)
+        assert await execute(spec, ACCEPT.format(102) + "; os.close(102)") is None
+        assert client.recv(1) == b""
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, f"os.close(101); {CREATE_LISTENER}") is None
+
+
+CLOSE_LOCAL_CLIENT = """
+client, server = connect_pair()
+client.close()
+move_socket(server, 101)
+"""
+
+
+async def test_loopback_connection_whose_client_has_closed_is_not_reset():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CLOSE_LOCAL_CLIENT) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [0]
+        await asyncio.sleep(0.3)  # The ACK of the FIN can be delayed.
+        assert await execute(spec, "result = os.write(101, b'x')") == 1
+
+
+async def check_migration_waits(cluster, spec, release_statements):
+    migration = await cluster.start_migration(spec)
+    await asyncio.sleep(2.5)
+    assert (await migration.source.get_report(spec)).migration.status == "copying"
+    assert await execute(spec, release_statements) is None
+    assert (await migration.finish()).status == "switched"
+
+
+async def test_migration_waits_for_the_connections_of_a_filtering_listener(stack):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        client = await connect_client(stack, spec)
+        client.sendall(bytes(7))
+        await wait_until_acknowledged([client])
+        assert await execute(spec, "open_socket(101).setsockopt(0, 21, 255)") is None  # IP_MINTTL.
+        await check_migration_waits(cluster, spec, ACCEPT.format(102))
+        assert await execute(spec, "result = read_sizes(102)") == [7]
+
+
+START_CHILD = """
+import subprocess
+program = "import socket; own = socket.socket(); print(flush=True); input()"
+child = subprocess.Popen(["/usr/bin/python3", "-Sc", program], stdin=-1, stdout=-1)
+child.stdout.readline()
+os.dup2(child.stdin.fileno(), 101)
+"""
+
+
+async def test_migration_waits_for_a_child_process_that_has_its_own_socket():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, START_CHILD) is None
+        await check_migration_waits(cluster, spec, "os.write(101, bytes([10]))")
