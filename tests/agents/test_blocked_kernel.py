@@ -21,6 +21,8 @@ def test_routes_and_health_addresses_are_written_beside_the_event_loop(overlay, 
                 is_released.wait(10)
         return execute_batch(netlink, messages)
 
+    apply = gateway.agent._apply  # An audit would write the missing route itself.
+    monkeypatch.setattr(gateway.agent, "_apply", lambda scope: scope == "changes" and apply(scope))
     monkeypatch.setattr(Netlink, "execute_batch", execute_when_released)
     block_until(lambda: writes)
     overlay.update_routes(Route(guest.address, guest.floating_address, "172.16.0.22"))

@@ -41,6 +41,7 @@ def test_cordoned_node_forwards_while_its_peer_is_dead(overlay):
     assert all(source.is_answered(address, timeout_s=5) for source, address in list_paths(overlay))
     assert first.query_problems() == ()
 
+    block_until(lambda: not has_health_addresses(second))
     first.conductor.update_state()
     second.conductor.update_state()
     first.switch_agent(first.prepare_agent(2))
