@@ -7,7 +7,7 @@
 **Fix.** The storage node records each export's name in a second directory, and refuses to create a recorded one. The guest waits until the file is
 restored. This also protects the guests of older hypervisors. A new export is renamed into place, so a power loss leaves none of 0 bytes.
 
-**Cost.** One `fsync` and one empty file for each volume.
+**Cost.** One background `fsync` and one empty file for each volume.
 
 **Still open.** A node that has lost both directories presents zeros. The client would have to know that a volume has been used. No frozen format has
 a field for that in a handoff or a migration, NBD cannot open without creating, and listing the exports at each connection grows with every volume ever made.

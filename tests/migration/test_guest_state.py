@@ -112,7 +112,7 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
 async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
     statement, expected
 ):
-    async with run_scripted_guest((WAIT_BEFORE_SWITCHOVER, "")) as (cluster, spec):
+    async with run_scripted_guest((WAIT_BEFORE_SWITCHOVER, ""), memory_mib=1) as (cluster, spec):
         source = cluster.hosts[0]
         assert await execute(spec, "ram[:3] = b'old'") is None
         source.arm_patch()
