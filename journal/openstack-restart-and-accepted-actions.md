@@ -7,8 +7,11 @@
 **Cause.** The cordon waited for tasks once, and a disabled service still gets the actions on its servers.
 
 **Fix.** The orchestrator calls the new `prepare_switch` and `finish_switch` around a host's switch, and the unpin does
-the same. The driver locks the host's servers, then waits for their tasks and migrations. Its locks are marked by
-their `locked_reason`, so the driver's state has no new field, and `uncordon` removes any that a crash has left.
+the same. The driver locks the host's servers, then waits for their tasks and migrations. It records the IDs first, in a table of its own,
+so the driver's state keeps its format. `uncordon` removes any lock that a crash has left.
+
+**A failed attempt.** The first version knew its locks only by their `locked_reason`. On the real lab the rebuild
+survived, but its save of the server erased that reason, and the server stayed locked.
 
 | Option | Verdict |
 |---|---|

@@ -38,11 +38,13 @@ def _can_receive_servers(service: Service) -> bool:
 
 
 class Cordons:
-    def __init__(self, nova: Nova, store: StateStore, occupancies: Occupancies) -> None:
+    def __init__(
+        self, nova: Nova, store: StateStore, occupancies: Occupancies, locks: ServerLocks
+    ) -> None:
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
-        self._locks = ServerLocks(nova)
+        self._locks = locks
         self._host_mutexes: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._scheduling_deadlines: dict[str, float] = {}  # By the ID of a build with no host.
 

@@ -48,6 +48,7 @@ from hitless_openstack.preflight import find_setting_problems
 from hitless_openstack.providers import Providers
 from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.reservations import Reservations
+from hitless_openstack.server_locks import ServerLocks
 from hitless_openstack.state import State, StateStore
 
 _UNPIN_OWNER = "unpin"
@@ -74,7 +75,8 @@ class OpenStackDriver:
         self._membership = Membership(config, self._nova, Agents(self._client), self._store)
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
-        self._cordons = Cordons(self._nova, self._store, self._occupancies)
+        self._locks = ServerLocks(self._nova, self._database)
+        self._cordons = Cordons(self._nova, self._store, self._occupancies, self._locks)
         self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
         self._hosts = Hosts(
             config, self._nova, self._store, self._occupancies, self._cordons, self._migrations
@@ -96,6 +98,7 @@ class OpenStackDriver:
 
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
+        await self._locks.fence(epoch)
         await self._tasks.cancel()
         self._tasks.spawn_isolated(self._cordons.watch_cordons())
 

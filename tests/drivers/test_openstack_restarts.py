@@ -16,6 +16,7 @@ from tests.drivers.test_openstack import (  # noqa: F401
     start_blocked_task,
     unpin_all,
 )
+from tests.drivers.test_openstack_current_state import create_driver  # noqa: F401
 
 
 async def test_switch_waits_for_a_rebuild_that_precedes_the_lock(nova, driver):
@@ -66,3 +67,15 @@ async def test_servers_are_locked_during_the_unpin_of_their_host(nova, agents, d
     agents.on_unpin = lambda node: lock_states.append(server.locked)
     await unpin_all(driver)
     assert lock_states == [False, True, False, False]
+
+
+async def test_next_leader_removes_a_lock_whose_reason_a_task_has_erased(nova, create_driver):
+    rebuilt, own = nova.add_server("a"), nova.add_server("a", locked=True)
+    await (await create_driver()).prepare_switch("a")
+    rebuilt.locked_reason = None
+    driver = await create_driver()
+    await driver.finish_switch("a")
+    assert (rebuilt.locked, own.locked) == (False, True)
+    rebuilt.locked = True  # By its tenant.
+    await driver.uncordon("a", "upgrade")
+    assert rebuilt.locked
