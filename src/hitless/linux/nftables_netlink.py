@@ -136,6 +136,9 @@ class NftablesNetlink:
     def has_chain(self, table: Table, name: str) -> bool:
         return self._netlink.get(_build_message(_GET_CHAIN, table, pack_text(3, name))) is not None
 
+    def has_set(self, table: Table, name: str) -> bool:
+        return self._netlink.get(_build_message(_GET_SET, table, pack_text(2, name))) is not None
+
     def list_chains(self, table: Table) -> dict[str, Hook | None]:
         chains: dict[str, Hook | None] = {}
         for attributes in self._dump(_build_message(_GET_CHAIN, table)):

@@ -52,7 +52,7 @@ class GuestSets:
     def apply_changes(
         self, generation: Generation, previous_ports: Mapping[str, Port], ports: Mapping[str, Port]
     ) -> bool:
-        """Precedes the rules of `ports`. Return whether an address has a new guest."""
+        """Precedes the rules of `ports`. Return whether it emptied the sets of an address."""
         commands, reassigned = [], set()
         for address, port in ports.items():
             previous = previous_ports.get(address)
@@ -64,11 +64,11 @@ class GuestSets:
             self._saved_flows.delete(address)
         if reassigned:
             self._delete_shared_flows(reassigned)
-        if commands or reassigned:
+        inherited = [key for key in reassigned if replies.has_sets(self._netlink, key)]
+        if commands := replies.build_flush_commands(inherited) + commands:
             installed_sets = self._netlink.list_sets(TABLE_ID)
-            creation = replies.build_set_commands(installed_sets, ports)
-            generation.commit_beside(creation + replies.build_flush_commands(reassigned) + commands)
-        return bool(reassigned)
+            generation.commit_beside(replies.build_set_commands(installed_sets, ports) + commands)
+        return bool(inherited)
 
     def delete_unused_sets(
         self, generation: Generation, ports: Mapping[str, Port], *, reread: bool

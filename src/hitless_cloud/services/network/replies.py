@@ -101,6 +101,10 @@ def build_untracked_commands(addresses: Collection[str]) -> list[str]:
     ]
 
 
+def has_sets(netlink: NftablesNetlink, address: str) -> bool:
+    return any(netlink.has_set(TABLE_ID, kind + address) for kind in _GUEST_SETS)
+
+
 def is_marked_as_server(netlink: NftablesNetlink, address: str) -> bool:
     return netlink.has_element(TABLE_ID, SERVED_PORTS + address, SERVER_MARKER_KEY)
 
