@@ -6,10 +6,12 @@ import shutil
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from hitless_cloud.deployment import nbdkit_start
 from hitless_cloud.services import nbd_protocol as wire
+from hitless_cloud.services.hypervisor.messages import DeleteGuest
 from hitless_cloud.services.storage.exports import verify_export
 from tests.hypervisor.host import NBD_PORT, build_spec
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -100,16 +102,44 @@ async def test_guest_of_a_lost_export_waits_until_it_is_restored(host, creator):
     assert await read == "data"
 
 
-@mark_known_issue("lost-export")
+async def reinstall_storage(host):
+    """Return a backup of the export."""
+    await wait_until((host.directory / "records" / SPEC.volume.export_name).exists)
+    host.kill_storage()
+    shutil.rmtree(host.directory / "records")
+    await asyncio.sleep(1)  # The resolution of the exports' sizes.
+    backup_path = (host.directory / "volumes" / SPEC.volume.export_name).rename(
+        host.directory / "backup"
+    )
+    restart_storage(host)
+    return backup_path
+
+
 async def test_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     restart_storage(host)
     guest = await host.start_guest(SPEC)
     await guest.call("write", 0, "data")
-    await wait_until((host.directory / "records" / SPEC.volume.export_name).exists)
-    host.kill_storage()
-    (host.directory / "volumes" / SPEC.volume.export_name).unlink()
-    shutil.rmtree(host.directory / "records")
+    backup_path, path = (
+        await reinstall_storage(host),
+        host.directory / "volumes" / SPEC.volume.export_name,
+    )
+    await host.kill_hypervisor()
+    read = asyncio.create_task(guest.call("read", 0, 4))
+    await wait_until(path.exists)
+    await asyncio.wait([read], timeout=1)
+    backup_path.rename(path)
+    assert await read == "data"
+    await host.call_hypervisor(DeleteGuest(SPEC.guest_id))
+    assert not list(host.directory.glob("run/export-size-*"))
+
+
+@mark_known_issue("lost-export")
+async def test_new_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     restart_storage(host)
+    await (await host.start_guest(SPEC)).call("write", 0, "data")
+    await host.call_hypervisor(DeleteGuest(SPEC.guest_id))
+    await reinstall_storage(host)
+    guest = await host.start_guest(msgspec.structs.replace(build_spec(1), volume=SPEC.volume))
     read = asyncio.create_task(guest.call("read", 0, 4))
     await asyncio.wait([read], timeout=30)
     with expect_known_issue():

@@ -6,7 +6,8 @@ nbdkit locks an export until its connection ends, and has no option that ends th
 client without power. So its sockets inherit timeouts from the listener that this program binds.
 
 It also creates any missing export. RECORD_DIRECTORY has an empty file for each export that has
-existed, so that the guest of a lost one waits, and does not read zeros.
+existed, so that the guest of a lost one waits, and does not read zeros. If both directories are
+lost, the hypervisor notices: a new export is one byte smaller for each second that has passed.
 """
 
 import os
@@ -25,6 +26,7 @@ if [ -e "$record" ]; then
     echo "$disk is lost: restore it, or delete $record to continue with zeros" >&2
     exit 1
 fi
+size=$((size - ($(date +%s) - 1700000000)))
 truncate -s "$size" "$disk.new" && mv "$disk.new" "$disk" || exit
 { sync "$disk" && : >"$record"; } &
 """

@@ -54,7 +54,7 @@ class Guest:
         self._fuse, self.memory, control = descriptors[4:DESCRIPTOR_COUNT]
         self.control = socket.socket(fileno=control)
         self.control.setblocking(False)
-        self.volume = Volume(record.spec, self._fuse, poller, store)
+        self.volume = Volume(record.spec, self._fuse, poller, store, runtime_directory)
         self.receive_buffers = ReceiveBuffers(self.pid, self.pidfd, runtime_directory, poller)
         self.exited = asyncio.Event()
         self._poller = poller

@@ -271,6 +271,7 @@ class GuestTable:
             while not self.removal_allowed.is_set():
                 await self.removal_allowed.wait()
             guest.receive_buffers.restore()  # Deletes their file.
+            guest.volume.size_path.unlink(missing_ok=True)
             del self.guests[guest.spec.guest_id]
             self._store.drop(GUEST_KEY_PREFIX + guest.spec.guest_id)
             # The last close of a TUN waits for the kernel's RTNL, which any process can hold.

@@ -15,6 +15,7 @@ import select
 import socket
 import struct
 from collections.abc import Callable
+from pathlib import Path
 
 from hitless.linux.fuse import MAX_TRANSFER_BYTES
 from hitless.protocol.service import DescriptorStore
@@ -79,10 +80,11 @@ class NbdClient:
         poller: Poller,
         store: DescriptorStore,
         on_reply: Callable[[int, int, int, memoryview], None],
+        size_path: Path | None = None,
     ) -> None:
         """`on_reply` receives the cookie, command and length of a request, and the data read.
 
-        That data is valid only during the call.
+        That data is valid only during the call. `size_path` keeps the export's last size.
         """
         self.pending_bytes = 0  # Of the unanswered requests, with the data to be read.
         self.size = spec.size_gb * BYTES_PER_GB
@@ -92,6 +94,7 @@ class NbdClient:
         self._poller = poller
         self._store = store
         self._on_reply = on_reply
+        self._size_path = size_path
         self._phase = ConnectionPhase.DISCONNECTED
         self._requests: dict[int, bytes] = {}
         self._unsent = bytearray()
@@ -323,10 +326,25 @@ class NbdClient:
                     f"the export has size={size} and flags={flags:#x}; it must have at least"
                     f" {self.size} bytes, be writable, and support flush and FUA"
                 )
+            self._check_identity(size)
             connection.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, _ESTABLISHED_TIMEOUT_MS)
             self._unsent += b"".join(self._requests.values())
             self._phase = ConnectionPhase.READY
             self._received.clear()
+
+    def _check_identity(self, export_size: int) -> None:
+        """An export never shrinks, and a storage node makes each new one smaller than the last."""
+        if self._size_path is None:
+            return
+        earlier_size = 0
+        with contextlib.suppress(OSError):
+            earlier_size = int.from_bytes(self._size_path.read_bytes())
+        if export_size < earlier_size:
+            detail = f"its size was {earlier_size}, and is {export_size}"
+            raise ConnectionError(f"the export was lost and created again: {detail}")
+        if export_size > earlier_size:
+            with contextlib.suppress(OSError):  # A full disk must not stall the volume.
+                self._size_path.write_bytes(export_size.to_bytes(8))
 
     def _receive_replies(self, connection: socket.socket) -> None:
         if (reply := self._partial_reply) is not None:

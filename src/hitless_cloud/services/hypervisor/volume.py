@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 from collections.abc import Iterable
+from pathlib import Path
 
 from hitless.linux import fuse
 from hitless.protocol.service import DescriptorStore
@@ -22,9 +23,17 @@ _buffer = memoryview(bytearray(fuse.REQUEST_BUFFER_BYTES))  # Shared: one thread
 
 class Volume:
     def __init__(
-        self, spec: GuestSpec, descriptor: int, poller: Poller, store: DescriptorStore
+        self,
+        spec: GuestSpec,
+        descriptor: int,
+        poller: Poller,
+        store: DescriptorStore,
+        runtime_directory: str,
     ) -> None:
-        self.client = nbd.NbdClient(spec.guest_id, spec.volume, poller, store, self._complete)
+        self.size_path = Path(runtime_directory, f"export-size-1-{spec.guest_id.encode().hex()}")
+        self.client = nbd.NbdClient(
+            spec.guest_id, spec.volume, poller, store, self._complete, self.size_path
+        )
         self.max_write_bytes = COMPATIBLE_MAX_WRITE_BYTES  # Fixed by the mount's first request.
         self._address = spec.address
         self._descriptor = descriptor
