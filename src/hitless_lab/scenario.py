@@ -241,6 +241,9 @@ class ApiLoad(Strict, frozen=True):
     zipf_exponent: Annotated[float, Meta(ge=0, le=10)] = 1
     tenant_count: Annotated[int, Meta(ge=1, le=10_000)] = 4
     client_timeout_s: Positive = 5
+    # Further clients that each write once a second, on one connection. The pool of the others
+    # retries on any connection, and so hides a control node that refuses only its own clients.
+    keep_alive_client_count: Annotated[int, Meta(ge=0, le=100)] = 0
     soft_deleted_row_count: Annotated[int, Meta(ge=0, le=100_000_000)] = 0
 
 

@@ -63,10 +63,15 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             detail = f"a {call.kind} request did not succeed within {MAX_RETRY_DURATION_S:g} s"
             yield Finding("A1", call.finished, detail)
     yield from _check_first_attempts(timeline, faults)
-    for outage in _find_write_outages(timeline):
-        if outage.end > (deadline := database.get_outage_deadline(outage.start)):
-            detail = f"no write succeeded for {outage.end - outage.start:.1f} s"
-            yield Finding("A1", deadline, f"{detail} (limit {deadline - outage.start:.1f} s)")
+    for scope, outages in (
+        ("", _find_write_outages(timeline)),
+        (" of one client", _find_client_outages(timeline)),
+    ):
+        for start, end in outages:
+            if end > (deadline := database.get_outage_deadline(start)):
+                detail = f"no write{scope} succeeded for {end - start:.1f} s"
+                detail += f" (limit {deadline - start:.1f} s)"
+                yield Finding("A1", deadline, detail, last_time=end)
     yield from _check_offered_load(timeline)
 
 
@@ -79,6 +84,8 @@ def _check_first_attempts(timeline: Timeline, faults: FaultModel) -> Iterator[Fi
 
     calls = [call for call in timeline.history.calls if call.kind != "feature"]
     calls = exclude_windows(calls, faults.database.suspensions)
+    if faults.defect_analysis:
+        calls = exclude_windows(calls, faults.defect_analysis.list_harm_windows("A1"))
     scenario_ratio = timeline.run.scenario.expected.min_first_attempt_success_ratio
     for scope, selected, required in (
         ("", calls, scenario_ratio),
@@ -163,6 +170,19 @@ def _find_write_outages(timeline: Timeline) -> Iterator[Interval]:
             start = time if outstanding_count else None
     if start is not None:
         yield Interval(start, events[-1][0])
+
+
+def _find_client_outages(timeline: Timeline) -> Iterator[Interval]:
+    """Yield how long each write of a keep-alive client failed, while others may have succeeded.
+
+    The backoff before the attempt that succeeds is the client's own delay, and does not count.
+    """
+    for call in timeline.history.calls:
+        if call.is_keep_alive:
+            first, last = call.attempts[0], call.attempts[-1]
+            has_recovered = last.answered and len(call.attempts) > 1
+            backoff_s = last.sent - call.attempts[-2].finished if has_recovered else 0
+            yield Interval(first.sent, last.finished - backoff_s)
 
 
 def _check_offered_load(timeline: Timeline) -> Iterator[Finding]:
@@ -251,7 +271,8 @@ def summarize_requests(timeline: Timeline) -> ApiFigures:
         return round(get_percentile(sorted(latencies_s), ratio) * 1000, 2) if latencies_s else None
 
     attempts = [attempt for call in calls for attempt in call.attempts if not attempt.answered]
-    outages_s = (item.end - item.start for item in _find_write_outages(timeline))
+    outages = (*_find_write_outages(timeline), *_find_client_outages(timeline))
+    outages_s = (item.end - item.start for item in outages)
     return ApiFigures(
         request_count=len(calls),
         first_attempt_success_ratio=(

@@ -37,6 +37,8 @@ class DefectAnalysis:
                 )
         self._onset = min((item.start for item in self._exposures.values()), default=math.inf)
         self._onset += defect.delay_s
+        # When the defect stops acting on each node. The schema's acts through all of them.
+        self._ends = {node: item.end for node, item in self._exposures.items()}
         samples = history.schema_samples
         if defect.needs_activation:
             times = (item.first_seen for item in samples if item.cap > samples[0].cap)
@@ -44,6 +46,17 @@ class DefectAnalysis:
         elif defect.component == "schema":
             times = (item.first_seen for item in samples if item.columns != samples[0].columns)
             self._onset = next(times, math.inf)
+        if defect.component == "schema":
+            undone = (item.first_seen for item in samples if item.columns == samples[0].columns)
+            undone_at = next((time for time in undone if time > self._onset), math.inf)
+            self._ends = dict.fromkeys(timeline.run.roles, undone_at)
+
+    def list_harm_windows(self, promise: str) -> list[Interval]:
+        """Return when the defect may break `promise` anywhere in the cloud."""
+        if promise not in self._defect.harms:
+            return []
+        start = self._onset - _IN_FLIGHT_S
+        return [Interval(start, end + _RECOVERY_S) for end in self._ends.values()]
 
     def is_excused(self, finding: Finding) -> bool:
         """Whether it is harm that the defect declares, and no canary can avoid."""
@@ -52,11 +65,13 @@ class DefectAnalysis:
         processes = self._timeline.guest_processes.get(finding.guest_id, [])
         hosts = {process.node for process in processes}
         # What a guest's death breaks, no restoration repairs.
-        time = min(finding.time, max((get_lifetime(item).end for item in processes), default=0))
-        return not hosts or any(
-            time <= exposure.end + _RECOVERY_S
-            for node, exposure in self._exposures.items()
-            if node in hosts
+        died_at = max((get_lifetime(item).end for item in processes), default=math.inf)
+        time = min(max(finding.time, finding.last_time), died_at)
+        return any(
+            time <= end + _RECOVERY_S
+            for node, end in self._ends.items()
+            if not hosts
+            or node in hosts
             or f" on {node} " in finding.detail
             or node not in self._timeline.run.hosts
         )

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from hitless_lab.checker.canaries import DefectAnalysis
 from hitless_lab.checker.database import DATABASE_COMPONENTS, DatabaseModel
 from hitless_lab.checker.history import Fault
 from hitless_lab.checker.limits import MAX_FAILOVER_OUTAGE_S, MAX_HANDOFF_PAUSE_S
@@ -55,7 +56,9 @@ class FaultModel:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
             elif fault.action in _API_LOAD_ACTIONS:
                 self.refusal_windows.append(get_fault_window(fault, API_RECOVERY_S))
-        if resolve_defect(timeline.run.scenario.upgrade.defect) == resolve_defect("drops_packets"):
+        defect = resolve_defect(timeline.run.scenario.upgrade.defect)
+        self.defect_analysis = DefectAnalysis(timeline, defect) if defect else None
+        if defect == resolve_defect("drops_packets"):
             self._add_defective_canary()
 
     def get_network_windows(self, guest_id: str) -> list[Interval]:

@@ -10,3 +10,4 @@ class Finding(NamedTuple):
     time: float
     detail: str
     guest_id: str = ""  # Set if the finding is void once an injected power loss ended that guest.
+    last_time: float = 0  # Of the last occurrence, if the finding stands for several.

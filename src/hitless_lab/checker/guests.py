@@ -53,7 +53,9 @@ def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         yield from replay_writes(guest_id, evidence)
         if evidence.statuses and (error_count := evidence.statuses[-1].disk_error_count):
             time = next(item.time for item in evidence.statuses if item.disk_error_count)
-            yield Finding("G3", time, f"guest {guest_id} had {error_count} I/O errors", guest_id)
+            last = next(item for item in evidence.statuses if item.disk_error_count == error_count)
+            detail = f"guest {guest_id} had {error_count} I/O errors"
+            yield Finding("G3", time, detail, guest_id, last.time)
     if timeline.run.scenario.guests.runtime == "process":
         for guest_id, chain in timeline.guest_chains.items():
             guest, resident_mib = timeline.guests.get(guest_id), chain[-1].resident_mib
@@ -147,7 +149,7 @@ def check_pings(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             )
             total, last = sum(count for _, count in items), timeline.format_time(items[-1][0])
             detail = f"{total} pings {path} on {hosts} were lost, until {last}"
-            yield Finding("G5", items[0][0], detail, guest_id)
+            yield Finding("G5", items[0][0], detail, guest_id, items[-1][0])
         if evidence.first_reply_at is not None:
             expected_count = (evidence.stopped_at - evidence.first_reply_at) / interval_s
             if (count := len(evidence.get_pings()[0])) < MIN_PING_RATIO * expected_count - 1:
@@ -175,7 +177,8 @@ def check_connections(timeline: Timeline, faults: FaultModel) -> Iterator[Findin
     """G6. No fault excuses a broken connection; one on the data path excuses a delay."""
     for guest_id, evidence in timeline.evidence.items():
         for time, error in evidence.connection_failures[:1]:
-            yield Finding("G6", time, f"a connection to guest {guest_id} failed: {error}", guest_id)
+            detail = f"a connection to guest {guest_id} failed: {error}"
+            yield Finding("G6", time, detail, guest_id, evidence.connection_failures[-1][0])
         memory_checked_at = 0.0
         for item in evidence.get_exchanges():
             if item.kind == ExchangeKind.CHECK_MEMORY and item.latency_s != UNANSWERED:

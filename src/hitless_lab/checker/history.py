@@ -171,6 +171,7 @@ class ApiCall(msgspec.Struct, array_like=True):
     attempts: list[Attempt] = []
     states: list[int] = []  # The records returned, as indexes into History.server_states.
     last_page: bool = False
+    is_keep_alive: bool = False  # Its client has one connection, and keeps it after a refusal.
 
     @property
     def succeeded(self) -> bool:

@@ -141,7 +141,7 @@ class PauseAnalysis:
             probed = Interval(
                 max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end
             )
-            worst = (0.0, 0.0, "")
+            pauses: list[tuple[float, float, str]] = []  # Duration, time and source.
             chain = timeline.guest_chains[guest_id]
             is_replaced = any(a is process and b.node == host for a, b in itertools.pairwise(chain))
             for handoff in handoffs:
@@ -151,7 +151,7 @@ class PauseAnalysis:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     if timeline.guests[guest_id].coarse_probes:
                         pause_s = self._measure_coarsely(guest_id, handoff)
-                        worst = max(worst, (pause_s, handoff.start, "pings"))
+                        pauses.append((pause_s, handoff.start, "pings"))
                         continue
                     pause_s = self._measure_handoff(guest_id, handoff)
                     window = next((m for m in maintenances if m.overlaps(*handoff)), handoff)
@@ -162,14 +162,16 @@ class PauseAnalysis:
                     self.coverage.add_handoff(host, evidence, handoff, window)
                     if self._has_finest_probes(guest_id, handoff):
                         self.handoff_pauses_s.append(pause_s)
-                    worst = max(worst, (pause_s, handoff.start, "pings"))
+                    pauses.append((pause_s, handoff.start, "pings"))
             for item in (*maintenances, *handoffs):
                 if present.overlaps(*item):
                     window = Interval(max(item.start, present.start), min(item.end, present.end))
-                    worst = max([worst, *self._list_long_stalls(guest_id, window, exempt)])
-            if worst[0] > MAX_HANDOFF_PAUSE_S:
-                detail = f"guest {guest_id} on {host} was paused for {worst[0] * 1000:.0f} ms"
-                self.findings.append(Finding("G4", worst[1], f"{detail} ({worst[2]})", guest_id))
+                    pauses += self._list_long_stalls(guest_id, window, exempt)
+            if pauses := [item for item in pauses if item[0] > MAX_HANDOFF_PAUSE_S]:
+                (pause_s, time, source), last_time = max(pauses), max(item[1] for item in pauses)
+                detail = f"guest {guest_id} on {host} was paused for {pause_s * 1000:.0f} ms"
+                detail += f" ({source})"
+                self.findings.append(Finding("G4", time, detail, guest_id, last_time))
 
     def _has_finest_probes(self, guest_id: str, handoff: Interval) -> bool:
         """Coarser probes understate a short pause, and would dilute the percentiles."""

@@ -21,9 +21,11 @@ def check_rules(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     yield from _check_changes(timeline, faults)
     yield from _check_installed_rules(timeline, faults, open_ids, unknown_ids)
     for guest_id, evidence in timeline.evidence.items():
-        times = evidence.denied_replies + [s.time for s in evidence.statuses if s.denied_count]
-        if times:
-            yield Finding("G8", min(times), f"a denied probe reached guest {guest_id}")
+        # The count is cumulative, so the first sample of each value dates a probe.
+        count_times = {s.denied_count: s.time for s in evidence.statuses[::-1] if s.denied_count}
+        if times := [*evidence.denied_replies, *count_times.values()]:
+            detail = f"a denied probe reached guest {guest_id}"
+            yield Finding("G8", min(times), detail, last_time=max(times))
         if evidence.answered_after_delete and guest_id not in undeleted_ids:
             yield Finding("G8", end, f"deleted guest {guest_id} still answers")
         if evidence.raw_port_open in (None, guest_id in open_ids) or guest_id in unknown_ids:

@@ -16,14 +16,12 @@ from hitless_lab.checker import (
     stolen_time,
     versions,
 )
-from hitless_lab.checker.canaries import DefectAnalysis
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
 from hitless_lab.checker.history import ExchangeKind, History
 from hitless_lab.checker.limits import MAX_WATCHER_DELAY_S
 from hitless_lab.checker.pauses import PauseAnalysis
 from hitless_lab.checker.timeline import Timeline
-from hitless_lab.defects.model import resolve_defect
 from hitless_lab.report import Operation, Pause, Report, Violation, decide_result, summarize_values
 
 MAX_DETAILS_PER_PROMISE = 8
@@ -67,8 +65,7 @@ def build_report(history: History) -> Report:
     handoff_pause_ms = summarize_values(item * 1000 for item in pauses.handoff_pauses_s)
     findings += bulk.check_handoff_pauses(timeline, handoff_pause_ms)
     defect_figures = {}
-    if defect := resolve_defect(run.scenario.upgrade.defect):
-        analysis = DefectAnalysis(timeline, defect)
+    if analysis := faults.defect_analysis:
         findings = [finding for finding in findings if not analysis.is_excused(finding)]
         findings += analysis.list_findings()
         defect_figures = analysis.summarize_figures()
@@ -137,7 +134,7 @@ def build_report(history: History) -> Report:
 def _format_findings(timeline: Timeline, findings: Iterable[Finding]) -> list[Violation]:
     """Return the earliest findings of each promise, and the number of the others."""
     counts, violations = Counter[str](), []
-    for promise, time, detail, _ in sorted(findings):
+    for promise, time, detail, *_ in sorted(findings):
         counts[promise] += 1
         if counts[promise] <= MAX_DETAILS_PER_PROMISE:
             suffix = stolen_time.describe_stolen_time(timeline, time)

@@ -37,6 +37,7 @@ FOLLOW_UP_RATIO = 0.2  # Of requests that go to the key written last, for concur
 REPLAY_RATIO = 0.02  # Of updates that are sent again with their key after they have succeeded.
 DELETED_KEY_RETENTION_S = 2  # A deleted server keeps receiving requests for this long.
 FEATURE_PROBE_INTERVAL_S = 0.1
+KEEP_ALIVE_INTERVAL_S = 1.0  # Between the writes of each keep-alive client.
 EXPECTED_MAX_LATENCY_S = 0.1  # Sizes the initial pool of connections, which grows on demand.
 MAX_OUTSTANDING_COUNT = 100_000
 
@@ -62,6 +63,10 @@ class ApiTraffic:
         self._scenario = description.scenario
         self._history = History()
         self._client = RecordingClient(description, self._history)
+        self._keep_alive_clients = [
+            RecordingClient(description, self._history)
+            for _ in range(self._scenario.api.keep_alive_client_count)
+        ]
         self._tasks = ObserverTasks(self._history)
         self._random = random.Random(f"api-{self._scenario.seed}")
         self._tenants = [tenant.tenant_id for tenant in description.tenants]
@@ -89,6 +94,7 @@ class ApiTraffic:
         self._generators = [
             self._tasks.spawn(self._generate_requests()),
             self._tasks.spawn(self._generate_feature_probes()),
+            *(self._tasks.spawn(self._generate_writes(item)) for item in self._keep_alive_clients),
         ]
 
     async def set_rate(self, requests_per_s: float) -> None:
@@ -218,12 +224,13 @@ class ApiTraffic:
         number = next(self._values)
         return f"key-{number % 7}=é={number}", number
 
-    def _spawn_request(self, request: Coroutine[Any, Any, None]) -> None:
+    def _spawn_request(self, request: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._tasks.spawn(request)
         self._outstanding.add(task)
         task.add_done_callback(self._outstanding.discard)
         if len(self._outstanding) > MAX_OUTSTANDING_COUNT:
             raise OverflowError(f"over {MAX_OUTSTANDING_COUNT} API requests are outstanding")
+        return task
 
     async def _generate_requests(self) -> None:
         scheduled = time.time()
@@ -238,10 +245,18 @@ class ApiTraffic:
                 # Timers have a resolution of 1 ms, and may fire that much early.
                 self._spawn_request(self._send_request(min(scheduled, time.time())))
 
+    async def _generate_writes(self, client: RecordingClient) -> None:
+        """One write at a time, so that `client` opens a connection only after a close."""
+        while True:
+            await asyncio.sleep(KEEP_ALIVE_INTERVAL_S)
+            if self._keys:
+                update = self._update_server(client, *self._draw_key(), time.time())
+                await asyncio.wait([self._spawn_request(update)])  # `stop` lets it finish.
+
     async def _send_request(self, scheduled: float) -> None:
         load, (tenant, server_id) = self._scenario.api, self._draw_key()
         if self._random.random() >= load.read_ratio:
-            await self._update_server(tenant, server_id, scheduled)
+            await self._update_server(self._client, tenant, server_id, scheduled)
         elif self._random.random() < load.list_share_of_reads:
             # The page that starts just before the key's ID, or the tenant's first one.
             start = server_id[:8] + "-0000-0000-0000-000000000000"
@@ -252,14 +267,17 @@ class ApiTraffic:
             if content := await self._client.send(call, "GET", f"/v1/servers/{server_id}"):
                 self._client.record_state(call, _state_decoder.decode(content))
 
-    async def _update_server(self, tenant: str, server_id: str, scheduled: float) -> None:
+    async def _update_server(
+        self, client: RecordingClient, tenant: str, server_id: str, scheduled: float
+    ) -> None:
         self._last_written = (tenant, server_id)
         label, priority = self._draw_values()
         choices: list[dict[str, Any]] = [{"label": label}, {"priority": priority}]
         body = self._random.choice([*choices, choices[0] | choices[1]])
         key, path = secrets.token_hex(12), f"/v1/servers/{server_id}"
         call = ApiCall("update", scheduled, tenant, server_id, **body)
-        if not (content := await self._client.send(call, "PATCH", path, body, key)):
+        call.is_keep_alive = client is not self._client
+        if not (content := await client.send(call, "PATCH", path, body, key)):
             return
         self._client.record_state(call, _state_decoder.decode(content))
         if self._random.random() < REPLAY_RATIO:
