@@ -16,3 +16,5 @@ the port as resident, which starts the 5 s. Completion opens no second window.
 
 **Rejected.** Ending `incoming` in SQL at the switch does not reach a destination that is cut off, and shortens the time in
 which an agent of 0.1.0 admits UDP replies. A transaction of the hypervisor would lengthen the guest's pause.
+
+**Reruns.** network/13 passed.

@@ -19,3 +19,5 @@ copied, and resume with its next datagram.
 **Test.** `test_directions_of_connections_outlast_a_flushed_ruleset` in `tests/agents/test_guest_sets.py`.
 
 **Rejected.** `tcp_diag` in the guest's namespace sees no socket of a QEMU guest.
+
+**Reruns.** network/06 passed.

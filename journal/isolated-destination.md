@@ -14,3 +14,5 @@ aborts their migration before the copy.
 heartbeat's format has no field for this.
 
 **Test.** `test_host_that_reaches_no_network_node_refuses_incoming_guests` in `tests/agents/test_gateway_prober.py`.
+
+**Reruns.** network/10 passed.

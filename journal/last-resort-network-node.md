@@ -19,3 +19,5 @@ A drain that was reported before the peer died stays reported, so a reboot that 
 
 **Rejected.** Returning when the peer's announcements expire, as first proposed: that takes 3 s, and a slow restart of the
 peer's agent would move traffic to a node that is about to reboot.
+
+**Reruns.** network/04 passed: the loss ended 1.0 s after the command that powered the peer off had returned.

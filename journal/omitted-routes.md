@@ -21,3 +21,5 @@ it keeps its own connections and accepts no new ones.
 `test_incomplete_or_stale_view_is_not_activated`, which demanded the refusal. It still permits no lost packet.
 
 **Rejected.** Keeping only the route, as first proposed: a successor has no ports, so the guest would lose all traffic.
+
+**Reruns.** network/09 passed. orchestrator/16 first missed an earlier limit of 60 s at a load average of 70, and then passed.

@@ -16,3 +16,5 @@ node any more. The removed node needs no new code.
 **Test.** `test_removed_node_that_hears_no_conductor_stays_withdrawn` in `tests/agents/test_last_resort.py`.
 
 **Rejected.** A flag in the announcement or in `Gateway`: earlier bundles refuse both.
+
+**Reruns.** network/05 passed.

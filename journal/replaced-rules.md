@@ -18,3 +18,5 @@ which filters nothing, an agent takes the expressions that it finds at its start
 
 **Tests.** `test_replaced_rule_that_keeps_its_comment_is_repaired` in `tests/agents/test_foreign_changes.py`, and
 `test_a_dump_that_overlaps_an_own_commit_is_repeated` in `tests/agents/test_large_maps.py`, which simulates the skipped element.
+
+**Reruns.** network/known-k13 passed.

@@ -16,3 +16,5 @@ shared flows and empties its sets. A successor learns the previous guests from `
 **Test.** `test_flow_of_a_deleted_guest_admits_nothing_to_the_next_one` in `tests/agents/test_guest_sets.py`.
 
 **Rejected.** A delay before an address is reused changes the frozen schema, and does not cover a missed deletion.
+
+**Reruns.** network/12 passed.

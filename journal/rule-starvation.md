@@ -21,3 +21,5 @@ the guest's own flows is still compared with the guest's ephemeral UDP rules in 
 
 **Tests.** `tests/agents/test_rule_fairness.py`. It counts anonymous sets and batches, because times prove nothing on a
 busy machine.
+
+**Reruns.** network/02 passed, with 0.6 to 1.4 s for each of the four changes. network/14 passed.

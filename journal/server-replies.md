@@ -22,3 +22,6 @@ ACK segments. A half-closed connection from a served port may be idle for 2 minu
 
 **Rejected.** Renewing on every segment without the flag: the last ACK of each closed connection would keep its record for
 years. A larger `exceptions`: a destination of an earlier bundle could not import it.
+
+**Reruns.** network/11 passed. With this set and the other changes to the filter, a new port on a host with 440 took 168 ms of
+CPU time instead of 113 ms (one run each, on a busy machine).

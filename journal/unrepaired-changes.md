@@ -15,3 +15,5 @@ replaced. Another program's VXLAN device is still only reported.
 notification, because that takes the RTNL. An operator's own policy rules at these priorities are now deleted, as documented.
 
 **Test.** `test_query_reports_each_change_and_the_agent_repairs_it` in `tests/agents/test_foreign_changes.py`.
+
+**Reruns.** network/08 passed.
