@@ -132,6 +132,35 @@ async def test_trigger_may_read_a_view_that_keeps_the_old_name(cloud, driver, se
     assert (await driver.get_version()).contracted == "2"
 
 
+@pytest.mark.parametrize(("table", "column"), [("guests", "exited"), ("nodes", "public")])
+async def test_column_named_like_a_word_of_a_definition_is_dropped(driver, table, column):
+    files = {
+        EXPAND.file: f"ALTER TABLE {table} ADD {column} date".encode(),
+        EXPAND.undo_file: f"ALTER TABLE {table} DROP {column}".encode(),
+    }
+    bundle = create_bundle(2, files)
+    await driver.advance_schema_step(bundle, EXPAND)
+
+    await driver.undo_schema_step(bundle, EXPAND)
+
+    sql = "SELECT FROM information_schema.columns WHERE table_name = $1 AND column_name = $2"
+    assert not await driver._database.fetch(sql, table, column)
+
+
+async def test_trigger_that_names_a_dropped_column_in_an_argument_stops_the_commit(
+    cloud, driver, session
+):
+    await activate_release(cloud, driver)
+    await session.execute(
+        """CREATE FUNCTION log_field() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER audit AFTER UPDATE ON servers
+        FOR EACH ROW EXECUTE FUNCTION log_field('name', 'label')"""
+    )
+
+    with pytest.raises(BlockedError, match="an argument of trigger audit on servers names column"):
+        await driver.commit_contract(BUNDLE)
+
+
 async def test_trigger_that_reads_a_new_column_stops_only_the_undo(cloud, driver, session):
     await driver.advance_schema_step(BUNDLE, EXPAND)
     await create_trigger(session, "servers", "NEW.label_key")

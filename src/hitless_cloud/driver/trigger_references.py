@@ -1,8 +1,8 @@
 """Finds the triggers that a schema step would break.
 
 PostgreSQL records no dependency of a function's body on a column. It drops the column, and every
-write that reaches the function fails from then on: through a trigger, a constraint, an index or a
-rule, and through any number of other functions and views.
+write that reaches the function fails from then on: through a trigger, a constraint, an index or
+the like, and through any number of other functions and views.
 """
 
 import re
@@ -15,19 +15,24 @@ from hitless_cloud.compat.schema import SchemaStepError
 _COLUMNS_SQL = """
 SELECT relname::text, attname::text FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
 WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND attnum > 0 AND NOT attisdropped"""
-# What a write evaluates: its description, its table and its text.
+# What a write evaluates: its description, its table, its text and a trigger's arguments.
 _WRITE_HOOKS_SQL = """
-SELECT format('%s on %s', description, relname), relname::text, definition FROM (
-    SELECT 'trigger ' || tgname, tgrelid, pg_get_triggerdef(oid) FROM pg_trigger
+SELECT format('%s on %s', description, relname), relname::text, definition, arguments FROM (
+    SELECT 'trigger ' || tgname, tgrelid, pg_get_triggerdef(oid),
+        replace(encode(tgargs, 'escape'), '\\000', ' ') FROM pg_trigger
     WHERE NOT tgisinternal AND tgenabled <> 'D'
-    UNION ALL SELECT 'constraint ' || conname, conrelid, pg_get_constraintdef(oid)
+    UNION ALL SELECT 'constraint ' || conname, conrelid, pg_get_constraintdef(oid), ''
     FROM pg_constraint WHERE contype = 'c'
     UNION ALL SELECT 'index ' || indexrelid::regclass, indrelid,
-        concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid))
+        concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid)), ''
     FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
-    UNION ALL SELECT 'rule ' || rulename, ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+    UNION ALL SELECT 'rule ' || rulename, ev_class, pg_get_ruledef(oid), '' FROM pg_rewrite
     WHERE ev_type <> '1'
-) hooks (description, table_oid, definition) JOIN pg_class ON oid = table_oid
+    UNION ALL SELECT 'default of a column', adrelid, pg_get_expr(adbin, adrelid), '' FROM pg_attrdef
+    UNION ALL SELECT 'policy ' || polname, polrelid,
+        concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), ''
+    FROM pg_policy
+) hooks (description, table_oid, definition, arguments) JOIN pg_class ON oid = table_oid
 WHERE relnamespace <> 'pg_catalog'::regnamespace ORDER BY 1"""
 # What such a text can name: its kind, its name and its own text.
 _ROUTINES_SQL = """
@@ -50,14 +55,15 @@ async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
     removed_columns = sorted(previous_columns - await _list_columns(connection))
     if not removed_columns:
         return
-    routines: dict[str, _Identifiers] = {}  # By name.
+    routines: dict[str, _Identifiers] = {}  # By name, as `_split_identifiers` returns it.
     for kind, name, source in await connection.fetch(_ROUTINES_SQL):
-        overloads = routines.setdefault(name.lower(), {})
+        overloads = routines.setdefault(name.lower() + "(" * (kind == "function"), {})
         overloads.setdefault(f"{kind} {name}", set()).update(_split_identifiers(source))
-    for hook, hook_table, definition in await connection.fetch(_WRITE_HOOKS_SQL):
+    for hook, hook_table, definition, arguments in await connection.fetch(_WRITE_HOOKS_SQL):
         reached = _find_reached_texts(_split_identifiers(definition), routines)
-        # PostgreSQL itself tracks the columns of a view, which may give a new one the old name.
+        # PostgreSQL itself tracks the columns that a definition or a view names.
         reached = {text: names for text, names in reached.items() if not text.startswith("view ")}
+        reached["an argument"] = _split_identifiers(arguments)
         tables = {hook_table}.union(*reached.values())
         for text, identifiers in reached.items():
             for table, column in removed_columns:
@@ -69,12 +75,16 @@ async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
 
 
 def _split_identifiers(text: str) -> set[str]:
-    return set(re.findall(r"\w+", text.lower()))
+    """Return the words outside comments, also in strings. A called name is also there with "("."""
+    code = re.sub(r"('[^']*')|--[^\n]*|/\*.*?\*/", r"\1 ", text.lower(), flags=re.DOTALL)
+    calls = re.findall(r'(\w+)"?\s*\(', code)
+    return {*re.findall(r"\w+", code), *(f"{name}(" for name in calls)}
 
 
 def _find_reached_texts(identifiers: set[str], routines: dict[str, _Identifiers]) -> _Identifiers:
-    """Return a definition with `identifiers`, and the functions and views that it leads to."""
-    reached, unvisited = {"the definition": identifiers}, sorted(identifiers)
+    """Return the functions and views that a text with `identifiers` leads to."""
+    reached: _Identifiers = {}
+    unvisited = sorted(identifiers)
     while unvisited:
         for description, names in routines.get(unvisited.pop(), {}).items():
             if description not in reached:
