@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from hitless.orchestrator.driver import Move, ReservationRefusedError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.compute.guest import GuestController
 from hitless_cloud.services.compute.host import HostServices
@@ -145,3 +146,24 @@ async def test_group_member_on_a_removed_host_keeps_its_rack(cloud):
         await remove_host(cloud, "host-0", powered_off=powered_off)
         await cloud.schedule_guests()
         assert (await cloud.get_placement(server_id))["host"] == expected_host
+
+
+async def test_refused_move_names_the_guest_and_the_removed_host(cloud, create_driver):
+    racks = {"removed": "a", "neighbour": "a", "source": "b", "free": "b"}
+    hosts = {name: await cloud.add_node(name, rack=rack) for name, rack in racks.items()}
+    group_id = (await cloud.client.post("/v1/groups", json={"scope": "rack"})).json()["id"]
+    await cloud.run_server(hosts["removed"], group_id=group_id)
+    member_id = await cloud.run_server(hosts["source"], group_id=group_id)
+    other_move = Move("other", await cloud.run_server(hosts["source"]), "source", "free")
+    driver = await create_driver(1)
+    await driver.remove_host("removed", powered_off=False)
+
+    with pytest.raises(ReservationRefusedError, match="removed host removed in its rack") as error:
+        moves = [other_move, Move("member", member_id, "source", "neighbour")]
+        await driver.reserve(moves, cordon=None, owner="test")
+
+    [refusal] = error.value.refusals
+    assert (refusal.guest_id, refusal.hosts) == (member_id, {"removed", "neighbour"})
+    await cloud.database.execute("DELETE FROM heartbeats")  # As in a failover.
+    moves = [other_move, Move("member", member_id, "source", "free")]
+    assert await driver.reserve(moves, cordon=None, owner="test")

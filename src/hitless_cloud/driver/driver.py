@@ -15,6 +15,7 @@ from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
     CloudVersion,
+    DestinationRefusal,
     Guarantees,
     Member,
     Metric,
@@ -23,6 +24,7 @@ from hitless.orchestrator.driver import (
     Node,
     PauseReason,
     RemovedNode,
+    ReservationRefusedError,
     Sample,
     SchemaProgress,
 )
@@ -227,7 +229,12 @@ class BuiltinDriver:
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
         async with self._change() as connection:
-            return await operations.reserve(connection, moves, cordon=cordon, owner=owner)
+            if await operations.reserve(connection, moves, cordon=cordon, owner=owner):
+                return True
+            refusals = await operations.explain_refused_moves(connection, moves)
+        if refusals:
+            raise ReservationRefusedError(*(DestinationRefusal(*item) for item in refusals))
+        return False
 
     async def start_migration(
         self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float

@@ -77,7 +77,7 @@ WITH required AS MATERIALIZED (
                  WHERE EXISTS (SELECT FROM members WHERE component = name)) AS components)
 SELECT ARRAY(
     SELECT node FROM (
-        SELECT node, component, bool_or(reachable) AS reachable FROM member_status
+        SELECT node, component, bool_or(reachable) OR $3 AS reachable FROM member_status
         WHERE $1::text[] IS NULL OR node = ANY ($1) GROUP BY 1, 2
     ) components
     GROUP BY node HAVING bool_and(reachable) AND array_agg(component) @> (TABLE required)
@@ -149,11 +149,16 @@ async def load_hosts(
 
 
 async def list_responsive_hosts(
-    connection: Connection, names: Collection[str] | None = None
+    connection: Connection,
+    names: Collection[str] | None = None,
+    *,
+    ignores_heartbeats: bool = False,
 ) -> list[str]:
     """Return the hosts in `names` that can start a guest. None means all."""
     selected = None if names is None else list(names)
-    hosts: list[str] = await connection.fetchval(_RESPONSIVE_HOSTS_SQL, selected, _HOST_COMPONENTS)
+    hosts: list[str] = await connection.fetchval(
+        _RESPONSIVE_HOSTS_SQL, selected, _HOST_COMPONENTS, ignores_heartbeats
+    )
     return hosts
 
 

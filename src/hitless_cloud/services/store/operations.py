@@ -41,6 +41,13 @@ _MOVABLE_GUESTS_SQL = f"""
 SELECT g.id::text, g.host, {ledger.GUEST_JSON} FROM guests g
 WHERE id = ANY ($1) AND state = 'running' AND NOT deleted AND migration_id IS NULL"""
 
+_CLOSED_RACKS_SQL = """
+SELECT moved.id::text, n.name, ARRAY(SELECT name FROM nodes WHERE role = 'host' AND rack = n.rack)
+FROM guests moved JOIN groups ON groups.id = moved.group_id AND scope = 'rack'
+JOIN guests g ON g.group_id = moved.group_id AND g.id <> moved.id
+JOIN nodes n ON n.name IN (g.host, g.spare_host) AND n.removed
+WHERE moved.id = ANY ($1) AND (g.state <> 'exited' OR g.migration_id IS NOT NULL)"""
+
 _IMMOVABLE_SQL = """
 SELECT id::text, deleted OR state <> 'running' OR NOT migratable FROM guests WHERE id = ANY ($1)
 FOR NO KEY UPDATE"""
@@ -137,6 +144,26 @@ async def reserve(
     return True
 
 
+async def explain_refused_moves(
+    connection: Connection, moves: Sequence[Move]
+) -> list[tuple[str, frozenset[str], str]]:
+    """Return a guest, the hosts closed to it and why, for each cause that `list_hosts` hides."""
+    unregistered = await _find_unregistered_hosts(connection, {move.destination for move in moves})
+    refusals = [
+        (move.guest_id, frozenset([move.destination]), "one of its agents is not registered")
+        for move in moves
+        if move.destination in unregistered
+    ]
+    destinations = {move.guest_id: move.destination for move in moves}
+    for guest_id, removed_host, hosts in await connection.fetch(_CLOSED_RACKS_SQL, [*destinations]):
+        if destinations[guest_id] in hosts:
+            detail = (
+                f"the removed host {removed_host} in its rack may still run a member of the group"
+            )
+            refusals.append((guest_id, frozenset(hosts), detail))
+    return refusals
+
+
 async def start_migrations(change: LedgerChange, limits: MigrationLimits) -> None:
     connection = change.connection
     async with edit_migrations(change, limits) as rows:
@@ -199,6 +226,13 @@ async def is_drained(connection: Connection, node: str) -> bool:
     return bool(await connection.fetchval(_IS_DRAINED_SQL, node))
 
 
+async def _find_unregistered_hosts(connection: Connection, names: set[str]) -> set[str]:
+    """Heartbeats are the planner's concern: after a failover, all of them are missing briefly."""
+    return names.difference(
+        await ledger.list_responsive_hosts(connection, names, ignores_heartbeats=True)
+    )
+
+
 async def _has_incoming_guests(connection: Connection, host: str, moves: Sequence[Move]) -> bool:
     sql = "SELECT EXISTS (SELECT FROM migrations WHERE NOT finished AND destination = $1)"
     return any(move.destination == host for move in moves) or await connection.fetchval(sql, host)
@@ -211,7 +245,7 @@ async def _can_reserve(change: LedgerChange, moves: Sequence[Move]) -> bool:
     if len(guests) < len(moves):  # A guest cannot move, or is listed twice.
         return False
     destinations = {move.destination for move in moves}
-    if destinations.difference(await ledger.list_responsive_hosts(change.connection, destinations)):
+    if await _find_unregistered_hosts(change.connection, destinations):
         return False
     hosts = await ledger.load_relevant_hosts(change.connection, guests.values(), destinations)
     capacity = ledger.Capacity(hosts)
