@@ -1,0 +1,22 @@
+# A contract dropped a column that a trigger read through another function
+
+**Found by.** A model-run review (K15), and shown by model-run tests of the tenant API. `finalize` succeeded,
+and every create then failed.
+
+**Cause.** The check searched only the trigger's own function.
+
+**Fix.** It starts from triggers, check constraints, index expressions, rules, defaults and policies, and
+follows the names of functions and views to any depth. It searches the functions, without their comments, and
+the triggers' arguments.
+
+**Failed attempts.** The first version also searched views and the definitions themselves. An alias in a view
+of `driver_v1` then refused a good contract in `tests/lab/test_renamed_columns.py`, and a model-run test of
+the fix found that the literal `'exited'` in a constraint refused an undo. Both have tests now.
+
+**Limits.** It compares identifiers. A name that is built at run time, or a positional `NEW.*`, is not found,
+nor is a dropped table that a function names without any column. An unrelated word with the column's name in
+such a function refuses the step.
+
+**Test.** `test_indirect_use_of_a_dropped_column_stops_the_commit` in `tests/control/test_contract.py`.
+
+**Reruns.** api/known-K15 passes.
