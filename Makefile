@@ -1,6 +1,6 @@
 BIN := .venv/bin
 
-.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-openstack openstack-lab
+.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-known-issues test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -29,7 +29,7 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --requests-per-s 2000
 	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --ansible
 
-# Random faults for each seed, then every scenario in scenarios/database.
+# Random faults for each seed, then every scenario in scenarios/database and the rules' random test.
 SEEDS ?= $(shell seq 30)
 CHAOS ?= scenarios/chaos-small.toml
 chaos: setup
@@ -37,7 +37,7 @@ chaos: setup
 		echo "== $(CHAOS), seed $$seed"; \
 		$(BIN)/hitless lab run $(CHAOS) --seed $$seed || failed="$$failed $$seed"; \
 	done; \
-	$(BIN)/pytest -v tests/lab/test_database_faults.py; code=$$?; \
+	$(BIN)/pytest -v tests/lab/test_database_faults.py tests/lab/test_confirmed_rules.py; code=$$?; \
 	echo "Failed seeds:$${failed:- none}"; [ -z "$$failed" ] && [ $$code = 0 ]
 
 lint: setup
@@ -53,10 +53,14 @@ test: lint
 	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
 	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
 
-# From the released commit, which it takes from Git history. `make test` includes these tests.
+# From both released commits, which it takes from Git history. `make test` includes these tests.
 test-upgrade:
 	@scripts/setup.sh etcd-client etcd-server systemd
 	$(BIN)/pytest -q tests/upgrade
+
+# The README's known issues, each as an expected failure. Some need 32 idle cores.
+test-known-issues: setup
+	$(BIN)/pytest -q -rx -m xfail
 
 # The canary's test converts OVN's database, so it needs a cloud of its own.
 test-openstack:
