@@ -11,4 +11,4 @@ and `reboot.verify` are checked again every 30 s.
 
 **Cost.** An attempt that has started still lasts up to 10 s in the built-in driver, past the window's end or a `pause`.
 
-**Test.** `tests/orchestrator/test_current_evidence.py`.
+**Test.** `tests/orchestrator/test_current_evidence.py`. Its expected failure shows that cost, with a simulated lock wait.

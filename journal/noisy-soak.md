@@ -16,6 +16,7 @@ roles' probes of guests are dropped.
 A network canary is not restored for lost packets until a silent host is back or deferred.
 
 **Test.** `tests/orchestrator/test_noisy_evidence.py`, on simulated samples. The run at Morrow's size was not repeated.
+The pause of a good release on starved CPUs has an expected failure in `tests/lab/test_open_bugs.py`, which has not been run.
 
 **Measured.** In one lab run of a good release at a load average of about 100 on 32 cores, the API's 90th percentile had
 a median of 93 ms, and the criterion held in 1 of 170 intervals. In another, the expansion's soak lasted over 200 s

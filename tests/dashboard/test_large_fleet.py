@@ -8,6 +8,7 @@ from playwright.async_api import expect
 from tests.dashboard import drivers
 from tests.dashboard.servers import TOKENS, run_servers
 from tests.support.browser import open_page, sign_in, wait_for_refreshes
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 READ_DURATIONS_MS = """() => performance.getEntriesByType("resource")
     .filter((entry) => entry.name.endsWith("/v1/dashboard")).map((entry) => entry.duration)"""
@@ -24,7 +25,8 @@ async def read_cpu_time_s(servers, session):
     return tick_count / os.sysconf("SC_CLK_TCK") + page_s
 
 
-async def test_refresh_takes_under_1_s_of_cpu_time_at_4000_hosts(database_config, tmp_path):
+@mark_known_issue("limits-on-busy-cpus", strict=False)
+async def test_refresh_takes_under_1_s_at_4000_hosts(database_config, tmp_path):
     (faults := tmp_path / "faults").write_text("")
     table = {"kind": "fleet", "host_count": 4000, "faults": str(faults)}
     async with (
@@ -47,3 +49,5 @@ async def test_refresh_takes_under_1_s_of_cpu_time_at_4000_hosts(database_config
         refresh_s = (await read_cpu_time_s(servers, session) - start_s) / len(durations_ms)
         print(f"{refresh_s:.2f} s of CPU a refresh; answers in {list(map(round, durations_ms))} ms")
         assert refresh_s < 1
+    with expect_known_issue():
+        assert max(durations_ms) < 1000

@@ -2,6 +2,8 @@
 
 import pytest
 
+from hitless.orchestrator import records
+from hitless_lab.checker.history import load_history
 from tests.support.lab import SCENARIO_DIRECTORY, run_scenario_file
 
 pytestmark = pytest.mark.lab
@@ -22,3 +24,13 @@ SCENARIOS = [
 def test_fault_sequence_keeps_every_promise(path, tmp_path):
     report = run_scenario_file(path, tmp_path)
     assert report["faults"] and all(fault["fired"] for fault in report["faults"])
+
+
+@pytest.mark.chaos
+def test_primary_is_lost_between_the_last_switch_and_the_end_of_the_activation(tmp_path):
+    """The window lasts about 0.2 s, and a run that misses it shows nothing about the activation."""
+    run_scenario_file(SCENARIO_DIRECTORY / "database/empty-primary-in-activation.toml", tmp_path)
+    history = load_history(tmp_path / "lab")
+    [fault] = history.faults
+    end = next(e.time for e in history.journal if e.record == records.StepFinished("activate"))
+    assert fault.started < end

@@ -13,6 +13,7 @@ from tests.orchestrator.test_canaries import list_touched_nodes, set_loss
 from tests.orchestrator.test_remedies import get_manual, revert_node
 from tests.orchestrator.test_replacement import FIX, change_bundle, create_cloud
 from tests.orchestrator.test_signals import install_signal
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 
 def list_reasons(cloud):
@@ -99,6 +100,30 @@ async def test_locked_contract_does_not_commit_after_the_window():
         assert (cloud.world.version.contracted, cloud.get_status().can_roll_back) == ("1", True)
         await cloud.resume()
         await cloud.wait_for_state("finalized")
+
+
+@mark_known_issue("contract-after-window")
+@on_virtual_loop
+async def test_attempt_that_waits_for_its_lock_does_not_commit_after_a_pause(monkeypatch):
+    commit_contract, is_waiting = SimulatedDriver.commit_contract, asyncio.Event()
+
+    async def commit_after_lock_wait(driver, bundle):
+        """As the built-in driver does, which repeats its lock request for up to 10 s."""
+        is_waiting.set()
+        await asyncio.sleep(9)
+        await commit_contract(driver, bundle)
+
+    monkeypatch.setattr(SimulatedDriver, "commit_contract", commit_after_lock_wait)
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        await cloud.finalize()
+        await asyncio.wait_for(is_waiting.wait(), 60)
+        await cloud.orchestrator.pause(actor=ACTOR)
+        assert cloud.world.version.contracted == "1"
+        await asyncio.sleep(30)
+        with expect_known_issue():
+            assert cloud.world.version.contracted == "1"
 
 
 @on_virtual_loop

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import resource
+import select
 import socket
 import ssl
 import sys
@@ -20,6 +21,7 @@ from hitless_cloud.deployment.ports import API_PORT
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.processes import list_node_processes
 from hitless_lab.scenario import load_scenario
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.lab import write_scenario
 from tests.support.waiting import wait_until
 
@@ -126,6 +128,15 @@ async def test_connection_without_a_token_is_not_kept_alive(lab):
     with open_connections(lab, "proxy", request) as [connection]:
         connection.settimeout(5)
         assert b"".join(iter(lambda: connection.recv(4096), b"")).startswith(b"HTTP/1.1 401")
+
+
+@mark_known_issue("proxy-handshake-timeout")
+async def test_proxy_closes_an_unfinished_handshake_after_5_s(lab):
+    with socket.create_connection((httpx.URL(lab.api_url).host, 443), 15) as connection:
+        connection.sendall(b"\x16\x03\x01\x02\x00\x01")  # The start of a ClientHello.
+        readable, _, _ = select.select([connection], [], [], 7)
+    with expect_known_issue():
+        assert readable
 
 
 async def test_proxy_refuses_http2(lab):

@@ -8,6 +8,7 @@ from hitless.orchestrator import driver, records
 from hitless_lab.scenario import load_scenario
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.lab import SCENARIO_DIRECTORY
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation
 
@@ -108,6 +109,20 @@ async def test_pauses_with_the_cause_while_every_destination_refuses(monkeypatch
         assert (refused_moves, cloud.get_status().state) == ([], "paused")
         refused_hosts.clear()
         await cloud.wait_for_state("ready_to_finalize", 300)
+
+
+@mark_known_issue("refused-destination-retry")
+@on_virtual_loop
+async def test_goes_on_within_30_s_once_a_destination_accepts(monkeypatch):
+    refused_hosts = {f"host-{index}" for index in range(1, 8)}
+    refuse_destinations(monkeypatch, refused_hosts, has_cause=True)
+    async with Cloud(fleet=FIRST_HOST_REBOOTS) as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("paused", 30)
+        refused_hosts.clear()
+        await asyncio.sleep(30)
+        with expect_known_issue():
+            assert cloud.get_status().state != "paused"
 
 
 @on_virtual_loop

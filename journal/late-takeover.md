@@ -1,0 +1,12 @@
+# A takeover takes over 5 s on saturated CPUs (open)
+
+**Found by** model runs of `crash.toml` (K23, [leader-election.md](leader-election.md)).
+
+**Symptom.** With 40 busy loops on 8 cores, 1 of 30 takeovers took 6.3 s. With commits of 1.5 s a leader answered for 81 of
+100 s. One run at 400 hosts had no leader for 45 s.
+
+**Cause.** The 6.3 s: the next server was still starting after its own kill. With slow commits, the lease's renewal ends too
+late. The logs of the 45 s are lost. leader-election.md lists what was tried; nothing was since.
+
+**Test.** `tests/lab/test_open_bugs.py`, `test_standby_leads_within_5_s_on_saturated_cpus`. **It has not been run**, because the machine was overloaded; its scenario loads.
+It does not cover slow commits.

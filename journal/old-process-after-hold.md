@@ -1,0 +1,9 @@
+# An old process once remained after the hold (open, not reproduced)
+
+**Found by** a model-run check for wrong answers (K28, [wrong-answers-check.md](wrong-answers-check.md)).
+
+**Symptom.** One run broke S1 after a host was reverted and an old one added before `finalize`. Six further runs passed.
+
+**Cause.** Unknown. It may have been [an idle successor](idle-successors-outlive-rollback.md), which is fixed.
+
+**Test.** `tests/lab/test_open_bugs.py`, `test_no_old_process_remains_...`, with `hold-old-hosts.toml`. **It has not been run**, because the machine was overloaded; its scenario loads.

@@ -1,0 +1,124 @@
+"""Open bugs that need a large lab, saturated CPUs or minutes. `make chaos` runs them."""
+
+import ast
+import json
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+
+from hitless_lab.checker.history import load_history
+from hitless_lab.checker.limits import MAX_WRITE_OUTAGE_S
+from hitless_lab.guest import image
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_scenario_file, write_scenario
+
+pytestmark = [pytest.mark.lab, pytest.mark.chaos, pytest.mark.timeout(3600)]
+needs_large_machine = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 32, reason="needs 32 cores and 128 GiB"
+)
+# The promises with a time or loss limit, which saturated CPUs break along with the tested one.
+LIMIT_PROMISES = ("G4", "G5", "G6", "G7", "G8", "A1", "O4", "expected")
+
+
+def run_on_cpus(path, directory, cpu_count=None):
+    """Return the report of a run with any result, on the first `cpu_count` CPUs or on all."""
+    cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:cpu_count]))
+    report_path = directory / "report.json"
+    options = ("--directory", directory / "lab", "--report", report_path)
+    command = ["taskset", "-c", cpus, *LAB_COMMAND, "run", path, *options]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert report_path.exists(), result.stdout + result.stderr
+    return json.loads(report_path.read_text())
+
+
+def check_violations(report, bug_pattern, ignored_promises=()):
+    """Only a violation whose "PROMISE detail" matches `bug_pattern` is the expected failure."""
+    bug_lines, other_lines = [], []
+    for item in report["violations"]:
+        if re.match(bug_pattern, line := f"{item['promise']} {item['detail']}"):
+            bug_lines.append(line)
+        elif item["promise"] not in ignored_promises:
+            other_lines.append(line)
+    assert not other_lines
+    with expect_known_issue():
+        assert not bug_lines
+    assert not report["invalid_reasons"]
+
+
+@needs_large_machine
+@mark_known_issue("pauses-at-full-size", strict=False)
+def test_handoffs_at_morrows_size_pause_for_at_most_200_ms(tmp_path):
+    check_violations(run_on_cpus(SCENARIO_DIRECTORY / "morrow.toml", tmp_path), "G4 ")
+
+
+@needs_large_machine
+@mark_known_issue("eased-tests", strict=False)
+def test_four_drains_at_morrows_size_keep_the_limits_under_faults(tmp_path):
+    report = run_on_cpus(SCENARIO_DIRECTORY / "morrow-mixed-full.toml", tmp_path)
+    check_violations(report, "(G4|G5|G7) ")
+
+
+@mark_known_issue("limits-on-busy-cpus", strict=False)
+@pytest.mark.parametrize("name", ["traffic", "traffic-full", "dense", "dense-full"])
+def test_guests_keep_their_limits_on_8_cpus(tmp_path, name):
+    report = run_on_cpus(SCENARIO_DIRECTORY / f"{name}.toml", tmp_path, cpu_count=8)
+    check_violations(report, "(G4|G5|G7|expected) ", LIMIT_PROMISES)
+
+
+@pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+@mark_known_issue("qemu-pauses", strict=False)
+def test_qemu_guests_keep_their_pause_limits_on_8_cpus(tmp_path):
+    report = run_on_cpus(SCENARIO_DIRECTORY / "qemu.toml", tmp_path, cpu_count=8)
+    check_violations(report, "(G4|G7) ")
+
+
+@mark_known_issue("late-takeover", strict=False)
+def test_standby_leads_within_5_s_on_saturated_cpus(tmp_path):
+    path = write_scenario(tmp_path, "crash", fleet={"busy_loops_per_cpu": 5})
+    report = run_on_cpus(path, tmp_path, cpu_count=8)
+    check_violations(report, "O1 .*no leader answered", LIMIT_PROMISES)
+
+
+@mark_known_issue("noisy-soak", strict=False)
+def test_good_release_causes_no_pause_on_saturated_cpus(tmp_path):
+    tables = {"fleet": {"busy_loops_per_cpu": 16}, "upgrade": {"soak_s": 30}, "deadline_s": 900}
+    report = run_on_cpus(write_scenario(tmp_path, "smoke", **tables), tmp_path, cpu_count=8)
+    check_violations(report, "(O4 .*unexpected pause|S2 .*state is paused)", LIMIT_PROMISES)
+
+
+@mark_known_issue("old-process-after-hold", strict=False)
+def test_no_old_process_remains_after_old_hosts_appear_in_the_hold(tmp_path):
+    check_violations(run_on_cpus(SCENARIO_DIRECTORY / "hold-old-hosts.toml", tmp_path), "S1 ")
+
+
+@mark_known_issue("finalize-before-heartbeat-expiry", strict=False)
+def test_finalize_waits_for_an_agent_that_has_just_stopped(tmp_path):
+    report = run_on_cpus(SCENARIO_DIRECTORY / "hold-finalize-early.toml", tmp_path)
+    check_violations(report, "O4 .*the pause member_unreachable never occurred")
+
+
+@mark_known_issue("slow-answers-under-faults", strict=False)
+def test_every_answer_takes_at_most_5_s_under_database_faults(tmp_path):
+    (tmp_path / "database").mkdir()
+    path = write_scenario(tmp_path, "database/chaos-1008", api={"client_timeout_s": 10})
+    run_scenario_file(path, tmp_path)
+    attempts = (item for call in load_history(tmp_path / "lab").calls for item in call.attempts)
+    slowest_s = max(item.finished - item.sent for item in attempts if item.status)
+    with expect_known_issue():
+        assert slowest_s <= MAX_WRITE_OUTAGE_S
+
+
+@needs_large_machine
+@mark_known_issue("slow-answers-under-faults", strict=False)
+def test_lost_control_node_delays_no_request_and_no_heartbeat_of_4000_hosts():
+    command = [sys.executable, "-m", "benchmarks.scale", "loss", "--hosts", "4000"]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=SCENARIO_DIRECTORY.parent)
+    assert result.returncode == 0, result.stdout + result.stderr
+    _, loss = map(ast.literal_eval, re.findall("hollow hosts: (.*)", result.stdout))
+    slowest_ms = max(int(loss[f"{kind}_ms"].split("/")[-1]) for kind in ("get", "update", "list"))
+    with expect_known_issue():
+        assert loss["max_unreachable_host_count"] == 0
+        assert slowest_ms <= MAX_WRITE_OUTAGE_S * 1000
