@@ -11,7 +11,8 @@ conductor's cache of rules applies only where the database says so; it used to r
 scheduler gives a host at most 200 running servers of one tenant.
 
 **Limits.** That count is read without the ledger's lock, and drains and the administrator's `host` ignore it.
-Several tenants together can still exceed the reply.
+Several tenants together can still exceed the reply: `test_several_tenants_cannot_fill_the_state_of_a_host` is
+expected to fail. That needs a host's rules as a placement resource, or replies with only the changes.
 
 **Cost.** One scan of `guests` in each scheduling round.
 

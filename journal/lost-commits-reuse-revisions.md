@@ -29,6 +29,9 @@ may be a second late, and one that loses only PATCHes is not noticed. A host tha
 s, or has an older compute agent, does not protect its lost guests' volumes until it reports. A guest whose
 migration was in progress in the lost commits is only logged.
 
+**Open.** The silent host and the unnoticed restore each have a test that is expected to fail. No message tells
+that a host has reported all its guests, and a physical restore leaves no trace in the database.
+
 **Test.** `tests/control/test_lost_commits.py`, and two tests in `tests/agents/test_compute.py`.
 
 **Reruns.** operator/01, network/07, record/11 and tools/09 pass.

@@ -15,6 +15,7 @@ from hitless_cloud.services.store import history
 from hitless_cloud.services.store.unlisted_guests import UNLISTED_TENANT
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_guests, report_guest
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 TABLES = ("servers", "volumes", "guests", "routes", "route_clock", "node_state")
@@ -167,3 +168,34 @@ async def test_host_adds_no_guest_to_an_intact_database(cloud, host):
     await report_unlisted_guest(await cloud.add_node("host-1"), spec)
 
     assert (await cloud.get_placement(guest_id))["host"] == "host-0"
+
+
+@mark_known_issue("lost-commits-reuse-revisions")
+async def test_volume_of_a_lost_guest_is_protected_while_its_host_is_silent(
+    cloud, host, monkeypatch
+):
+    volume = (await cloud.client.post("/v1/volumes", json={"size_gb": 1})).json()
+    await save_tables(cloud)
+    await cloud.run_server(host, volume_id=volume["id"])
+    await restore_tables(cloud)
+    await wait_for_rebase(cloud)
+    await end_recovery(cloud, monkeypatch)
+
+    deletion = await cloud.client.delete(f"/v1/volumes/{volume['id']}")
+
+    with expect_known_issue():
+        assert not deletion.is_success
+
+
+@mark_known_issue("lost-commits-reuse-revisions")
+async def test_physical_restore_that_loses_only_an_update_repeats_no_revision(cloud):
+    path = f"/v1/servers/{(await cloud.create_server())['id']}"
+    await save_tables(cloud)
+    lost = (await cloud.client.patch(path, json={"name": "lost"})).json()
+    await restore_tables(cloud, is_election_forced=False)
+    await history.HistoryMonitor(cloud.database, "10.64.0.0/16").check_history()
+
+    later = (await cloud.client.patch(path, json={"name": "later"})).json()
+
+    with expect_known_issue():
+        assert later["revision"] > lost["revision"]

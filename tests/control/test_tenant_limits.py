@@ -132,3 +132,18 @@ async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkey
     placement = await cloud.get_placement(server_id)
     with expect_known_issue():
         assert placement["host"] == "host-1"
+
+
+@mark_known_issue("host-state-overflow")
+async def test_several_tenants_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
+    """One tenant's limit stands for half of the reply that lists a host's rules."""
+    monkeypatch.setattr(scheduling, "MAX_GUESTS_PER_HOST", 1)
+    await cloud.add_node("host-0")
+    for client in [cloud.client, await cloud.add_tenant("bob"), await cloud.add_tenant("carol")]:
+        (await client.post("/v1/servers", json={"memory_mib": 1})).raise_for_status()
+
+    await cloud.schedule_guests()
+
+    guests = (await cloud.admin.get("/admin/guests")).json()["items"]
+    with expect_known_issue():
+        assert sum(item["host"] == "host-0" for item in guests) <= 2
