@@ -111,7 +111,10 @@ class StaticDriver:
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         roles = {node.role for node in await self._fleet.list_nodes()}
-        return list(find_command_problems(bundle.manifest)) + [
+        problems = list(find_command_problems(bundle.manifest))
+        if roles - {role.name for role in bundle.manifest.roles}:
+            return problems  # The plan's blockers name those nodes, which are the likelier cause.
+        return problems + [
             f"its schema step {step.name} needs a node of role {step.role}, and there is none"
             for step in bundle.manifest.schema_steps
             if step.command and step.role not in roles
