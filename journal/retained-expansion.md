@@ -6,11 +6,14 @@
 
 **Cause.** The rollback deleted the attempt although its effect stayed.
 
-**Fix.** The attempt is kept under the step's name and a digest of its command and named files. A later upgrade with the
-same definition adopts it, and any other definition runs. A command that names the whole bundle counts only for that
-bundle.
+**Fix.** The attempt is kept under the step's name and the bundle's digest, until the next contract or the undo of an
+earlier step. The same bundle adopts it, and any other bundle runs the step.
 
-**Cost.** A script that reads bundle files which its command does not name counts as unchanged, as it does for a
-corrected release. OpenStack still repeats its steps: they are idempotent, and include checks that must be current.
+**Failed attempt.** The first fix compared the command and the files that it names. A model-run test of that fix lost
+data twice: a later release's `db_sync` was skipped although it read another file, and a retained copy was skipped after
+an earlier step's undo had dropped its table.
+
+**Cost.** Another bundle repeats the step, so it must tolerate the earlier effect. OpenStack always repeats its steps:
+they are idempotent, and include checks that must be current.
 
 **Test.** The conformance check `schema.step_without_undo_is_not_repeated`, and `tests/drivers/test_static_schema.py`.

@@ -1,13 +1,16 @@
 """Schema steps of the static driver across corrected releases, rollbacks and late nodes."""
 
 import asyncio
+import dataclasses
 
 import pytest
 
 from hitless.drivers.static.state import SchemaAttempt
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.replacement import describe_step
 from tests.drivers.test_static import POLICY, wait_for_state
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(120)
@@ -83,16 +86,26 @@ async def test_later_service_does_not_outdate_migrate(fleet, elect_leader):
     assert fleet.count_runs("migrate") == 1
 
 
-@pytest.mark.parametrize(("scripts", "expected_count"), [({}, 1), ({"expand": "true"}, 2)])
-async def test_retained_expansion_counts_only_for_the_same_command(
-    fleet, elect_leader, scripts, expected_count
-):
+async def test_retained_expansion_counts_only_for_the_same_bundle(fleet, elect_leader):
     driver, first = await elect_leader(), fleet.create_bundle_without_undo()
-    second = fleet.add_bundle("2.1", scripts, omitted=["expand.undo"])
+    second = fleet.add_bundle("2.1", omitted=["expand.undo"])
     for bundle in (first, second, first):
         await advance_step(driver, bundle, "expand")
         await driver.undo_schema_step(bundle, bundle.manifest.schema_steps[0])
-    assert fleet.count_runs("expand") == expected_count
+    assert fleet.count_runs("expand") == 2
+
+
+async def test_expansion_is_not_retained_past_the_undo_of_an_earlier_step(fleet, elect_leader):
+    log = fleet.directory / "copies"
+    create = {"name": "expand", "phase": "expand", "role": "host", "command": ["true"]}
+    copy = create | {"name": "copy", "command": ["sh", "-c", f"echo copy >>{log}"]}
+    driver, bundle = await elect_leader(), fleet.add_bundle("2", schema_steps=[create, copy])
+    for _ in range(2):
+        for step in bundle.manifest.schema_steps:
+            await advance_step(driver, bundle, step.name)
+        for step in reversed(bundle.manifest.schema_steps):
+            await driver.undo_schema_step(bundle, step)
+    assert log.read_text().split() == ["copy", "copy"]
 
 
 async def test_next_upgrade_may_reuse_the_name_of_a_step(fleet, elect_leader):
@@ -139,3 +152,11 @@ async def test_next_leader_repeats_a_failed_step_only_after_its_pause(
             await asyncio.sleep(pause_s)
             await driver.list_members()
     assert fleet.count_runs("expand") == expected_count
+
+
+@mark_known_issue("corrected-release-with-other-files")
+async def test_corrected_release_is_refused_if_a_started_step_may_read_other_files(fleet):
+    step = fleet.bundle.manifest.schema_steps[0]
+    corrected = dataclasses.replace(fleet.bundle, files=fleet.bundle.files | {"sql/2.sql": b"new"})
+    with expect_known_issue():
+        assert describe_step(corrected, step) != describe_step(fleet.bundle, step)

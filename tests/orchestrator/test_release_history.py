@@ -375,6 +375,54 @@ async def test_stale_driver_state_repeats_no_expansion_and_passes_no_contract(
         assert "expand" not in phases
 
 
+@on_virtual_loop
+async def test_stale_driver_state_waits_for_a_silent_node_before_it_offers_a_rollback(monkeypatch):
+    async with Cloud() as cloud:
+        await run_upgrade(cloud, finalize=True)
+        cloud.stop_component("host-3", "node_agent")
+        list_members = cloud.world.list_members
+
+        def list_stale_members(unreachable_only=False):
+            """As in the backup's document."""
+            members = list_members(unreachable_only)
+            return [replace(m, release="1") if m.node == "host-3" else m for m in members]
+
+        monkeypatch.setattr(cloud.world, "list_members", list_stale_members)
+        await restore_stale_driver_state(cloud, monkeypatch)
+        assert (cloud.get_status().state, cloud.get_status().can_roll_back) == ("paused", False)
+        monkeypatch.setattr(cloud.world, "list_members", list_members)
+        cloud.continue_components("host-3")
+        await asyncio.sleep(30)
+        assert (cloud.get_status().target_release, cloud.get_status().can_roll_back) == ("2", False)
+
+
+@on_virtual_loop
+async def test_rollback_after_the_backup_is_recognized_despite_a_stale_cap():
+    async with Cloud() as cloud:
+        await run_upgrade(cloud)
+        entry_count, version = len(cloud.world.journal), cloud.world.version
+        await run_rollback(cloud)
+        await asyncio.sleep(1)
+        cloud.world.version = version
+        cloud.world.order_checker.allow_repetition()
+        assert (await restore_backup(cloud, entry_count)).direction == "rollback"
+
+
+@mark_known_issue("restore-after-lost-database")
+@on_virtual_loop
+async def test_restore_keeps_a_second_attempt_that_has_only_expanded_the_schema():
+    async with create_cloud() as cloud:
+        await run_upgrade(cloud)
+        await run_rollback(cloud)
+        entry_count = len(cloud.world.journal)
+        await cloud.apply(soak_s=60)
+        await cloud.wait_until(lambda: cloud.world.converted_row_counts)
+        await pause_upgrade(cloud)
+        status = await restore_backup(cloud, entry_count)
+        with expect_known_issue():
+            assert status.state == "paused"
+
+
 @mark_known_issue("backup-lacks-driver-state")
 @on_virtual_loop
 async def test_stale_driver_state_repeats_no_schema_step(monkeypatch):

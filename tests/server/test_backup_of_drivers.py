@@ -19,6 +19,7 @@ from hitless.server import backup
 from hitless_openstack.state import State as OpenStackState
 from tests.server.test_backup import Journal
 from tests.server.test_bundle_store import NEW, OLD
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 TABLE = "static_driver_state"
 MARK = records.ManualCommand(records.RESTORE_DRIVER_STATE, TABLE)
@@ -75,6 +76,21 @@ async def test_new_database_gets_the_drivers_state(create_journal, tmp_path, has
     await target.run_command("restore", tmp_path / "backup", "--yes")
     assert (await start_server(target)).state == expected
     assert (await list_records(target))[1:] == [records.JournalRestored(), MARK]
+
+
+@mark_known_issue("restore-after-lost-database")
+async def test_newer_backup_replaces_the_state_of_an_older_one(create_journal, tmp_path):
+    store = await create_backup(source := await create_journal(), tmp_path / "older")
+    await source.append_entries([2])
+    async with store.edit() as state:
+        state.version = create_version("3")
+    await source.run_command("backup", tmp_path / "newer")
+    target = await create_journal()
+    for name in ("older", "newer"):
+        await target.run_command("restore", tmp_path / name, "--yes")
+        restored = await start_server(target)
+    with expect_known_issue():
+        assert restored.state == store.state
 
 
 async def test_intact_database_keeps_its_later_state(create_journal, tmp_path):

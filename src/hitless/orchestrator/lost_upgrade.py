@@ -57,6 +57,7 @@ def infer_cloud_upgrade(
     started without a record. `stored` are all releases, in the order of their latest start.
     """
     old = version.contracted
+    has_new_member = bool(running)
     running = {*running, version.cap, version.floor} - {old}
     recorded: tuple[str, ...] = ()
     if discarded and discarded.older_release == old:
@@ -73,7 +74,8 @@ def infer_cloud_upgrade(
         if not (discarded and recorded[-1:] == (new,)):
             return LostUpgrade(old, new, tuple(filter(running.__contains__, earlier)))
         upgrade = describe_operation(discarded)
-        if discarded.is_activated and version.cap == old:  # Only a rollback lowers the cap.
+        # Only a rollback lowers the cap, or returns every member. A restored cap may be stale.
+        if discarded.is_activated and (version.cap == old or not has_new_member):
             return dataclasses.replace(upgrade, is_rollback=True, is_decided=not running)
         if "deactivate" in discarded.finished_steps and version.cap != old:  # Applied again.
             return dataclasses.replace(upgrade, is_rollback=False, operation=None)

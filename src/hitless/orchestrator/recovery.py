@@ -157,6 +157,10 @@ class UpgradeRecovery:
         transition = self._find_transition(upgrade, survey)
         hosts = await list_hosts(environment)
         nodes = find_remaining_nodes(transition, survey, {}, hosts, {})
+        is_stale = self._state.has_stale_driver_state and not is_hitless_release(upgrade.new)
+        if is_stale and nodes and all(node.name in survey.unreachable for node in nodes):
+            # Only these could show that the contract has not committed.
+            raise BlockedError(*(item for node in nodes for item in survey.unreachable[node.name]))
         policy = Policy()
         if upgrade.operation:
             policy = replace(
@@ -178,7 +182,6 @@ class UpgradeRecovery:
         )
         await self._remove_lost_cordons(excluded=rebooting)
         await self._bundles.save_transition(transition)
-        is_stale = self._state.has_stale_driver_state and not is_hitless_release(upgrade.new)
         self._submit_operation(transition, plan, survey, rebooting)
         detail = upgrade.describe() + (_STALE_DRIVER_DETAIL if is_stale else "")
         if upgrade.is_committed:

@@ -22,7 +22,7 @@ _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
 _MIN_LEASE_AGE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.
 _MIN_GAIN_S = 0.5  # Closer to the expiry, a connection attempt could delay the takeover.
-_MAX_EPOCH_INCREMENT = 1 << 24
+_MAX_EPOCH_INCREMENT = 1 << 32  # A restore raises the epoch to the Unix time.
 _log = logging.getLogger(__name__)
 
 

@@ -5,8 +5,6 @@ whole upgrade, so a corrected release neither repeats a step nor omits its undo.
 """
 
 import contextlib
-import hashlib
-import re
 import uuid
 from collections.abc import Callable, Collection
 
@@ -14,16 +12,14 @@ import msgspec
 
 from hitless.drivers.static.state import SchemaAttempt, State
 from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.replacement import describe_step
 from hitless.orchestrator.service_order import order_service_steps
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest, SchemaStep
 
-# In the place of a release: the expansions that a rollback has left, by name and definition.
+# In the place of a release: the expansions that a rollback has left, by name and bundle.
 _RETAINED_KEY = "(retained)"
 _OLD_STEP_ID_PREFIX = "static-"
 _OUTDATED_COMMAND = "(outdated)"  # Of a migrate step that has to run again.
-_WHOLE_BUNDLE = re.compile(r"\{bundle\}(?!/[\w.-])")
 
 
 def create_attempt(command: str, node: str) -> SchemaAttempt:
@@ -55,7 +51,7 @@ def set_attempt(
 
 
 def retain_attempt(state: State, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> None:
-    """The effect of `attempt` outlives the rollback, so a later upgrade must not repeat it."""
+    """The effect of `attempt` outlives the rollback, so the same bundle must not repeat it."""
     retained = state.schema_attempts.setdefault(_RETAINED_KEY, {})
     retained[_compute_retained_key(bundle, step)] = attempt
 
@@ -69,8 +65,7 @@ def discard_attempts(state: State, bundle: Bundle) -> None:
     """Call it before the contract of `bundle` commits. A later step may reuse any name."""
     steps = bundle.manifest.schema_steps
     own = {step.name: item for step in steps if (item := find_attempt(state, bundle, step))}
-    retained = state.schema_attempts.get(_RETAINED_KEY, {})
-    state.schema_attempts = {bundle.manifest.release: own, _RETAINED_KEY: retained}
+    state.schema_attempts = {bundle.manifest.release: own}
 
 
 def list_outdated_steps(state: State, bundle: Bundle) -> list[str]:
@@ -121,7 +116,5 @@ def _list_releases(state: State, bundle: Bundle) -> list[str]:
 
 
 def _compute_retained_key(bundle: Bundle, step: SchemaStep) -> str:
-    reads_any_file = any(_WHOLE_BUNDLE.search(argument) for argument in step.command)
-    content = (describe_step(bundle, step), bundle.digest if reads_any_file else "")
-    definition = msgspec.json.encode(content, order="sorted")
-    return f"{step.name}/{hashlib.sha256(definition).hexdigest()}"
+    """The same command can do something else in another bundle, through files or programs."""
+    return f"{step.name}/{bundle.digest}"

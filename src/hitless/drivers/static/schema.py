@@ -35,11 +35,15 @@ class SchemaRunner:
         return await self._run_once(bundle, step, step.name)
 
     async def undo_step(self, bundle: Bundle, step: SchemaStep) -> None:
-        """Without STEP.undo an expansion stays, and no later upgrade repeats it."""
+        """Without STEP.undo an expansion stays, and the same bundle does not repeat it."""
         if not attempts.list_attempts(await self._store.get_confirmed_state(), bundle, step):
             return
         retained = None
         if has_command(bundle.manifest, name := get_undo_name(step.name)):
+            steps = bundle.manifest.schema_steps
+            async with self._store.edit() as state:  # The undo may remove what they have built on.
+                for later_step in steps[steps.index(step) + 1 :]:
+                    attempts.pop_retained_attempt(state, bundle, later_step)
             await self._run_once(bundle, step, name)
         elif attempt := await self._get_attempt(bundle, step):
             has_succeeded = await self._cancel(attempt)
