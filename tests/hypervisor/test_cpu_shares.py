@@ -81,7 +81,7 @@ async def test_successor_creates_missing_groups_and_removes_stale_ones(host, spe
     parent.create_child("guest-99999999", 100)
     assert (await host.switch_release(2)).state == "succeeded"
     await wait_until(lambda: f"/guest-{pid}\n" in Path(f"/proc/{pid}/cgroup").read_text())
-    assert set(parent.list_children()) == expected_names
+    await wait_until(lambda: set(parent.list_children()) == expected_names)  # Removal comes last.
 
 
 async def test_failed_launch_leaves_no_group(host, specs):

@@ -164,11 +164,11 @@ async def test_nbd_replies_complete_a_request_once_and_with_its_length():
     assert errors == [] and replies.empty() and damaged_count < 50
 
 
-async def test_fuse_requests_stay_inside_the_volume(monkeypatch):
+async def test_fuse_requests_stay_inside_the_volume(monkeypatch, tmp_path):
     """A guest chooses the opcode, offset and length; the kernel frames the request."""
     poller, transfers = Poller(), []
     kernel, server = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-    volume = Volume(build_spec(0), server.fileno(), poller, UNUSED_STORE)
+    volume = Volume(build_spec(0), server.fileno(), poller, UNUSED_STORE, str(tmp_path))
     monkeypatch.setattr(volume.client, "submit", lambda *request: transfers.append(request))
     size, layout = volume.client.size, struct.Struct("=IQH")
     samples = [layout.pack(code, size - 100, 200) for code in (fuse.READ, fuse.WRITE, fuse.SETATTR)]

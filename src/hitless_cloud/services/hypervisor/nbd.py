@@ -72,6 +72,11 @@ def _receive_into(connection: socket.socket, buffer: memoryview) -> int:
     return size
 
 
+def _save_size(path: Path, size: int) -> None:
+    with contextlib.suppress(OSError):  # A full disk must not stall the volume.
+        path.write_bytes(size.to_bytes(8))
+
+
 class NbdClient:
     def __init__(
         self,
@@ -343,8 +348,9 @@ class NbdClient:
             detail = f"its size was {earlier_size}, and is {export_size}"
             raise ConnectionError(f"the export was lost and created again: {detail}")
         if export_size > earlier_size:
-            with contextlib.suppress(OSError):  # A full disk must not stall the volume.
-                self._size_path.write_bytes(export_size.to_bytes(8))
+            asyncio.get_running_loop().run_in_executor(
+                None, _save_size, self._size_path, export_size
+            )
 
     def _receive_replies(self, connection: socket.socket) -> None:
         if (reply := self._partial_reply) is not None:
