@@ -12,7 +12,7 @@ that has shrunk since it last connected. It keeps that size in the runtime direc
 
 **Cost.** One background `fsync` and one empty file for each volume. A back end that shrinks an export in use stalls it.
 
-**Still open.** After a reinstallation, a guest's first connection on a host reads zeros: that of a new server, or the first after a migration. No frozen message has a
+**Still open.** After a reinstallation, a guest's first connection on a host reads zeros: that of a new server, or the first after a migration. So does the next one of a guest that an older hypervisor connected. No frozen message has a
 field for the size, NBD cannot open without creating, and listing the exports at each connection grows with every volume ever made.
 
 **Tests.** `test_guest_of_a_lost_export_waits_until_it_is_restored` and `test_guest_reads_no_zeros_from_a_reinstalled_storage_node`, and for the open part

@@ -23,7 +23,7 @@ class UntrackedWrites:
             f"{os.major(status.st_dev):02x}:{os.minor(status.st_dev):02x}",
             status.st_ino,
         )
-        self._tracked = range(address, address + status.st_size)
+        self._address = address
         self._children: set[int] = set()
         self._child_fault_count = self._last_pid = 0
         self._cause = ""
@@ -38,7 +38,7 @@ class UntrackedWrites:
         if status.get("VmPin", "0").split()[0] != "0":
             lasting_cause = "it has pinned pages, as for io_uring"
         elif any(map(self._has_other_mapping, (self._pid, *self._children))):
-            lasting_cause = "it maps its RAM again, or shares it with a child process"
+            lasting_cause = "it maps its RAM again, shares it with a child process, or uses AIO"
         if inotify.consume_events(self.watch):
             self._cause = "it changes its RAM with pwrite or MADV_REMOVE"
         elif has_forked:
@@ -64,12 +64,15 @@ class UntrackedWrites:
         return has_forked
 
     def _has_other_mapping(self, pid: int) -> bool:
+        """That of an AIO context counts too: its writes cause no inotify event."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for line in Path(f"/proc/{pid}/maps").read_text(errors="replace").splitlines():
-                addresses, permissions, _, device, inode, *_ = line.split()
-                is_tracked = pid == self._pid and int(addresses.split("-")[0], 16) in self._tracked
-                is_writable = permissions[1::2] == "ws"
-                if (device, int(inode)) == self._file_id and is_writable and not is_tracked:
+                addresses, permissions, offset, device, inode, *names = line.split()
+                base_address = int(addresses.split("-")[0], 16) - int(offset, 16)
+                is_tracked = (pid, base_address) == (self._pid, self._address)
+                # A read-only one can be writable between two scans.
+                is_shared = (device, int(inode)) == self._file_id and permissions[3] == "s"
+                if (is_shared and not is_tracked) or names[:1] == ["/[aio]"]:
                     return True
         return False
 
