@@ -1,4 +1,4 @@
-"""Open bugs that need a large lab, saturated CPUs or minutes. `make chaos` runs them."""
+"""Open bugs that need a large lab, saturated CPUs or minutes. `make test` leaves them out."""
 
 import ast
 import json
