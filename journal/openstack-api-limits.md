@@ -10,4 +10,6 @@
 | Pauses of at most 200 ms (G4, G7) | The downtime is an option of each nova-compute and a target for QEMU. The API neither sets nor reports it |
 | Reboots of 400 hosts within 8 h at a limit of 12 | Copies and reboots alone are forecast at 5.6 h. `plan` names the limit that fits |
 
-**Test.** `tests/drivers/test_openstack_known_issues.py` shows the first three. The mock has no guest to pause.
+**Test.** `tests/drivers/test_openstack_known_issues.py` shows the first three. No test shows the
+others: the mock has no guest to pause, and the forecast takes its hosts from the 400 computes of
+`benchmarks/openstack/scale.py`, which needs a real Nova.

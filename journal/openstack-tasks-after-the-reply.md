@@ -18,7 +18,8 @@ cinder-volume that is never idle pauses the upgrade, and a rollback queues behin
 command is that of the running release, so it protects only a bundle that this version has generated.
 
 **Still open.** cinder-backup resets each `creating` backup of its host at its start, also one that was assigned while
-it was down. Disabling the service meanwhile would fail the backup where it is the only one.
+it was down. Disabling the service meanwhile would fail the backup where it is the only one. This is read from
+Cinder's source. No test shows it, since neither the mock nor the real lab has a cinder-backup.
 
 **Tests.** `tests/drivers/test_openstack_tasks.py` runs the SQL on SQLite, and `test_openstack_release.py` checks the
 manifest. The real lab has no cinder-backup.
