@@ -12,4 +12,4 @@ would exclude every destination for minutes.
 
 **Test.** `test_host_with_a_removed_member_gets_no_guest` in `tests/control/test_scheduler.py`.
 
-**Reruns.** orchestrator/14 passes.
+**Reruns.** orchestrator/14 passed, before reservations stopped using heartbeats.

@@ -19,4 +19,4 @@ such a function refuses the step.
 
 **Test.** `test_indirect_use_of_a_dropped_column_stops_the_commit` in `tests/control/test_contract.py`.
 
-**Reruns.** api/known-K15 passes.
+**Reruns.** api/known-K15 passed with the first version. No script was run after the two corrections.

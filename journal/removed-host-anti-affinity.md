@@ -14,4 +14,4 @@ driver now names the guest, the rack's hosts and the removed host.
 **Test.** `test_group_member_on_a_removed_host_keeps_its_rack` in
 `tests/control/test_unfinished_migrations.py`.
 
-**Reruns.** api/13 passes.
+**Reruns.** api/13 passed with the first version. No script was run after the correction.
