@@ -125,8 +125,9 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
 
         def is_renewed():
             expiries = fetch_metric(cloud, EXPIRY)
-            # For each node its certificate and authority; and HAProxy, server and PostgreSQL.
-            return len(expiries) == 8 * 2 + 3 * 3 and min(expiries.values()) > min_expiry
+            # For each node its certificate and authority; and HAProxy, the server's file, the
+            # server and PostgreSQL.
+            return len(expiries) == 8 * 2 + 4 * 3 and min(expiries.values()) > min_expiry
 
         block_until(is_renewed, 60)
         cloud.run_hitless("check", "--to", "2")
