@@ -12,8 +12,8 @@ rule change is reported. Sets that lack the server's marker are restored from th
 **Cost.** Three dumps and one write a second for each guest that ever had a rule for an ephemeral port. Large sets are
 copied less often, in at most 5% of the agent's time.
 
-**Limit.** A port that accepted its first connection after the last copy is forgotten. If its rule is removed later and is
-narrow, it counts as served anyway ([stateless-tcp-replies.md](stateless-tcp-replies.md)). A guest's own UDP flows are not
+**Limit.** A port that accepted its first connection after the last copy is forgotten.
+A guest's own UDP flows are not
 copied, and resume with its next datagram.
 
 **Test.** `test_directions_of_connections_outlast_a_flushed_ruleset` in `tests/agents/test_guest_sets.py`.

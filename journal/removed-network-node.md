@@ -11,6 +11,8 @@ connections to a migrated server failed.
 a sender. To a node that it has seen removed it announces one revision more than it has, since no migration waits for that
 node any more. The removed node needs no new code.
 
+A cordoned node tells it that it is healthy too, since it forwards as the last resort. A model-run review found that missing.
+
 **Cost.** A removed node that is added again withdraws until its peers have the new list, at most 10 s.
 
 **Test.** `test_removed_node_that_hears_no_conductor_stays_withdrawn` in `tests/agents/test_last_resort.py`.

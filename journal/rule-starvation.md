@@ -15,6 +15,7 @@ without end.
 - An agent deletes the inactive generations of exited processes before it loads its own.
 - `PortQueue` applies changes in batches of 2,000 rules, smallest first, and each batch is reported. A change yields for
   10 ms for each of its rules, so a large one is not starved. A view that arrives during a batch waits for its end.
+- The ports' rules are built 0.1 s at a time, like their loading, so a successor's event loop keeps running.
 
 **Cost.** Several large changes at once take one final transaction each. A datagram to an ephemeral port that is in none of
 the guest's own flows is still compared with the guest's ephemeral UDP rules in turn.

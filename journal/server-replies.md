@@ -20,6 +20,9 @@ ACK segments. A half-closed connection from a served port may be idle for 2 minu
 **Tests.** `test_full_exceptions_lose_no_reply_and_reopen_no_port` and
 `test_acknowledgements_renew_a_half_closed_connection` in `tests/agents/test_guest_sets.py`.
 
+**A mistake**, found by a model-run review: at first the flag alone admitted a segment, so an inbound connection with the
+ports of a closed outbound one outlived its rule.
+
 **Rejected.** Renewing on every segment without the flag: the last ACK of each closed connection would keep its record for
 years. A larger `exceptions`: a destination of an earlier bundle could not import it.
 

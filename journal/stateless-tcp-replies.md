@@ -8,9 +8,9 @@ connection that hitless 0.1.0 admitted outlives its rule. (3) So did one on a po
 **Cause.** Outbound connections have no state, so that they survive upgrades, rollbacks and migrations
 ([reply-filter.md](reply-filter.md)). A segment is denied only if its port is recorded as served.
 
-**Fixed.** Case 3 ([server-replies.md](server-replies.md)). Case 2 for narrow rules: when removed TCP rules cover at most
-64 ephemeral ports, these count as served. The cost is that a connection which the guest opened from such a port before the
-rule existed ends with the rule.
+**Fixed.** Case 3 ([server-replies.md](server-replies.md)). Case 2 for narrow rules: a server is marked when this filter replaces that of 0.1.0. When
+its removed TCP rules cover at most 64 ephemeral ports, these count as served. The cost is that a connection which such a guest
+opened from one of them can end with the rule. The first version did so for every guest, which a model-run review caught.
 
 **Open.** Case 1, and case 2 for wider ranges. No fix was built. An idle connection that was opened under an agent that did
 not record it looks exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade.

@@ -177,3 +177,22 @@ def test_unrequested_echo_replies_end_after_the_switch_of_an_unfinished_migratio
     set_rules(overlay, incoming=True, rules_revision=3)
     block_until(lambda: ReportPorts({guest.guest_id: 3}) in host.conductor.reports)
     assert not is_reply_admitted()
+
+
+def test_flag_of_a_closed_connection_admits_no_inbound_one(overlay):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    set_rules(overlay, "tcp")
+    inbound = connect_inbound(overlay)
+    flow = f"6 . {PORT} . {CLIENT_ADDRESS} . {inbound[0].getsockname()[1]}"
+    host.execute("nft", f"add element inet hitless exceptions_extra_{guest.address} {{ {flow} }}")
+    set_rules(overlay)
+    assert not is_delivered(*inbound)
+
+
+def test_removed_rule_ends_no_outbound_connection_whose_record_has_expired(overlay):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    set_rules(overlay, "tcp")
+    outbound = connect_outbound(overlay, open_shared_port(guest))
+    host.execute("nft", f"flush set inet hitless exceptions_{guest.address}")
+    set_rules(overlay)
+    assert is_delivered(*outbound)

@@ -110,3 +110,12 @@ def test_agent_that_restarts_without_a_conductor_forwards_and_learns_routes(over
     conductor.state = replace(first.conductor.state)
     block_until(lambda: ReportRoutes(5) in conductor.reports)
     assert first.query_problems() == ()
+
+
+def test_removed_node_stays_withdrawn_while_its_only_peer_is_cordoned(overlay, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ROUTE_LAG_S", 0.5)
+    first, removed = overlay.gateways
+    first.conductor.update_state(gateways=first.agent.gateways[:1])
+    block_until(lambda: not has_health_addresses(removed), 10)
+    first.conductor.update_state(draining=True)
+    assert_stable(lambda: has_health_addresses(first) and not has_health_addresses(removed), 2)

@@ -58,7 +58,9 @@ class GuestSets:
             previous = previous_ports.get(address)
             if previous is None or previous.guest_id not in (port.guest_id, ""):
                 reassigned.add(address)
-            elif previous.rules != port.rules:
+            elif previous.rules != port.rules and replies.has_unrecorded_connections(
+                self._netlink, address
+            ):
                 commands += replies.build_closing_commands(previous, port)
         for address in reassigned | (previous_ports.keys() - ports.keys()):
             self._saved_flows.delete(address)

@@ -115,7 +115,13 @@ class HostNetworkAgent(NetworkAgent):
         servers = self._sets.server_addresses
         prefix, built = generation.prefix, self._port_rulesets
         keys = [(prefix, port, address in servers) for address, port in ports.items()]
-        self._port_rulesets = {key: built.get(key) or self._build_filter(*key) for key in keys}
+        deadline = time.monotonic() + LOAD_TIMEOUT_S
+        for key in keys:
+            if key not in built:
+                if time.monotonic() > deadline:
+                    return False
+                built[key] = self._build_filter(*key)
+        self._port_rulesets = {key: built[key] for key in keys}
         ruleset = self.layout.build_filter(prefix, ()).merge(
             *self._port_rulesets.values(), replies.build_host_rules(prefix)
         )

@@ -88,7 +88,9 @@ class RevisionExchange:
             # A removed node that hears no conductor learns only here that it must stay withdrawn.
             # No migration waits for it any more, so it counts as outdated before a route changes.
             newest = revision + (address in self._known_peers)
-            self._send(_ANNOUNCEMENT.pack(_FORMAT_VERSION, newest, is_healthy), address)
+            self._send(
+                _ANNOUNCEMENT.pack(_FORMAT_VERSION, newest, is_healthy or is_standby), address
+            )
         return guest_lists
 
     def set_silent_peers(self, silent: Collection[str]) -> None:

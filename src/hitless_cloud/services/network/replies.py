@@ -58,6 +58,8 @@ _GUEST_SETS = {  # Key type, default and longest timeout, size.
     EXTRA_EXCEPTIONS: (_EXCEPTION_TYPE, "5d", 65535),
 }
 _SERVER_MARKER = "0 . 0"
+# In SERVED_PORTS too: the guest has run under a filter that recorded no connection.
+_STATELESS_MARKER, _STATELESS_MARKER_KEY = "0 . 1", bytes.fromhex("00000000 00010000")
 _MAX_PRESUMED_PORT_COUNT = 64
 _SEGMENT = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
 _ECHO_REPLY = "icmp type echo-reply"
@@ -109,6 +111,10 @@ def is_marked_as_server(netlink: NftablesNetlink, address: str) -> bool:
     return netlink.has_element(TABLE_ID, SERVED_PORTS + address, SERVER_MARKER_KEY)
 
 
+def has_unrecorded_connections(netlink: NftablesNetlink, address: str) -> bool:
+    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, _STATELESS_MARKER_KEY)
+
+
 def build_marker_commands(addresses: Collection[str]) -> list[str]:
     return [
         f"add element {TABLE} {SERVED_PORTS}{item} {{ {_SERVER_MARKER} }}" for item in addresses
@@ -118,6 +124,9 @@ def build_marker_commands(addresses: Collection[str]) -> list[str]:
 def build_reset_commands(addresses: Collection[str], servers: Collection[str]) -> list[str]:
     """Under a stateless generation, a guest may have opened a connection from a served port."""
     commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in servers]
+    commands += [
+        f"add element {TABLE} {SERVED_PORTS}{item} {{ {_STATELESS_MARKER} }}" for item in servers
+    ]
     return commands + build_marker_commands(servers) + build_untracked_commands(addresses)
 
 
@@ -301,7 +310,7 @@ def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
         f"tcp flags & (fin | rst) == 0 tcp flags & (syn | psh) != 0 {known_segment}"
         f" update {exceptions} {{ {flow} }} delete {extra} {{ {flow} }} accept",
         # The acknowledgements of a half-closed connection keep its record.
-        f"{_SEGMENT} {flow} {extra} {renew_closing} accept",
+        f"{known_segment} {flow} {extra} {renew_closing} accept",
         f"{known_segment} accept",
         f"{_SEGMENT} {endpoint} {extra} update {extra} {{ {endpoint} }} accept",
         f"{_ECHO_REPLY} {_format_echo('saddr')} {extra} accept",
