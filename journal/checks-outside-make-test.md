@@ -7,6 +7,8 @@
 - The QEMU tests are skipped until `scripts/setup-qemu.sh` has run.
 - The tests on real OpenStack run only in `make test-openstack`. Three that `70592f6` deleted remain on the mock only: a failing
   cell, an operator's migration, and a guest that its tenant stopped.
-- No case needs `_promote`'s record of a new voter ([database-check.md](database-check.md)).
+
+`_promote`'s record of a new voter now has a case, `winner_of_an_election_among_restarted_members_is_adopted`. It passed 3 of 3
+runs, and failed without that line.
 
 **Test.** `tests/lab/test_routine_coverage.py`, for the first item only.

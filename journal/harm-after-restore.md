@@ -14,4 +14,5 @@ the ratio leaves out only the requests in that period.
 **Test.** `tests/checker/test_defect_harm.py`; 14 of its 27 cases failed before.
 
 **Runs.** One lab with `host_admits_denied_traffic`, at a load average of over 100, paused for missed heartbeats before it reached
-the defect. `benchmarks.defects` has not run with this checker.
+the defect. A second, on this checker, had no violation: the last denied probe came 0.1 s after the restore. It was invalid for
+missing probes, with half of the CPUs stolen. `benchmarks.defects` has not run with this checker.

@@ -10,4 +10,5 @@ process's own listener closes it after 5 s.
 **Not fixed.** A `timeout client` of 5 s would also apply to tenants' established connections; it was not tried. The last 1,000
 connections are kept for sources that have few, which limits the harm.
 
-**Test.** `tests/security/test_listener_limits.py`, `test_proxy_closes_an_unfinished_handshake_after_5_s`.
+**Test.** `tests/security/test_listener_limits.py`, `test_proxy_closes_an_unfinished_handshake_after_5_s`. It repeats
+the steps that showed the bug in 2 of 2 runs, and **has not been run** itself, because the machine was overloaded.

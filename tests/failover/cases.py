@@ -267,6 +267,22 @@ async def agent_that_is_killed_in_its_promotion_stays_a_voter(cluster, load):
 
 
 @register_case
+async def winner_of_an_election_among_restarted_members_is_adopted(cluster, load):
+    """It became a voter only by winning, so nothing before its promotion has recorded that."""
+    await cluster.wait_until_healthy()
+    for node in cluster.nodes:
+        await node.cut_power()
+    for node in cluster.nodes:
+        await node.boot()
+    primary, *_ = await cluster.wait_until_healthy()
+    epoch = await get_epoch(cluster, primary)
+    primary.send_signal(signal.SIGKILL, b"python")
+    await asyncio.sleep(3)
+    await cluster.wait_until_healthy()
+    assert await get_epoch(cluster, primary) == epoch
+
+
+@register_case
 async def only_a_lasting_stop_replaces_the_primary(cluster, load):
     primary, *standbys = await cluster.wait_until_healthy()
     epoch = await get_epoch(cluster, primary)
