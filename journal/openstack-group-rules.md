@@ -15,3 +15,5 @@ and the driver accepts a destination that it is asked for again. A limit above 1
 **Cost.** The forecast does not know a limit above 1, so a shortage from it shows only in the drain.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
+
+**Reruns.** None on the real lab.

@@ -13,3 +13,5 @@ write that a superseded leader fails. A service with hitless's reason and no rec
 can get a server within that time.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
+
+**Reruns.** The script passed once on the real lab, before the periodic check was added.

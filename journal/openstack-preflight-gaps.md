@@ -19,3 +19,5 @@ configuration is listed.
 
 **Tests.** `test_openstack_node.py`, `test_openstack_tasks.py`, `test_openstack_release.py` and
 `test_openstack_current_state.py` in `tests/drivers`.
+
+**Reruns.** The script passed once on the real lab.

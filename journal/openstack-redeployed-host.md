@@ -14,3 +14,5 @@ nodes other than computes.
 listing of nodes makes a request to Nova.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
+
+**Reruns.** None on the real lab.

@@ -14,3 +14,5 @@ The opposite mistake was a lead: the drain and the readiness command replaced an
 leave it.
 
 **Tests.** `tests/node/test_systemd_pre_stop.py`, `tests/drivers/test_openstack_node.py`.
+
+**Reruns.** The script was not rerun. On the real lab, both replicas were UP after another failed pre-stop command.

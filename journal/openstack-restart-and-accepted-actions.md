@@ -28,3 +28,5 @@ a tenant's own lock of a locked server, so that lock is gone afterwards.
 
 **Tests.** `tests/drivers/test_openstack_restarts.py`, `tests/orchestrator/test_switch_preparation.py`, and for the
 open part `tests/drivers/test_openstack_known_issues.py`.
+
+**Reruns.** The script passed once on the real lab, with the first version. The recorded IDs have run only on the mock.

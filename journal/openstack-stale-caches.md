@@ -15,3 +15,5 @@ for 9,000 servers.
 change can go unseen for 30 s.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
+
+**Reruns.** None on the real lab.

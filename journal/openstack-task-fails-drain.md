@@ -13,3 +13,5 @@ Reporting the server as not running was rejected: that blocks after 20 s, and a 
 **Cost.** The waiting migration holds its share of the link. A task that lasts three times 300 s pauses the drain.
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
+
+**Reruns.** None on the real lab.

@@ -23,3 +23,6 @@ Cinder's source. No test shows it, since neither the mock nor the real lab has a
 
 **Tests.** `tests/drivers/test_openstack_tasks.py` runs the SQL on SQLite, and `test_openstack_release.py` checks the
 manifest. The real lab has no cinder-backup.
+
+**Reruns.** The script ends its download only after the switch, which now waits for it, so it was interrupted. A copy
+that ends the download 75 s after the drain passed once on the real lab. Cinder's wait ran there only while idle.
