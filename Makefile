@@ -50,8 +50,8 @@ lint: setup
 test: lint
 	@scripts/setup.sh chromium dropbear-bin etcd-client etcd-server fonts-dejavu-core openssh-client \
 		prometheus sqlite3 systemd
-	$(BIN)/pytest -q -m "not lab" -n $$(( ($$(nproc) + 1) / 2 ))
-	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup -n $$(( ($$(nproc) + 7) / 8 ))
+	$(BIN)/pytest -q -m "not lab" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
+	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup --pin-workers -n $$(( ($$(nproc) + 7) / 8 ))
 
 # From both released commits, which it takes from Git history. `make test` includes these tests.
 test-upgrade:

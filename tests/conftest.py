@@ -1,7 +1,21 @@
+import os
+
 import pytest
 
 from hitless.rpc import tasks
 from tests.support.postgres import database_config, postgres_server  # noqa: F401
+
+
+def pytest_addoption(parser):
+    parser.addoption("--pin-workers", action="store_true", help="Give each worker its own CPUs.")
+
+
+def pytest_configure(config):
+    """Labs that share CPUs delay each other's guests, and each sizes itself for all of them."""
+    if config.getoption("--pin-workers") and (name := os.environ.get("PYTEST_XDIST_WORKER")):
+        cpus, worker_count = sorted(os.sched_getaffinity(0)), config.workerinput["workercount"]
+        index, size = int(name.removeprefix("gw")) % worker_count, len(cpus) // worker_count
+        os.sched_setaffinity(0, cpus[index * size : (index + 1) * size] or cpus)
 
 
 @pytest.fixture(autouse=True)
