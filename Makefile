@@ -1,6 +1,7 @@
 BIN := .venv/bin
+RUN_LABS = $(BIN)/pytest -q --dist loadgroup --pin-workers -n $$(( ($$(nproc) + 7) / 8 ))
 
-.PHONY: chaos benchmark setup lock demo lint test test-upgrade test-known-issues test-openstack openstack-lab
+.PHONY: chaos benchmark setup lock demo lint test test-timed test-upgrade test-known-issues test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -46,12 +47,18 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Labs check time limits, so they run apart from the other tests and with 8 cores each.
+# Labs check time limits, so they run apart from the other tests and with 8 cores each. On a
+# virtual machine whose host steals CPU time, those with limits in milliseconds run one at a time.
 test: lint
 	@scripts/setup.sh chromium dropbear-bin etcd-client etcd-server fonts-dejavu-core openssh-client \
 		prometheus sqlite3 systemd
-	$(BIN)/pytest -q -m "not lab" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
-	$(BIN)/pytest -q -m "lab and not chaos" --dist loadgroup --pin-workers -n $$(( ($$(nproc) + 7) / 8 ))
+	$(BIN)/pytest -q -m "not lab and not timed" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
+	$(RUN_LABS) -m "lab and not chaos and not timed"
+	cpus=$$($(BIN)/python -m tests.support.steady_cpus) && taskset -c $$cpus $(MAKE) test-timed
+
+test-timed:
+	$(BIN)/pytest -q -m "timed and not lab" --dist worksteal -n $$(( ($$(nproc) + 3) / 4 ))
+	$(RUN_LABS) -m "timed and lab and not chaos"
 
 # From both released commits, which it takes from Git history. `make test` includes these tests.
 test-upgrade:

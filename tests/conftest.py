@@ -5,6 +5,32 @@ import pytest
 from hitless.rpc import tasks
 from tests.support.postgres import database_config, postgres_server  # noqa: F401
 
+# These check guests' pauses or other limits in milliseconds.
+TIMED_TESTS = (
+    "tests/agents/test_many_rules.py",
+    "tests/agents/test_network.py",
+    "tests/checker/test_bulk.py",
+    "tests/hypervisor/test_handoff.py",
+    "tests/lab/test_canaries.py::test_defect_stops",
+    "tests/lab/test_database_faults.py",
+    "tests/lab/test_migration_capture.py",
+    "tests/lab/test_named_releases.py",
+    "tests/lab/test_own_bundles.py",
+    "tests/lab/test_rebalance.py",
+    "tests/lab/test_roll_forward.py",
+    "tests/lab/test_runs.py",
+    "tests/migration/",
+    "tests/upgrade/test_released_cloud.py",
+    "tests/upgrade/test_released_guests.py",
+    "tests/upgrade/test_second_release.py",
+    "tests/upgrade/test_self_upgrade.py",
+)
+
+
+def pytest_itemcollected(item):
+    if item.nodeid.startswith(TIMED_TESTS):
+        item.add_marker(pytest.mark.timed)
+
 
 def pytest_addoption(parser):
     parser.addoption("--pin-workers", action="store_true", help="Give each worker its own CPUs.")
