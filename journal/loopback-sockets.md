@@ -13,7 +13,7 @@ connection, and destroyed an unaccepted one. Each descriptor was restored as a s
 
 `accept_local` on the TUN was rejected: it would admit spoofed packets during the restore.
 
-**Cost.** A guest that never accepts its own connection cannot migrate. The first two changes need a fixed destination.
+**Cost.** A guest that never accepts its own connection could not migrate, until [a later fix](unaccepted-loopback-connection.md). The first two changes need a fixed destination.
 
-**Tests.** `test_queues_of_loopback_sockets_move`, `test_migration_waits_until_the_guest_has_accepted_its_own_connection` and
+**Tests.** `test_queues_of_loopback_sockets_move`, `test_migration_waits_while_the_client_has_unsent_data` and
 `test_duplicated_descriptors_stay_one_socket`. guests/11 passes.

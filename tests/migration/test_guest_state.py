@@ -172,26 +172,6 @@ async def test_queues_of_loopback_sockets_move():
         assert await execute(spec, "os.write(106, b'reply'); result = read_sizes(105)") == [5]
 
 
-CREATE_UNACCEPTED_CONNECTION = """
-listener = socket.create_server(("127.0.0.1", 0))
-client = socket.create_connection(listener.getsockname())
-client.sendall(bytes(100))
-move_socket(listener, 101)
-move_socket(client, 102)
-"""
-
-
-async def test_migration_waits_until_the_guest_has_accepted_its_own_connection():
-    async with run_scripted_guest() as (cluster, spec):
-        assert await execute(spec, CREATE_UNACCEPTED_CONNECTION) is None
-        migration = await cluster.start_migration(spec)
-        await asyncio.sleep(3)
-        statements = "s = open_socket(101); s.settimeout(2); move_socket(s.accept()[0], 103)"
-        assert await execute(spec, statements) is None
-        assert (await migration.finish()).status == "switched"
-        assert await execute(spec, "os.write(102, b'x'); result = sum(read_sizes(103))") == 101
-
-
 CREATE_DUPLICATES = """
 receiver = socket.socket(type=socket.SOCK_DGRAM)
 receiver.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

@@ -9,6 +9,7 @@ import struct
 import pytest
 
 from tests.migration.test_guest_state import execute, run_scripted_guest
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 PORT, SIOCOUTQ = 9000, 0x5411
@@ -147,6 +148,19 @@ async def test_closed_connection_does_not_keep_the_port_of_its_listener(stack):
         assert await execute(spec, f"os.close(101); {CREATE_LISTENER}") is None
 
 
+async def test_unaccepted_connection_that_was_reset_keeps_its_data(stack):
+    async with run_scripted_guest(FAIL_INSTALL) as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        with await connect_client(stack, spec) as client:
+            client.sendall(bytes(100))
+            await wait_until_acknowledged([client])
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        await abort_and_migrate(cluster, spec)
+        statements = ACCEPT.format(102) + "; result = len(os.read(102, 999))"
+        assert await execute(spec, statements) == 100
+        assert "ConnectionResetError" in await execute(spec, "read_sizes(102)")
+
+
 CLOSE_LOCAL_CLIENT = """
 client, server = connect_pair()
 client.close()
@@ -161,6 +175,28 @@ async def test_loopback_connection_whose_client_has_closed_is_not_reset():
         assert await execute(spec, "result = read_sizes(101)") == [0]
         await asyncio.sleep(0.3)  # The ACK of the FIN can be delayed.
         assert await execute(spec, "result = os.write(101, b'x')") == 1
+
+
+CLOSE_SENDING_CLIENT = """
+client, server = connect_pair()
+client.send(bytes(1 << 22), socket.MSG_DONTWAIT)
+client.close()
+move_socket(server, 101)
+"""
+SINGLE_ATTEMPT = """
+from hitless_cloud.services.hypervisor.migration import process
+process.TRANSFERABLE_TIMEOUT_S = 0
+"""
+
+
+@mark_known_issue("closed-loopback-connection")
+async def test_closed_loopback_connection_with_unsent_data_moves():
+    async with run_scripted_guest((SINGLE_ATTEMPT, "")) as (cluster, spec):
+        assert await execute(spec, CLOSE_SENDING_CLIENT) is None
+        outcome = await cluster.migrate(spec)
+        assert outcome.status == "switched" or "unknown data in flight" in outcome.detail
+        with expect_known_issue():
+            assert outcome.status == "switched"
 
 
 async def check_migration_waits(cluster, spec, release_statements):

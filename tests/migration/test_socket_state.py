@@ -1,5 +1,6 @@
 """A socket moves with all of its state, or its migration is refused and it stays unchanged."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -17,10 +18,12 @@ from tests.migration.test_sockets import (
     GUEST_ADDRESS,
     PEER_ADDRESS,
     TIMEOUT_S,
+    fill_window,
     network,  # noqa: F401
     receive,
     wait_for_state,
 )
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 SOCKET, IP, TCP, UDP = socket.SOL_SOCKET, socket.SOL_IP, socket.SOL_TCP, socket.SOL_UDP
 SIOCATMARK, SO_PEEK_OFF, UDP_SEGMENT, UDP_GRO, IP_RECVERR = 0x8905, 42, 103, 104, 11
@@ -139,6 +142,35 @@ def test_peek_offset_moves_and_hides_no_data(link):
     for receiver in migrate_twice(link, connection):
         assert receiver.recv(99, socket.MSG_PEEK) == b"second"
         assert receiver.recv(99) == b"first second"
+
+
+@mark_known_issue("socket-state-without-a-read")
+def test_unsent_urgent_byte_stays_urgent(link):
+    connection, peer = link.connect()
+    connection.setsockopt(SOCKET, socket.SO_SNDBUF, 16_384)
+    sent = fill_window(connection, 1)
+    connection.setsockopt(SOCKET, socket.SO_SNDBUF, 100_000)
+    connection.send(b"!", socket.MSG_OOB)
+    link.migrate(connection).close()
+    content = receive(peer)
+    assert content.startswith(sent)
+    with expect_known_issue():
+        assert len(content) == len(sent)
+
+
+@mark_known_issue("socket-state-without-a-read")
+def test_reuse_port_program_moves(link):
+    connection = link.guest.create_socket(socket.SOCK_DGRAM)
+    connection.setsockopt(SOCKET, socket.SO_REUSEPORT, 1)
+    connection.bind(("", 53))
+    with socket_control.select_group_member(connection, 0):
+        copy = link.migrate(connection.dup())
+    has_program = False
+    with contextlib.suppress(FileNotFoundError):
+        copy.setsockopt(SOCKET, 68, 0)  # SO_DETACH_REUSEPORT_BPF.
+        has_program = True
+    with expect_known_issue():
+        assert has_program
 
 
 def set_md5_key(connection):
@@ -309,6 +341,41 @@ def test_pending_udp_error_moves_and_also_stays(link, host):
     for receiver in migrate_twice(link, connection):
         assert get_error(receiver) == errno.ECONNREFUSED
         assert receiver.recv(99) == b"queued"
+
+
+def queue_datagrams(connection, payloads):
+    for payload in payloads:
+        connection.sendto(payload, connection.getsockname())
+
+
+@pytest.mark.parametrize("payloads", [[b""], [b"", b"", b"a"], [b"a", b"", b"b", b""]])
+def test_empty_datagrams_move_after_an_aborted_attempt(link, payloads):
+    connection = bind_udp(link.guest, ("127.0.0.1", 53))
+    queue_datagrams(connection, payloads)
+    read_state(connection)
+    queue_datagrams(connection, [b"later", b""])
+    read_state(connection)
+    actual = [payload for _, payload in read_state(connection).datagrams]
+    assert actual == [*payloads, b"later", b""]
+
+
+def test_migration_waits_while_an_empty_datagram_may_be_hidden(link):
+    connection = bind_udp(link.guest, ("127.0.0.1", 53))
+    queue_datagrams(connection, [b"a", b"b", b""])
+    read_state(connection)
+    assert connection.recv(9) == b"a"
+    with pytest.raises(sockets.NotTransferableError, match="empty datagrams"):
+        read_state(connection)
+    assert [connection.recv(9), connection.recv(9)] == [b"b", b""]
+    queue_datagrams(connection, [b"c"])
+    assert [payload for _, payload in read_state(connection).datagrams] == [b"c"]
+
+
+def test_empty_datagram_that_the_guest_has_peeked_at_moves(link):
+    connection = bind_udp(link.guest, ("127.0.0.1", 53))
+    queue_datagrams(connection, [b"", b"a"])
+    assert connection.recv(9, socket.MSG_PEEK) == b""
+    assert [payload for _, payload in read_state(connection).datagrams] == [b"", b"a"]
 
 
 def test_migration_waits_for_an_error_queue_and_leaves_it(link):

@@ -1,5 +1,6 @@
 """Describes TCP sockets through sock_diag, which needs no descriptor of theirs."""
 
+import collections
 import os
 import socket
 import struct
@@ -19,9 +20,9 @@ _QUERY = struct.Struct("=BBBxI")  # inet_diag_req_v2: family, protocol, extensio
 _SOCKET_ID = struct.Struct("!HH4s12x4s12xIq")  # Ports, addresses, interface, any cookie.
 _REPLY = struct.Struct("=xBxB48s4xII4xI")  # State, retries, socket ID, both queues' sizes, inode.
 _SEND_STATE = struct.Struct("=144xI80xI")  # In tcp_info: unsent bytes, send window.
-_CONNECTION_STATES = sum(
-    1 << state for state in {*TcpState} - {TcpState.LISTEN, TcpState.TIME_WAIT}
-)
+_LISTED_STATES = sum(1 << state for state in {*TcpState} - {TcpState.TIME_WAIT})
+_QUEUED_STATES = (TcpState.ESTABLISHED, TcpState.CLOSE_WAIT)
+_UNKNOWN_HOST = "0.0.0.0"
 CLOSING_STATES = (TcpState.FIN_WAIT1, TcpState.CLOSING, TcpState.LAST_ACK)
 
 
@@ -44,19 +45,27 @@ class SendQueue(NamedTuple):
 def list_sockets(pid: int) -> list[TableEntry]:
     """Return the IPv4 connections in the namespace of `pid`, except those in TIME_WAIT.
 
+    One that was reset in an accept queue has the state CLOSE, and only its local port is known.
     The kernel walks the whole machine's table.
     """
-    query = _QUERY.pack(socket.AF_INET, socket.IPPROTO_TCP, 0, _CONNECTION_STATES)
+    query = _QUERY.pack(socket.AF_INET, socket.IPPROTO_TCP, 0, _LISTED_STATES)
     with open(f"/proc/{pid}/ns/net") as namespace, enter_network_namespace(namespace.fileno()):
         connection = netlink.Netlink(_NETLINK_SOCK_DIAG)
     with connection:
         replies = connection.dump(_SOCK_DIAG_BY_FAMILY, query + bytes(_SOCKET_ID.size))
-    entries = []
+    entries, reset_counts = [], collections.Counter[int]()
     for reply in replies:
         state, retry_count, socket_id, *sizes, inode = _REPLY.unpack_from(reply)
         local_port, peer_port, local, peer, _, _ = _SOCKET_ID.unpack(socket_id)
         addresses = (socket.inet_ntoa(local), local_port), (socket.inet_ntoa(peer), peer_port)
+        if state == TcpState.LISTEN:
+            reset_counts[local_port] += sizes[0]  # The length of its accept queue.
+            continue
+        reset_counts[local_port] -= not inode and state in _QUEUED_STATES
         entries.append(TableEntry(*addresses, TcpState(state), sum(sizes), retry_count, inode != 0))
+    for port in reset_counts.elements():
+        addresses = (_UNKNOWN_HOST, port), (_UNKNOWN_HOST, 0)
+        entries.append(TableEntry(*addresses, TcpState.CLOSE, 0, 0, False))
     return entries
 
 

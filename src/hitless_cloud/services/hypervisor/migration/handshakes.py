@@ -13,32 +13,37 @@ abort needs no undo.
 """
 
 import contextlib
-import errno
 import functools
 import itertools
 import logging
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
+
+import msgspec
 
 from hitless.linux import packets, tcp_repair
 from hitless.linux.accept_ring import AcceptRing
 from hitless.linux.packets import Address
 from hitless.linux.tcp_diag import TableEntry
-from hitless.linux.tcp_repair import Connection, TcpState, UrgentMark
+from hitless.linux.tcp_repair import Connection, ReceiveDetails, TcpState
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import socket_options, sockets
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor
 from hitless_cloud.services.hypervisor.migration.messages import SocketState
-from hitless_cloud.services.hypervisor.migration.rebuild_log import Rebuild, RebuildLog
+from hitless_cloud.services.hypervisor.migration.rebuild_log import (
+    ConnectionKey,
+    Rebuild,
+    RebuildLog,
+)
+from hitless_cloud.services.hypervisor.migration.socket_restore import Extension, is_local_host
 
 MAX_PENDING_COUNT = 256  # Each lengthens the pause.
-_PENDING_STATES = (TcpState.SYN_RECV, TcpState.ESTABLISHED, TcpState.CLOSE_WAIT)
+_PENDING_STATES = (TcpState.SYN_RECV, TcpState.ESTABLISHED, TcpState.CLOSE_WAIT, TcpState.CLOSE)
 # A peer that has ignored this many repeated SYN-ACKs hardly regards itself as connected.
 _ABANDONED_HANDSHAKE_RETRIES = 2
 _TIME_WAIT_SEQUENCE_STEP = 65_537
-_MAX_SEGMENT_BYTES = 8 << 10
 _SEGMENTS_PER_BUFFER = 8  # So that the kernel advances its window before a replay exhausts it.
 _log = logging.getLogger(__name__)
 
@@ -51,6 +56,25 @@ def select_pending(entries: Iterable[TableEntry]) -> list[TableEntry]:
     if len(pending) <= MAX_PENDING_COUNT:
         return pending
     return [item for item in pending if item.retry_count < _ABANDONED_HANDSHAKE_RETRIES]
+
+
+def find_busy_local_connection(
+    entries: Sequence[TableEntry], guest_address: str, earlier_keys: Container[object]
+) -> TableEntry | None:
+    """Return an unaccepted connection of the guest to itself that cannot move yet.
+
+    Nothing holds a local client's packets, so it must have none to send during the replay. Only
+    those of `earlier_keys` move: the guest soon accepts most, and an earlier build refuses them.
+    """
+    sending_keys = {item[:2] for item in entries if item.queued_size}
+    for entry in select_pending(entries):
+        if is_local_host(entry.peer[0], guest_address) and (
+            entry.state is TcpState.SYN_RECV
+            or (entry.peer, entry.local) in sending_keys
+            or entry[:2] not in earlier_keys
+        ):
+            return entry
+    return None
 
 
 @functools.cache
@@ -148,10 +172,10 @@ class Handshakes:
         with accepted:
             local, peer = accepted.getsockname(), sockets.read_peer(accepted)
             connection, details = tcp_repair.read_connection(accepted)
-            if peer is not None and connection.peer_ending != "reset":
+            if peer is not None and not self._is_superseded(connection, (local, peer)):
                 buffer_size = accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-                segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, _MAX_SEGMENT_BYTES)
-                replay = _build_replay(local, peer, connection, segment_size, details.urgent_mark)
+                segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, sockets.MAX_SEGMENT_BYTES)
+                replay = _build_replay(local, peer, connection, segment_size, details)
                 if self._log.unfinished.get((local, peer), Rebuild()).is_half_open:
                     del replay[1:]
                 # The SYN must follow this socket's last received sequence number: that of its FIN.
@@ -167,6 +191,12 @@ class Handshakes:
         if self._ring is not None:
             self._ring.discard_connection()
 
+    def _is_superseded(self, connection: Connection, key: ConnectionKey) -> bool:
+        """Return whether a later connection has the addresses of one that was reset."""
+        return connection.peer_ending == "reset" and (
+            key in self._log.unfinished or not sockets.is_address_pair_free(self._guest, *key)
+        )
+
     def _rebuild_connections(self, listeners: Sequence[socket.socket]) -> list[SocketState]:
         guest, states = self._guest, []
         taken = {key: item for key, item in self._log.unfinished.items() if item.orphan is None}
@@ -174,15 +204,11 @@ class Handshakes:
         for key in sorted(taken, key=lambda key: not taken[key].is_half_open):
             if (state := taken[key].state) is not None and state.connection is not None:
                 with self._interceptor.isolate(*key):
-                    try:
-                        sockets.create_socket(guest, state).close()
-                    except OSError as error:
-                        if error.errno != errno.EADDRNOTAVAIL:
-                            raise
-                        # A dead hypervisor has created it, perhaps except for this last step.
-                        if segment := tcp_repair.build_peer_segment(state.connection, *key):
-                            guest.inbound.inject(segment)
+                    sockets.create_time_wait(guest, listeners, state)
                     sockets.replay_handshake(guest, listeners, state)
+                if sockets.is_local_handshake(guest, state):
+                    options = state.options | {Extension.LOOPBACK_QUEUE: b""}
+                    state = msgspec.structs.replace(state, options=options)
                 states.append(state)
             self._log.add_entry(key, None)
         return states
@@ -207,9 +233,9 @@ def _build_replay(
     peer: Address,
     connection: Connection,
     segment_size: int,
-    urgent_mark: UrgentMark | None,
+    details: ReceiveDetails,
 ) -> list[bytes]:
-    """Return the peer's SYN, its ACK, its data and its FIN."""
+    """Return the peer's SYN, its ACK, its data, its FIN and its RST."""
     sequence, ack = connection.receive_sequence, connection.send_sequence  # Each follows its SYN.
     scale = connection.window_scales[0] if connection.window_scales else None
     options = packets.build_syn_options(connection.mss, scale, sack=connection.sack)
@@ -219,12 +245,13 @@ def _build_replay(
         build_segment(sequence - 1, 0, packets.TCP_SYN, 0xFFFF, options=options),
         build_segment(sequence, ack, packets.TCP_ACK, window),
     ]
-    urgent_offsets = [urgent_mark.offset] if urgent_mark else []
+    urgent_offsets = [details.urgent_mark.offset] if details.urgent_mark else []
     offsets = sorted({*range(0, len(content), segment_size), *urgent_offsets, len(content)})
     for start, end in itertools.pairwise(offsets):
         flags = packets.TCP_ACK | tcp_repair.TCP_URG * (start in urgent_offsets)
         replay.append(build_segment(sequence + start, ack, flags, window, content[start:end]))
-    if connection.peer_ending == "fin":
-        flags = packets.TCP_FIN | packets.TCP_ACK
-        replay.append(build_segment(sequence + len(content), ack, flags, window))
+    endings = [packets.TCP_FIN] * (connection.peer_ending == "fin" or details.has_fin_before_reset)
+    endings += [packets.TCP_RST] * (connection.peer_ending == "reset")
+    for offset, flag in enumerate(endings, len(content)):
+        replay.append(build_segment(sequence + offset, ack, flag | packets.TCP_ACK, window))
     return replay

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import select
 import socket
 import struct
@@ -42,6 +43,12 @@ _EXTENSIONS = {value for name, value in vars(Extension).items() if name.isupper(
 def is_local_host(host: str, guest_address: str) -> bool:
     """Return whether packets between `host` and the guest stay on its loopback interface."""
     return host == guest_address or host.startswith("127.")
+
+
+def inject_local_packet(connection: socket.socket, packet: bytes) -> None:
+    """Send `packet` in the namespace of `connection`. A TUN drops a local source address."""
+    host = socket.inet_ntoa(packet[16:20])
+    socket_control.send_local_packet(connection, socket.IPPROTO_RAW, packet, host)
 
 
 def restore_socket(
@@ -172,11 +179,8 @@ class _Restorer:
                     raise OSError(detail)
 
     def _get_injector(self, connection: socket.socket, source_host: str) -> _Inject:
-        def inject_local_packet(packet: bytes) -> None:  # A TUN drops a local source address.
-            host = socket.inet_ntoa(packet[16:20])
-            socket_control.send_local_packet(connection, socket.IPPROTO_RAW, packet, host)
-
-        return inject_local_packet if is_local_host(source_host, self._address) else self._inject
+        is_local = is_local_host(source_host, self._address)
+        return functools.partial(inject_local_packet, connection) if is_local else self._inject
 
 
 def _finish_restore(connection: socket.socket, state: SocketState) -> None:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import errno
 import functools
 import itertools
 import os
@@ -9,7 +10,7 @@ import select
 import socket
 import stat
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -30,12 +31,14 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE, get_user_id
 from hitless_cloud.services.hypervisor.migration import datagrams, socket_options, socket_restore
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
-from hitless_cloud.services.hypervisor.migration.socket_restore import Extension, restore_socket
 from hitless_cloud.services.hypervisor.migration.socket_restore import (
-    is_local_host as is_local_host,
+    Extension,
+    is_local_host,
+    restore_socket,
 )
 
 MAX_SOCKET_COUNT = 2048  # Each takes about 0.2 ms of the pause, which ends after 350 ms.
+MAX_SEGMENT_BYTES = 15_800  # Of a replay. With the kernel's overhead it just fills 16 KiB.
 _SO_PEERNAME = 28
 _MAX_WINDOW_BYTES = 0xFFFF << 14
 _TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
@@ -143,7 +146,16 @@ def _mark_requirements(
             group_sizes[state.local] += datagrams.estimate_queue_size(state.datagrams)
     for state in states:
         hosts = [sender[0] for sender, _ in state.datagrams]
-        if state.peer and state.connection and state.connection.peer_ending != "none":
+        connection = state.connection
+        if (
+            state.peer
+            and connection
+            and (
+                connection.unsent
+                or connection.local_fin != "none"
+                or connection.peer_ending != "none"
+            )
+        ):
             hosts.append(state.peer[0])
         if any(is_local_host(host, guest_address) for host in hosts):
             state.options[Extension.LOOPBACK_QUEUE] = b""
@@ -226,18 +238,64 @@ def create_socket(guest: Guest, state: SocketState) -> socket.socket:
     return connection
 
 
+def create_time_wait(guest: Guest, listeners: Sequence[socket.socket], state: SocketState) -> None:
+    """Create the socket that `replay_handshake` needs. A dead hypervisor may have begun that."""
+    assert state.peer is not None
+    assert state.connection is not None
+    last = packets.parse_tcp_segment(state.datagrams[-1][1])
+    if is_local_handshake(guest, state) and last.flags & (packets.TCP_FIN | packets.TCP_RST):
+        # If the client no longer exists, the kernel would answer the listener with a RST.
+        send_next = last.sequence + bool(last.flags & packets.TCP_FIN)
+        client = describe_finished_connection(send_next, last.ack, "none", None)
+        _create_orphan(guest, describe_orphan(state.peer, state.local, client))
+    if not _create_orphan(guest, state) and (
+        segment := tcp_repair.build_peer_segment(state.connection, state.local, state.peer)
+    ):
+        _get_injector(guest, listeners, state)(segment)  # Only this last step can be missing.
+
+
+def _create_orphan(guest: Guest, state: SocketState) -> bool:
+    """Return False if a socket with its addresses exists."""
+    try:
+        create_socket(guest, state).close()
+    except OSError as error:
+        if error.errno != errno.EADDRNOTAVAIL:
+            raise
+        return False
+    return True
+
+
+def is_local_handshake(guest: Guest, state: SocketState) -> bool:
+    """Return whether `state` is an unaccepted connection that the guest opened to itself."""
+    if state.protocol != "tcp" or not state.datagrams or state.peer is None:
+        return False
+    return is_local_host(state.peer[0], guest.spec.address)
+
+
+def _get_injector(
+    guest: Guest, listeners: Sequence[socket.socket], state: SocketState
+) -> Callable[[bytes], None]:
+    if is_local_handshake(guest, state):
+        return functools.partial(socket_restore.inject_local_packet, listeners[0])
+    return guest.inbound.inject
+
+
 def replay_handshake(guest: Guest, listeners: Sequence[socket.socket], state: SocketState) -> None:
     """Inject the packets of `state`, if it has any. Its TIME_WAIT socket must exist."""
     if state.protocol != "tcp" or not state.datagrams:
         return
     replay = [packet for _, packet in state.datagrams]
+    inject = _get_injector(guest, listeners, state)
+    # Twice the memory that the segments take. The peer fills the rest before the next migration.
+    has_full_segments = max(map(len, replay)) > MAX_SEGMENT_BYTES
+    required_size = sum(map(len, replay)) * (2 if has_full_segments else 4)
     with admit_connection(listeners, state.local[1]), contextlib.ExitStack() as stack:
-        guest.inbound.inject(replay[0])  # The listener's own buffer size selects the window scale.
+        inject(replay[0])  # The listener's own buffer size selects the window scale.
         for listener in listeners:
             if listener.getsockname()[1] == state.local[1]:
-                stack.enter_context(_reserve_receive_buffer(listener, sum(map(len, replay))))
+                stack.enter_context(_reserve_receive_buffer(listener, required_size))
         for packet in replay[1:]:
-            guest.inbound.inject(packet)
+            inject(packet)
 
 
 @contextlib.contextmanager
@@ -266,13 +324,13 @@ def _check_replays(guest: Guest, states: Sequence[SocketState]) -> None:
         for state in states:
             if state.protocol != "tcp" or not state.datagrams or state.peer is None:
                 continue
-            segments = [packets.parse_tcp_segment(packet) for _, packet in state.datagrams]
-            has_fin = bool(segments[-1].flags & packets.TCP_FIN)
-            expected = (
-                TcpState.CLOSE_WAIT if has_fin else TcpState.ESTABLISHED,
-                sum(len(segment.payload) for segment in segments) + has_fin,
-            )
-            if len(segments) == 1:
+            first, last = (packets.parse_tcp_segment(state.datagrams[i][1]) for i in (0, -1))
+            if last.flags & packets.TCP_RST:  # No query finds such a connection.
+                continue
+            has_fin = bool(last.flags & packets.TCP_FIN)
+            size = (last.sequence - first.sequence - 1) % 2**32 + len(last.payload) + has_fin
+            expected = (TcpState.CLOSE_WAIT if has_fin else TcpState.ESTABLISHED, size)
+            if last.flags & packets.TCP_SYN:
                 expected = (TcpState.SYN_RECV, 0)
             actual = tcp_diag.get_receive_state(state.local, state.peer, interface_index)
             if actual != expected:
@@ -283,6 +341,12 @@ def _check_replays(guest: Guest, states: Sequence[SocketState]) -> None:
                 )
 
 
+def is_address_pair_free(guest: Guest, local: Address, peer: Address) -> bool:
+    with enter_network_namespace(guest.network_namespace):
+        state, _ = tcp_diag.get_receive_state(local, peer, socket.if_nametoindex(GUEST_INTERFACE))
+    return state in (TcpState.CLOSE, TcpState.LISTEN)
+
+
 def _set_owner(guest: Guest, connections: Sequence[socket.socket]) -> None:
     """With SO_REUSEPORT, the guest's later sockets can share a port only with its own user's."""
     user_id = get_user_id(guest.spec.address)
@@ -291,10 +355,10 @@ def _set_owner(guest: Guest, connections: Sequence[socket.socket]) -> None:
 
 
 @contextlib.contextmanager
-def _reserve_receive_buffer(listener: socket.socket, data_size: int) -> Iterator[None]:
+def _reserve_receive_buffer(listener: socket.socket, required_size: int) -> Iterator[None]:
     """Give the connections of the block room for all the data that was acknowledged before."""
     size = listener.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-    if size >= (required_size := 4 * data_size):
+    if size >= required_size:
         yield
         return
     locks = listener.getsockopt(socket.SOL_SOCKET, SO_BUF_LOCK)
@@ -326,7 +390,11 @@ def cancel_reading(guest: Guest) -> None:
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
-    originals = [state for state in states if Extension.DUPLICATE_OF not in state.options]
+    originals = [
+        state
+        for state in states
+        if Extension.DUPLICATE_OF not in state.options and not is_local_handshake(guest, state)
+    ]
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
             connections = [
@@ -340,6 +408,8 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
         socket_restore.restore_sockets(pairs, guest.spec.address, guest.inbound.inject)
         listeners = [connection for state, connection in pairs if state.backlog is not None]
         for state in states:
+            if is_local_handshake(guest, state):  # Its client must exist first.
+                create_time_wait(guest, listeners, state)
             replay_handshake(guest, listeners, state)
         _check_replays(guest, states)
         # The others are closed at the end of this block, and then deliver their data as orphans.
@@ -408,7 +478,7 @@ def read_socket(
     _check_transient_state(connection, state, peer, options, events)
     repair_state, queue = None, datagrams.Datagrams()
     if protocol == "udp":
-        queue, error_code = datagrams.read_queue(connection)
+        queue, error_code = _read_datagrams(connection)
         if error_code:
             options[Extension.PENDING_ERROR] = msgspec.msgpack.encode(error_code)
     elif peer is not None and not connecting:
@@ -449,6 +519,14 @@ def _check_transient_state(
     is_readable = peer is not None and state in (None, TcpState.CLOSE) and not has_error_queue
     if events & select.POLLERR and not is_readable:
         raise NotTransferableError(f"{subject} has an error that the guest has not read")
+
+
+def _read_datagrams(connection: socket.socket) -> tuple[datagrams.Datagrams, int]:
+    queue, error_code = datagrams.read_queue(connection)
+    if queue is None:
+        subject = f"a socket of port {connection.getsockname()[1]}"
+        raise NotTransferableError(f"{subject} may still have empty datagrams to read")
+    return queue, error_code
 
 
 def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Connection:

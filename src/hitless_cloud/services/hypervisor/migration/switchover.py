@@ -85,6 +85,7 @@ class Switchover:
         self._orphans = Orphans(table, guest, self._interceptor, log)
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
         self._queued_size = self._connection_count = 0
+        self._earlier_keys: frozenset[object] = frozenset()  # Unaccepted when `settle` began.
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
 
@@ -97,6 +98,7 @@ class Switchover:
         entries = await self._list_connections()
         # These handshakes began before the interceptor, so they may have negotiated timestamps.
         earlier = {item[:2] for item in handshakes.select_pending(entries)}
+        self._earlier_keys = frozenset(earlier)
         while True:
             retry_reason = await self._find_retry_reason(entries)
             elapsed_s = time.monotonic() - start_time
@@ -172,10 +174,11 @@ class Switchover:
             return f"{len(pending)} connections wait to be accepted, and at most {limit} can move"
         is_extended = self._stream.is_extended()
         for entry in pending:
-            is_too_large = not is_extended and entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES
-            # The interceptor cannot keep a replayed handshake from a local peer.
-            if is_too_large or sockets.is_local_host(entry.peer[0], self._guest.spec.address):
+            if not is_extended and entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES:
                 return f"a connection of port {entry.local[1]} waits to be accepted"
+        address = self._guest.spec.address
+        if busy := handshakes.find_busy_local_connection(entries, address, self._earlier_keys):
+            return f"a loopback connection of port {busy.local[1]} waits to be accepted"
         return ""
 
     async def _read_connections_without_descriptor(self) -> None:

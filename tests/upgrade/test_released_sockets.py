@@ -1,0 +1,46 @@
+"""A released hypervisor restores the sockets that it can, and refuses the others."""
+
+import pytest
+
+from tests.migration.test_guest_state import execute, run_scripted_guest
+from tests.upgrade import test_released_hypervisor
+from tests.upgrade.released_lab import COMMIT, SECOND_COMMIT
+
+# Each statement creates state that a released build would lose. The key names it.
+NEW_STATES = {
+    "UDP_SEGMENT": "open_socket(101).setsockopt(socket.SOL_UDP, 103, 100)",
+    "loopback_queue": "open_socket(101).sendto(b'x', ('127.0.0.1', 9000))",
+}
+CREATE_PLAIN_SOCKETS = """
+client, server = connect_pair()
+client.sendall(bytes(7))
+move_socket(client, 102)
+move_socket(server, 103)
+move_socket(socket.create_server(("", 9000), reuse_port=True), 104)
+"""
+START_REFUSED_CONNECT = """
+s = socket.socket()
+s.setblocking(False)
+s.connect_ex(("127.0.0.1", 9))
+move_socket(s, 101)
+"""
+
+
+@pytest.mark.parametrize("commit", [COMMIT, SECOND_COMMIT])
+async def test_sockets_move_to_a_released_hypervisor_and_back(commit, monkeypatch):
+    monkeypatch.setattr(test_released_hypervisor, "COMMIT", commit)
+    async with run_scripted_guest() as (cluster, spec):
+        test_released_hypervisor.use_released_bundle(cluster.hosts[1])
+        assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
+        for name, statements in NEW_STATES.items():
+            assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+            assert await execute(spec, statements) is None
+            outcome = await cluster.migrate(spec)
+            assert (outcome.status, name in outcome.detail) == ("aborted", True), outcome
+            assert await execute(spec, "os.close(101)") is None
+        assert await execute(spec, CREATE_PLAIN_SOCKETS) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, START_REFUSED_CONNECT) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(103)") == [7]
+        assert "ConnectionRefusedError" in await execute(spec, "read_sizes(101)")
