@@ -59,5 +59,8 @@ async def test_page_ends_early_when_its_servers_have_many_rules(cloud):
     await cloud.database.execute("UPDATE guests SET rules = $1", json.dumps(RULES))
     first = (await cloud.client.get("/v1/servers")).json()
     second = (await cloud.client.get("/v1/servers", params={"after": first["next"]})).json()
-    assert [item["id"] for item in first["items"] + second["items"]] == server_ids[:2]
-    assert second["next"] == server_ids[1]
+    third = (await cloud.client.get("/v1/servers", params={"after": second["next"]})).json()
+    assert [[item["id"] for item in page["items"]] for page in (first, second, third)] == [
+        [server_id] for server_id in server_ids
+    ]
+    assert third["next"] is None
