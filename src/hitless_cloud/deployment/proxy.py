@@ -63,8 +63,8 @@ listen api
     option httpchk GET /health
     # Clients leave a node whose API is drained, so that its reboot resets no connection.
     http-after-response set-header Connection close if {is_drained}
-    # A node that reaches no other may be the one that is cut off, so a retry should go elsewhere.
-    http-after-response set-header Connection close if {{ status 503 }} {is_alone}
+    # Only while another node serves. In a general outage, a handshake would delay each refusal.
+    http-after-response set-header Connection close if {is_cut_off}
     # Outlasts a planned move of the database primary.
     timeout queue 2300ms
     # After a stall, requests queue here instead of each starting a TLS handshake with an API. Each
@@ -114,8 +114,7 @@ frontend health
     timeout client 5s
     timeout http-request 5s
     http-request return status 404 if {is_drained}
-    http-request return status 404 if {is_alone} {{ nbsrv(own_database) eq 0 }} \
-{{ nbsrv(other_proxies) gt 0 }}
+    http-request return status 404 if {is_cut_off}
     http-request return status 200
 """
 
@@ -151,7 +150,8 @@ def format_proxy_config(
         header_bytes=_MAX_HEADER_BYTES,
         too_large=_format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes"),
         is_drained=f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}",
-        is_alone=" ".join(f"!{{ srv_is_up(api/{peer.name}) }}" for peer in others),
+        is_cut_off="".join(f"!{{ srv_is_up(api/{peer.name}) }} " for peer in others)
+        + "{ nbsrv(own_database) eq 0 } { nbsrv(other_proxies) gt 0 }",
         own_server=format_server(node, API_PORT),
         proxies=_indent_lines(proxies),
         servers=_indent_lines(servers),
