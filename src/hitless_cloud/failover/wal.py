@@ -141,7 +141,9 @@ class WalDirectory:
             return False
         with open(path, "rb") as file:
             header = os.pread(file.fileno(), _PAGE_ADDRESS.size, size - page_size)
-            is_last_page_current = _PAGE_ADDRESS.unpack(header)[0] // size == end.lsn // size
+            # A promotion fills the rest of its first segment with copies of the fork's page.
+            last_page_lsn = (end.lsn // size + 1) * size - page_size
+            is_last_page_current = _PAGE_ADDRESS.unpack(header)[0] == last_page_lsn
             return is_last_page_current and any(os.pread(file.fileno(), size, end.lsn % size))
 
     def erase_split_record(self, end: Position) -> None:
