@@ -1,7 +1,7 @@
 """Prints the CPUs on which the tests with limits in milliseconds run, as a list for taskset.
 
-That is all of them, unless this is a virtual machine whose host is short of CPU time. There the
-labs would delay each other by more than those limits, so one lab's share is used.
+That is the share of two labs, or of one on a virtual machine whose host is short of CPU time.
+More labs at once make a host delay the wake-ups of idle CPUs, which a busy loop does not show.
 """
 
 import multiprocessing
@@ -35,7 +35,7 @@ def measure_stolen_ratio(cpu_count):
 
 
 if __name__ == "__main__":
-    cpus = sorted(os.sched_getaffinity(0))
+    cpus = sorted(os.sched_getaffinity(0))[: 2 * LAB_CPU_COUNT]
     if (ratio := measure_stolen_ratio(len(cpus))) > MAX_STOLEN_RATIO:
         cpus = cpus[:LAB_CPU_COUNT]
     print(f"{ratio:.0%} of the CPU time is stolen; using {len(cpus)} CPUs", file=sys.stderr)
