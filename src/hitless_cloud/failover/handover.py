@@ -3,9 +3,11 @@
 deploy/leave-patroni.sh runs it as the user postgres, with etcd's environment.
 """
 
+import asyncio
 import ipaddress
 import os
 import sys
+import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -15,7 +17,29 @@ from hitless.rpc.pem_files import read_pem_files
 from hitless.rpc.tls import verify_certificate
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.postmaster import Postmaster
+from hitless_cloud.failover.programs import ProgramError, run_program
 from hitless_cloud.failover.settings import find_parameter_problem
+
+_TRIAL_TIMEOUT_S = 120
+
+
+async def find_start_problem(config: AgentConfig) -> str:
+    """Start an empty cluster, since only a start loads libraries and compares parameters."""
+    programs = Path(config.bin_directory)
+    parameters = config.parameters | {"huge_pages": "off"}  # The running server has those.
+    options = [f"--{name}={value}" for name, value in parameters.items()]
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            async with asyncio.timeout(_TRIAL_TIMEOUT_S):
+                await run_program(programs / "initdb", "--no-sync", "--locale=C", "-D", directory)
+                # Neither mode listens or archives. Only the first has the postmaster's checks.
+                for mode in ("-Cshared_memory_size", "--single"):
+                    await run_program(programs / "postgres", mode, "-D", directory, *options)
+        except ProgramError as error:
+            return f"PostgreSQL does not start with `parameters`: {error}"
+        except TimeoutError:
+            return f"a trial start of PostgreSQL did not end in {_TRIAL_TIMEOUT_S} s"
+    return ""
 
 
 def find_problems(config: AgentConfig, environment: Mapping[str, str]) -> Iterator[str]:
@@ -35,7 +59,7 @@ def find_problems(config: AgentConfig, environment: Mapping[str, str]) -> Iterat
             yield f"client_networks={list(config.client_networks)} does not contain {address}"
     if Postmaster.find(Path(config.data_directory)) is None:
         yield f"no PostgreSQL runs in data_directory={config.data_directory!r}"
-    if problem := find_parameter_problem(config):
+    if problem := find_parameter_problem(config) or asyncio.run(find_start_problem(config)):
         yield problem
 
 
