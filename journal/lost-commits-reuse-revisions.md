@@ -24,14 +24,30 @@ so it raises only that host's revisions.
 second. Compute agents keep one file for each guest in the runtime directory. Tenants see revisions jump.
 After a recovery a host can claim a pending or exited guest whose ID it knows.
 
-**Limits.** A physical restore is noticed only when an agent or a conductor has seen a higher revision, so it
-may be a second late, and one that loses only PATCHes is not noticed. A host that stays unreachable for the 60
-s, or has an older compute agent, does not protect its lost guests' volumes until it reports. A guest whose
-migration was in progress in the lost commits is only logged.
+**Second fix: silent and older hosts.** The recovery ended after 60 s whether or not every host had reported, and
+a tenant could then erase a volume that a lost guest used. Now the rebase lists the hosts and every volume that
+such a guest could have (`store/unverified_volumes.py`). A volume is released when each host has reported the
+volumes of its unlisted guests at a revision after the rebase, or is removed. The report travels in an existing
+message, and only once revisions have jumped. Cost: one silent or older host blocks the attachment and deletion
+of those volumes, and the start of the guests that were pending or starting.
 
-**Open.** The silent host and the unnoticed restore each have a test that is expected to fail. No message tells
-that a host has reported all its guests, and a physical restore leaves no trace in the database.
+**Second fix: a physical restore that loses only PATCHes.** Each control service commits a tick every second and
+remembers it. A lower one starts the recovery, and a PATCH tests the tick itself, so none passes before the
+check. Cost: one small commit a second for each service.
+
+**Found on the way.** A compute agent repeated its reports only after a jump of 2^31. Two restores of one backup
+within 35 minutes differ by less, so it now takes 2^16.
+
+**Open.** If the control services restart with the restored database, as from snapshots of whole machines, and
+no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte
+what a power loss at the time of the copy would have left, so no test on the control nodes can tell the two apart.
+Raising all revisions after every full restart would, but a checker of A1 counts each revision as one write.
+A tick that network nodes witness would move routes' revisions every second. Neither was built.
+`test_restore_of_whole_control_nodes_repeats_no_revision` is expected to fail.
+
+**Limits.** A guest whose migration was in progress in the lost commits is only logged, and its volume is held.
+A host that was added in the lost commits is unknown until it returns.
 
 **Test.** `tests/control/test_lost_commits.py`, and two tests in `tests/agents/test_compute.py`.
 
-**Reruns.** operator/01, network/07, record/11 and tools/09 pass.
+**Reruns.** operator/01, network/07, record/11 and tools/09 passed after the first fix.

@@ -16,6 +16,7 @@ from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
     REVISION_STEP,
     UNLISTED_MARKER,
+    VOLUME_USAGE_MARKER,
     Acknowledgement,
     GuestReport,
     GuestSpec,
@@ -23,6 +24,7 @@ from hitless_cloud.services.messages import (
     MigrationReport,
     MigrationSpec,
     VolumeSpec,
+    VolumeUsage,
 )
 from hitless_cloud.services.network import messages as network
 from tests.agents.support import (
@@ -140,16 +142,35 @@ async def test_unlisted_guest_is_reported_with_its_spec_after_a_restart(host):
     assert msgspec.json.decode(report.detail, type=GuestSpec) == host.build_guest("starting")
 
 
-async def test_reports_are_repeated_after_the_database_has_lost_commits(host):
+async def test_volumes_of_unlisted_guests_are_reported_after_lost_commits(host):
+    def list_usages():
+        markers = filter(None, (report.migration for report in host.list_reports()))
+        details = (item.detail for item in markers if item.migration_id == VOLUME_USAGE_MARKER)
+        return [msgspec.json.decode(detail, type=VolumeUsage) for detail in details]
+
+    await host.create_guest()
+    assert list_usages() == []
+
+    host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=REVISION_STEP)
+    host.conductor.update_state(guests=())
+    await wait_until(lambda: VolumeUsage(REVISION_STEP + 1, ("guest-volume",)) in list_usages())
+    host.set_desired("running")
+
+    await wait_until(lambda: VolumeUsage(REVISION_STEP + 2, ()) in list_usages())
+
+
+# The recoveries of one backup that is restored twice are only seconds apart.
+@pytest.mark.parametrize("revision", [REVISION_STEP, 10**7])
+async def test_reports_are_repeated_after_the_database_has_lost_commits(host, revision):
     await host.create_guest()
     host.guests["guest"] = GuestReport("guest", "exited")
     await host.wait_for_report("exited")
     host.conductor.reports.clear()
 
-    host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=REVISION_STEP)
+    host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=revision)
     host.set_desired("running")
 
-    await host.wait_for_report("exited")
+    await wait_until(lambda: build_report("exited") in host.list_reports())
 
 
 async def test_create_delete_and_erase(host):

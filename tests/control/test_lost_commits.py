@@ -1,24 +1,28 @@
 """After the database has lost commits, revisions rise and running guests keep what they use."""
 
 import asyncio
+import uuid
 
 import msgspec
 import pytest
 
 from hitless_cloud.services.messages import (
     UNLISTED_MARKER,
+    VOLUME_USAGE_MARKER,
+    VolumeUsage,
     WatchHost,
     WatchPorts,
     WatchRoutes,
 )
-from hitless_cloud.services.store import history
+from hitless_cloud.services.store import history, operations
 from hitless_cloud.services.store.unlisted_guests import UNLISTED_TENANT
 from tests.control.test_api import get_error
-from tests.support.control_plane import get_guests, report_guest
+from tests.support.control_plane import get_guests, get_tenant_token, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 TABLES = ("servers", "volumes", "guests", "routes", "route_clock", "node_state")
+NO_HELD_VOLUME_SQL = "SELECT NOT EXISTS (TABLE unverified_volumes)"
 AS_UNLISTED_TENANT = {"X-Tenant": UNLISTED_TENANT}
 
 
@@ -48,6 +52,13 @@ async def restore_tables(cloud, *, is_election_forced=True):
 async def wait_for_rebase(cloud):
     sql = "SELECT base_revision FROM database_history"
     await wait_until(lambda: cloud.database.fetch_value(sql))
+
+
+async def report_volume_usage(link, *volume_ids, revision=None):
+    revision = (await link.call(WatchHost(-1))).revision if revision is None else revision
+    detail = msgspec.json.encode(VolumeUsage(revision, volume_ids)).decode()
+    marker = VOLUME_USAGE_MARKER, "finished"
+    await report_guest(link, str(uuid.UUID(int=0)), "departed", *marker, detail=detail)
 
 
 async def end_recovery(cloud, monkeypatch):
@@ -115,7 +126,9 @@ async def test_lost_guests_keep_their_addresses_and_volumes(cloud, host, monkeyp
     await wait_for_rebase(cloud)
     for spec in [*specs.values()] * 2:
         await report_unlisted_guest(host, spec)
+    await report_volume_usage(host)
     await end_recovery(cloud, monkeypatch)
+    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
     guests = (await cloud.admin.get("/admin/guests")).json()["items"]
     assert {item["id"]: (item["tenant"], item["host"], item["address"]) for item in guests} == {
         key: (UNLISTED_TENANT, "host-0", spec.address) for key, spec in specs.items()
@@ -154,9 +167,11 @@ async def test_starting_guest_waits_for_the_end_of_the_recovery(cloud, host, mon
     )
     await wait_for_rebase(cloud)
     state = await host.call(WatchHost(-1))
+    await report_volume_usage(host)
 
     await end_recovery(cloud, monkeypatch)
 
+    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
     assert (len(state.guests), len((await host.call(WatchHost(state.revision))).guests)) == (0, 1)
 
 
@@ -170,32 +185,102 @@ async def test_host_adds_no_guest_to_an_intact_database(cloud, host):
     assert (await cloud.get_placement(guest_id))["host"] == "host-0"
 
 
-@mark_known_issue("lost-commits-reuse-revisions")
-async def test_volume_of_a_lost_guest_is_protected_while_its_host_is_silent(
-    cloud, host, monkeypatch
-):
-    volume = (await cloud.client.post("/v1/volumes", json={"size_gb": 1})).json()
-    await save_tables(cloud)
-    await cloud.run_server(host, volume_id=volume["id"])
+async def lose_commits(cloud, monkeypatch):
     await restore_tables(cloud)
     await wait_for_rebase(cloud)
     await end_recovery(cloud, monkeypatch)
 
-    deletion = await cloud.client.delete(f"/v1/volumes/{volume['id']}")
 
-    with expect_known_issue():
-        assert not deletion.is_success
+async def test_volume_of_a_lost_guest_is_protected_while_its_host_is_silent(
+    cloud, host, monkeypatch
+):
+    used, unused = [
+        (await cloud.client.post("/v1/volumes", json={"size_gb": 1})).json()["id"] for _ in range(2)
+    ]
+    other = await cloud.add_node("host-1")
+    await save_tables(cloud)
+    await cloud.run_server(host, volume_id=used)
+    old_revision = (await host.call(WatchHost(-1))).revision
+    await lose_commits(cloud, monkeypatch)
+
+    async def check_refusals(volume_id):
+        await cloud.api.history.check_history()
+        creation = cloud.client.post("/v1/servers", json={"memory_mib": 1, "volume_id": volume_id})
+        for request in creation, cloud.client.delete(f"/v1/volumes/{volume_id}"):
+            assert get_error(await request) == (503, "unavailable")
+
+    await report_volume_usage(other)
+    await report_volume_usage(host, revision=old_revision)
+    await check_refusals(used)
+    new = (await cloud.client.post("/v1/volumes", json={"size_gb": 1})).json()
+    await cloud.create_server(volume_id=new["id"])
+
+    await report_volume_usage(host, used)
+    await check_refusals(used)
+    assert (await cloud.client.delete(f"/v1/volumes/{unused}")).is_success
+
+    await cloud.run_operation(operations.remove_host, "host-0", powered_off=True)
+    await cloud.api.history.check_history()
+    assert (await cloud.client.delete(f"/v1/volumes/{used}")).is_success
+
+
+@pytest.mark.parametrize("is_placed", [False, True])
+async def test_guest_that_may_run_on_a_silent_host_does_not_start(
+    cloud, host, monkeypatch, is_placed
+):
+    silent = await cloud.add_node("host-1")
+    guest_id = (await cloud.create_server(host="host-0"))["id"]
+    for _ in ("placed", "routed") * is_placed:
+        await cloud.schedule_guests()
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+
+    async def list_started_guests():
+        await cloud.api.history.check_history()
+        for _ in ("placed", "routed"):
+            await cloud.schedule_guests()
+        return list(await get_guests(host))
+
+    await report_volume_usage(host)
+    assert await list_started_guests() == []
+    await report_volume_usage(silent)
+    assert await list_started_guests() == [guest_id]
+
+
+async def lose_update(cloud):
+    """Return the path of a server, and its revision that a physical restore has lost."""
+    path = f"/v1/servers/{(await cloud.create_server())['id']}"
+    await save_tables(cloud)
+    tick = await cloud.database.fetch_value(f"SELECT {history.TICK_SQL}")
+    lost = (await cloud.client.patch(path, json={"name": "lost"})).json()
+    await cloud.api.history.check_history()
+    await restore_tables(cloud, is_election_forced=False)
+    await cloud.database.execute("UPDATE history_clock SET tick = $1", tick)
+    return path, lost["revision"]
+
+
+@pytest.fixture
+def manual_checks(monkeypatch):
+    """Must precede `cloud`."""
+    monkeypatch.setattr(history.HistoryMonitor, "follow_history", lambda _: asyncio.sleep(0))
+
+
+async def test_physical_restore_that_loses_only_an_update_repeats_no_revision(manual_checks, cloud):
+    path, lost_revision = await lose_update(cloud)
+
+    assert get_error(await cloud.client.patch(path, json={})) == (503, "unavailable")
+    await cloud.api.history.check_history()
+    assert (await cloud.client.patch(path, json={})).json()["revision"] > lost_revision
 
 
 @mark_known_issue("lost-commits-reuse-revisions")
-async def test_physical_restore_that_loses_only_an_update_repeats_no_revision(cloud):
-    path = f"/v1/servers/{(await cloud.create_server())['id']}"
-    await save_tables(cloud)
-    lost = (await cloud.client.patch(path, json={"name": "lost"})).json()
-    await restore_tables(cloud, is_election_forced=False)
-    await history.HistoryMonitor(cloud.database, "10.64.0.0/16").check_history()
+async def test_restore_of_whole_control_nodes_repeats_no_revision(manual_checks, cloud):
+    path, lost_revision = await lose_update(cloud)
+    api = await cloud.start_api(1, name="restarted")
+    await api.history.check_history()
 
-    later = (await cloud.client.patch(path, json={"name": "later"})).json()
+    client = cloud.create_client(api, get_tenant_token("alice"))
+    later = (await client.patch(path, json={})).json()
 
     with expect_known_issue():
-        assert later["revision"] > lost["revision"]
+        assert later["revision"] > lost_revision

@@ -16,6 +16,8 @@ BYTES_PER_GB = 10**9
 # The `migration_id` in the report of a running guest that the desired state does not list. Its
 # `detail` is the guest's GuestSpec as JSON, if known. An older conductor ignores such a report.
 UNLISTED_MARKER = "unlisted"
+# Likewise for a report that is about no guest, and whose `detail` is a VolumeUsage as JSON.
+VOLUME_USAGE_MARKER = "volume-usage"
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 
@@ -89,6 +91,13 @@ class GuestReport(Strict, frozen=True):
     dirty_mib_per_s: float | None = None
     working_set_mib: float | None = None
     migration: MigrationReport | None = None
+
+
+class VolumeUsage(Strict, frozen=True):
+    """All volumes that a host uses for guests that its state at `revision` does not list."""
+
+    revision: int
+    volume_ids: tuple[str, ...]
 
 
 class ReportGuests(Request[Acknowledgement], frozen=True):

@@ -128,17 +128,17 @@ class ControlBase(_ServiceBase):
         self.control = self.config.control
         self.database = Database(self.control.database)
         self.membership = Member(Registry(self.database), self._registration)
-        self._history = HistoryMonitor(self.database, self.config.network.private_network)
+        self.history = HistoryMonitor(self.database, self.config.network.private_network)
 
     async def prepare(self) -> None:
         await retry_until_answered(self.database.warm_up)
-        await retry_until_answered(self._history.create_table)
+        await retry_until_answered(self.history.create_table)
         self.membership.start()
 
     async def register(self, *, sole: bool) -> None:
         await self.membership.register(sole=sole)
         self.tasks.spawn(self._exit_when_fenced())
-        self.tasks.spawn(self._history.follow_history())
+        self.tasks.spawn(self.history.follow_history())
 
     async def _exit_when_fenced(self) -> None:
         await self.membership.fenced.wait()

@@ -24,8 +24,9 @@ from hitless_cloud.services.api.rows import RowFormat
 from hitless_cloud.services.api.volumes import explain_unusable_volume, find_recovery_error
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_PENDING_SERVER_COUNT, MAX_VOLUME_SIZE_GB
-from hitless_cloud.services.store.history import IS_RECOVERING_SQL
+from hitless_cloud.services.store.history import IS_RECOVERING_SQL, TICK_SQL, HistoryMonitor
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
+from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
@@ -51,7 +52,7 @@ request AS (
 ), attached_volume AS (
     UPDATE volumes SET server_id = request.id FROM request
     WHERE volumes.id = $7 AND tenant = $1 AND server_id IS NULL AND NOT deleted
-      AND size_gb <= {max_size_gb}
+      AND size_gb <= {max_size_gb} AND NOT {is_unverified}
     RETURNING volumes.id
 ), new_volume AS (
     INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id, delete_with_server)
@@ -125,6 +126,7 @@ class _Statements:
         self.create = _CREATE_SQL.format(
             is_admitted=f"NOT {IS_RECOVERING_SQL} AND {has_quota}",
             max_size_gb=MAX_VOLUME_SIZE_GB,
+            is_unverified=build_unverified_sql("volumes.id"),
             columns=", ".join(assignments),
             values=", ".join(assignments.values()),
             select_list=select_list,
@@ -137,7 +139,8 @@ class _Statements:
         self.update = f"""
             s AS (
                 UPDATE servers SET revision = revision + 1, name = coalesce($3, name), {updates}
-                WHERE {LIVE_SERVERS} AND id = $2 RETURNING {select_list}
+                WHERE {LIVE_SERVERS} AND id = $2 AND {TICK_SQL} >= $6
+                RETURNING {select_list}
             ), g AS (SELECT * FROM guests WHERE id = (SELECT id FROM s) FOR SHARE),
             result AS (SELECT {_SERVER_JSON} AS body FROM s, g)"""
 
@@ -148,7 +151,9 @@ class Servers:
         row_formats: Mapping[int, RowFormat],
         network: NetworkConfig,
         storage_addresses: Sequence[str],
+        history: HistoryMonitor,
     ) -> None:
+        self._history = history
         self._statements = {cap: _Statements(item) for cap, item in row_formats.items()}
         self._network = network
         self._storage_addresses = storage_addresses
@@ -193,7 +198,7 @@ class Servers:
         for sql in (get_sql, add_barrier(get_sql)):
             await database.warm_up_statement(sql, [""], [str(server_id)])
         await database.warm_up_statement(statements.list, "", server_id, 1)
-        arguments = (server_id, None, None, None)
+        arguments = (server_id, None, None, None, 0)
         update_sql = render_write(statements.update, len(arguments))
         await database.warm_up_statement(update_sql, "", *arguments, "", b"")
 
@@ -220,7 +225,12 @@ class Servers:
         fields = (update.name, update.label, update.priority)
         values = [None if value is msgspec.UNSET else value for value in fields]
         sql = self._statements[call.cap].update
-        return await call.write(sql, call.resource_id, *values, is_batched=True)
+        return await call.write(
+            sql,
+            *(call.resource_id, *values, self._history.seen_tick),
+            is_batched=True,
+            explain_refusal=_explain_refused_update,
+        )
 
     async def create_server(self, call: Call) -> str:
         """Create a server, which is pending until a host can take it."""
@@ -240,6 +250,13 @@ class Servers:
         )
         self._created.set()
         return body
+
+
+async def _explain_refused_update(call: Call) -> ApiError:
+    sql = f"SELECT true FROM servers WHERE {LIVE_SERVERS} AND id = $2"
+    if await call.database.fetch_value(sql, call.tenant, call.resource_id):
+        return ApiError("unavailable", "the database was restored; revisions are being raised")
+    return call.build_not_found_error()
 
 
 async def _explain_refused_creation(call: Call) -> ApiError:

@@ -29,7 +29,9 @@ class Api(ControlBase):
         admin_token = read_secret(self.control.admin_token_file)
         if not admin_token:
             raise ConfigurationError(f"{self.control.admin_token_file}: the token is empty")
-        self._servers = Servers(row_formats, self.config.network, self.control.storage_addresses)
+        self._servers = Servers(
+            row_formats, self.config.network, self.control.storage_addresses, self.history
+        )
         self._drain = DrainMonitor(self.database, self.config.node.name)
         operations = [
             *self._servers.list_operations(),

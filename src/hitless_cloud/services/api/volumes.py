@@ -8,6 +8,7 @@ from uuid import UUID
 from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
 from hitless_cloud.services.api.resources import Page, PageQuery, Volume, VolumeCreation
 from hitless_cloud.services.store.history import IS_RECOVERING_SQL
+from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 _VOLUME_JSON = render_json("id, name, size_gb, server_id")
 # A deleted server holds its volume until its guest has stopped, which a tenant does not see.
@@ -17,13 +18,17 @@ _VISIBLE_VOLUMES = """(
     WHERE v.tenant = $1 AND NOT v.deleted AND NOT (delete_with_server AND g.deleted IS TRUE)
 ) volumes"""
 _READ_SQL = f"SELECT {_VOLUME_JSON}, id FROM {_VISIBLE_VOLUMES}"
-_HOLDER_SQL = f"SELECT server_id, size_gb FROM {_VISIBLE_VOLUMES} WHERE id = $2"
+_IS_UNVERIFIED = build_unverified_sql("volumes.id")
+_HOLDER_SQL = f"""
+SELECT server_id, size_gb, {_IS_UNVERIFIED} AS is_unverified
+FROM {_VISIBLE_VOLUMES} WHERE id = $2"""
 _CREATE_SQL = f"""result AS (
     INSERT INTO volumes (id, tenant, name, size_gb, server_address)
     VALUES (gen_random_uuid(), $1, $2, $3, $4) RETURNING {_VOLUME_JSON} AS body)"""
 _DELETE_SQL = f"""result AS (
     UPDATE volumes SET deleted = true
     WHERE tenant = $1 AND id = $2 AND NOT deleted AND server_id IS NULL AND NOT {IS_RECOVERING_SQL}
+      AND NOT {_IS_UNVERIFIED}
     RETURNING '' AS body)"""
 
 
@@ -72,6 +77,9 @@ async def explain_unusable_volume(
     if (size_gb := rows[0]["size_gb"]) > max_size_gb:  # Older releases accepted it.
         message = f"volume {volume_id} has size_gb={size_gb}; the storage holds {max_size_gb}"
         return ApiError("conflict", message)
+    if rows[0]["is_unverified"]:
+        message = f"the database was restored; a host may still use volume {volume_id}"
+        return ApiError("unavailable", message)
     detaching = ApiError("unavailable", f"volume {volume_id} is still being detached")
     return await find_recovery_error(call) or detaching
 

@@ -5,7 +5,10 @@ reported.
 """
 
 import asyncio
+import uuid
 from collections.abc import Mapping
+
+import msgspec
 
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.backoff import Backoff
@@ -20,10 +23,13 @@ from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import WatchGuests
 from hitless_cloud.services.messages import (
     REVISION_STEP,
+    VOLUME_USAGE_MARKER,
     GuestReport,
     HostState,
+    MigrationReport,
     ReportGuests,
     VolumeSpec,
+    VolumeUsage,
     WatchHost,
 )
 from hitless_cloud.services.retry import repeat_forever
@@ -31,6 +37,9 @@ from hitless_cloud.services.service import AgentBase
 from hitless_cloud.services.storage.messages import EraseVolume
 
 _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
+# Two recoveries of one backup differ only by the microseconds between them.
+_MIN_REVISION_JUMP = 1 << 16
+_USAGE_RETRY_DELAY_S = 2.0
 
 
 class ComputeAgent(AgentBase):
@@ -49,6 +58,7 @@ class ComputeAgent(AgentBase):
         self._cleanup_due = asyncio.Event()
         self._spec_files = GuestSpecFiles(context.runtime_directory)
         self._comparison_due = asyncio.Event()
+        self._revision_jumped = asyncio.Event()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         # Not loaded in `prepare`: an older view could launch a guest that has been deleted since.
@@ -59,6 +69,7 @@ class ComputeAgent(AgentBase):
             self._send_report,
             self._clean_storage,
             self._report_unlisted_guests,
+            self._report_volume_usage,
         ):
             self.tasks.spawn(repeat_forever(iteration))
 
@@ -84,7 +95,8 @@ class ComputeAgent(AgentBase):
     async def _receive_state(self) -> None:
         state = await self.link.call(WatchHost(self._revision))
         if state.revision > self._revision:
-            if state.revision - self._revision > REVISION_STEP // 2:  # Reports may be lost too.
+            if state.revision - self._revision >= _MIN_REVISION_JUMP:  # Reports may be lost too.
+                self._revision_jumped.set()
                 self._published.clear()
                 for controller in self._controllers.values():
                     controller.retired = True  # `_apply_state` schedules those that are listed.
@@ -168,9 +180,41 @@ class ComputeAgent(AgentBase):
         return [
             guest_id
             for guest_id, report in guests.items()
-            if report.state == "running"
-            and (guest_id not in self._controllers or self._controllers[guest_id].retired)
+            if report.state == "running" and not self._is_listed(guest_id)
         ]
+
+    def _is_listed(self, guest_id: str) -> bool:
+        return guest_id in self._controllers and not self._controllers[guest_id].retired
+
+    async def _report_volume_usage(self) -> None:
+        """Only a database that has lost commits waits for this. An older conductor ignores it."""
+        self._revision_jumped.clear()
+        delay_s = _MAX_UNLISTED_DELAY_S
+        if self._revision >= REVISION_STEP:
+            if usage := await self._fetch_volume_usage():
+                detail = msgspec.json.encode(usage).decode()
+                marker = MigrationReport(VOLUME_USAGE_MARKER, "finished", detail=detail)
+                report = GuestReport(str(uuid.UUID(int=0)), "departed", migration=marker)
+                await self.link.call(ReportGuests((report,)))
+            if usage is None or usage.volume_ids:
+                delay_s = _USAGE_RETRY_DELAY_S
+        await wait_for_event(self._revision_jumped, delay_s)
+
+    async def _fetch_volume_usage(self) -> VolumeUsage | None:
+        """Return None while an unlisted guest may use a volume that has no attachment."""
+        revision = self._revision
+        if any(item.retired and item.busy for item in self._controllers.values()):
+            return None
+        guests, attachments = await self._host.fetch_guests(), await self._host.fetch_attachments()
+        volume_ids = {item.guest_id: key for key, item in attachments.items()}
+        guest_ids = [
+            guest_id
+            for guest_id, report in guests.items()
+            if report.state in ("running", "incoming") and not self._is_listed(guest_id)
+        ]
+        if revision != self._revision or not volume_ids.keys() >= set(guest_ids):
+            return None
+        return VolumeUsage(revision, tuple(volume_ids[guest_id] for guest_id in guest_ids))
 
     async def _watch_storage(self) -> None:
         """Compare the attachments with each new storage agent, whose state may be old or empty."""

@@ -11,7 +11,7 @@ from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
-from hitless_cloud.services.store import desired_state, unlisted_guests
+from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
 from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.reports import (
     Report,
@@ -27,14 +27,10 @@ def _authorize_node(peer: Peer, role: str) -> str:
     return peer.identity.name
 
 
-def _list_unlisted_guests(report: Report) -> list[messages.GuestReport]:
+def _list_marked_guests(report: Report, marker: str) -> list[messages.GuestReport]:
     """An agent sends them in a request of their own."""
     guests = report.guests if isinstance(report, messages.ReportGuests) else ()
-    return [
-        guest
-        for guest in guests
-        if guest.migration and guest.migration.migration_id == messages.UNLISTED_MARKER
-    ]
+    return [guest for guest in guests if guest.migration and guest.migration.migration_id == marker]
 
 
 class AgentRequests:
@@ -87,11 +83,15 @@ class AgentRequests:
         node = _authorize_node(peer, role)
         try:
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                if unlisted := _list_unlisted_guests(report):
+                if unlisted := _list_marked_guests(report, messages.UNLISTED_MARKER):
                     for guest in unlisted:
                         await unlisted_guests.adopt_guest(
                             self._database, self._network, node, guest
                         )
+                    return Acknowledgement()
+                for guest in _list_marked_guests(report, messages.VOLUME_USAGE_MARKER):
+                    content = guest.migration.detail if guest.migration else ""
+                    await unverified_volumes.record_volume_usage(self._database, node, content)
                     return Acknowledgement()
                 if await is_already_recorded(self._database, node, report):
                     return Acknowledgement()

@@ -9,6 +9,7 @@ from hitless.database.client import Database
 from hitless_cloud.services.messages import HostState, Port, PortState, Route, RouteState
 from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
+from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 _VOLUME_JSON = """json_build_object(
     'volume_id', v.id, 'size_gb', v.size_gb, 'server_address', v.server_address,
@@ -21,6 +22,8 @@ WHERE (g.host = $1 OR g.spare_host = $1) AND (g.host = $1 OR m.id IS NOT NULL)""
 
 # An exited guest claims nothing, so a host may have any number. They must not fill its replies.
 _IS_IDLE = "(g.state = 'exited' AND g.migration_id IS NULL)"
+
+_MAY_RUN_ELSEWHERE = f"({IS_RECOVERING_SQL} OR {build_unverified_sql('g.volume_id')})"
 
 _HOST_STATE_SQL = f"""
 SELECT json_build_object(
@@ -42,7 +45,7 @@ SELECT json_build_object(
                 'link_mib_per_s', m.link_mib_per_s,
                 'max_throttle_ratio', m.max_throttle_ratio) END)
         FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL}
-        AND NOT (g.state = 'starting' AND {IS_RECOVERING_SQL}) ORDER BY g.key),
+        AND NOT (g.state = 'starting' AND {_MAY_RUN_ELSEWHERE}) ORDER BY g.key),
     'erased_volumes', ARRAY(
         SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
 FROM node_state WHERE name = $1"""

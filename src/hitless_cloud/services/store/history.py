@@ -4,6 +4,7 @@ A forced election or a restore takes the counters back, while agents and tenants
 that they saw. After `rebase_revisions` none of those names a second state, and every agent gets its
 whole state again. For a short time, the recovery, nothing takes an address or a volume or starts a
 guest: hosts first report the guests that the database does not know (`unlisted_guests.py`).
+`unverified_volumes.py` protects the volumes beyond that, from the hosts that have not reported.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from hitless.database.client import Connection, Database
 from hitless_cloud.compat import cap
 from hitless_cloud.compat.registry import VERSION_CHANNEL
 from hitless_cloud.services.messages import REVISION_STEP
+from hitless_cloud.services.store import unverified_volumes
 from hitless_cloud.services.store.ledger import change_ledger
 from hitless_cloud.services.store.migrations import UNROUTED
 
@@ -29,7 +31,7 @@ _REBASE_TIMEOUT_S = 60.0
 _HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
 _log = logging.getLogger(__name__)
 
-# A logical restore changes the identity. A physical one shows only in the revisions.
+# A logical restore changes the identity. A physical one shows only in the counters.
 _IDENTITY = "(SELECT system_identifier FROM pg_control_system()) || '/' || 'routes'::regclass::oid"
 _TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint"
 _CREATE_TABLE_SQL = f"""
@@ -42,7 +44,22 @@ CREATE TABLE IF NOT EXISTS database_history (
     is_recovering boolean NOT NULL DEFAULT false
 );
 INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {_TIMELINE}
-WHERE NOT EXISTS (SELECT FROM database_history)"""
+WHERE NOT EXISTS (SELECT FROM database_history);
+CREATE TABLE IF NOT EXISTS history_clock (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    tick bigint NOT NULL
+);
+INSERT INTO history_clock (tick) SELECT base_revision FROM database_history
+WHERE NOT EXISTS (SELECT FROM history_clock);
+{unverified_volumes.CREATE_TABLES_SQL}"""
+
+# Each check commits a tick, so a restore of an earlier copy shows, whatever else it has lost.
+TICK_SQL = "(SELECT tick FROM history_clock)"
+_ADVANCE_TICK_SQL = f"""
+WITH advanced AS (
+    UPDATE history_clock SET tick = tick + 1
+    WHERE EXISTS (SELECT FROM history_clock WHERE tick >= $1 FOR UPDATE SKIP LOCKED) RETURNING tick)
+SELECT coalesce((TABLE advanced), {TICK_SQL}, $1)"""
 
 _HAS_DIVERGED = f"(identity <> {_IDENTITY} OR {_TIMELINE} >= timeline + {_FORCED_TIMELINE_STEP})"
 IS_RECOVERING_SQL = f"EXISTS (SELECT FROM database_history WHERE is_recovering OR {_HAS_DIVERGED})"
@@ -50,7 +67,8 @@ _STATUS_SQL = f"""
 SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timeline,
     base_revision, is_recovering, CASE WHEN is_recovering THEN NOT EXISTS (
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
-        EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable
+        EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable,
+    {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes
 FROM database_history"""
 _SAVE_TIMELINE_SQL = f"UPDATE database_history SET timeline = {_TIMELINE} WHERE NOT {_HAS_DIVERGED}"
 
@@ -66,6 +84,7 @@ _REBASE_STATEMENTS = (  # In the lock order.
     "UPDATE guests SET rules_revision = greatest(rules_revision + 1, $1)",
     "UPDATE route_clock SET revision = $1",
     "UPDATE routes SET revision = $1",
+    "UPDATE history_clock SET tick = $1",
     f"""UPDATE migrations SET route_revision = $1
     WHERE NOT finished AND phase = 'switched' AND route_revision <> {UNROUTED}""",
     """UPDATE node_state SET desired_revision = greatest(desired_revision, $1),
@@ -102,6 +121,7 @@ async def _rebase_locked(connection: Connection, private_network: str, seen_revi
         revision = await connection.fetchval(_BASE_REVISION_SQL, seen_revision)
         for sql in _REBASE_STATEMENTS:
             await connection.execute(sql, revision)
+        await connection.execute(unverified_volumes.HOLD_VOLUMES_SQL)
         # The lost guests have the next addresses, also those on a host that reports late.
         address_count = ipaddress.IPv4Network(private_network).num_addresses
         await connection.execute(_SKIP_ADDRESSES_SQL, address_count // 2)
@@ -132,13 +152,14 @@ class HistoryMonitor:
     """Starts and ends recoveries. Every control service runs one, as each is held by them."""
 
     def __init__(self, database: Database, private_network: str) -> None:
+        self.seen_tick = 0  # A database with a lower one has lost commits, and is not rebased yet.
         self._database = database
         self._private_network = private_network
         self._base_revision = 0  # Of the recovery that the times below belong to.
         self._started_at = self._host_missed_at = 0.0
 
     async def create_table(self) -> None:
-        """The schemas of the releases are frozen, and this table belongs to none of them."""
+        """The schemas of the releases are frozen, and these tables belong to none of them."""
         async with self._database.transaction() as connection:
             await connection.execute(_CREATE_TABLE_SQL)
 
@@ -163,6 +184,16 @@ class HistoryMonitor:
             await self._database.execute(_SAVE_TIMELINE_SQL)
         elif status["is_recovering"]:
             await self._advance_recovery(status["base_revision"], status["are_hosts_reachable"])
+        elif status["has_verified_volumes"]:
+            await unverified_volumes.release_verified_volumes(self._database)
+        await self._advance_tick()
+
+    async def _advance_tick(self) -> None:
+        seen_tick = self.seen_tick
+        [(tick,)] = await self._database.execute(_ADVANCE_TICK_SQL, seen_tick)
+        if tick < seen_tick:
+            await rebase_revisions(self._database, self._private_network, seen_tick)
+        self.seen_tick = max(self.seen_tick, tick)
 
     async def _advance_recovery(self, base_revision: int, are_hosts_reachable: bool) -> None:
         now = time.monotonic()
@@ -177,3 +208,7 @@ class HistoryMonitor:
             ):
                 rows = await connection.fetch(_END_RECOVERY_SQL, base_revision)
                 change.notified_hosts.update(row["host"] for row in rows)
+            if rows := await self._database.fetch(unverified_volumes.UNREPORTED_HOSTS_SQL):
+                hosts = sorted(row["name"] for row in rows)
+                _log.warning("volumes are held until these hosts report or are removed: %s", hosts)
+            await unverified_volumes.release_verified_volumes(self._database)

@@ -13,6 +13,7 @@ from hitless.placement.model import Guest, Host
 from hitless_cloud.services.limits import MAX_GUESTS_PER_HOST
 from hitless_cloud.services.store import history, ledger, migrations, operations, routes
 from hitless_cloud.services.store.ledger import LedgerChange
+from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
 SLOW_START_S = 5.0  # A host with a longer start gets only the guests that fit nowhere else.
@@ -34,7 +35,7 @@ SELECT id, host FROM guests WHERE state = 'starting' AND unrouted_since IS NULL 
 _PENDING_GUESTS_SQL = f"""
 SELECT g.key, g.tenant, g.requested_host, {ledger.GUEST_JSON} AS guest FROM (
     SELECT * FROM guests g WHERE host IS NULL AND state = 'pending' AND NOT deleted AND key > $1
-    AND (NOT {ledger.IS_PROBE} OR pool = $2)
+    AND (NOT {ledger.IS_PROBE} OR pool = $2) AND NOT {build_unverified_sql("g.volume_id")}
     ORDER BY key LIMIT {BATCH_SIZE}
 ) g"""
 
@@ -45,7 +46,7 @@ WHERE tenant = ANY ($1) AND host IS NOT NULL AND state <> 'exited' AND NOT delet
 _STILL_PENDING_SQL = f"""
 SELECT id::text FROM guests
 WHERE id = ANY ($1) AND host IS NULL AND state = 'pending' AND NOT deleted
-  AND NOT {history.IS_RECOVERING_SQL}"""
+  AND NOT {history.IS_RECOVERING_SQL} AND NOT {build_unverified_sql("guests.volume_id")}"""
 
 # Whether a guest of $1 is still pending, a resource needs cleanup, and a wait for routes is over.
 REMAINING_WORK_SQL = f"""

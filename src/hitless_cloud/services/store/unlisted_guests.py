@@ -15,17 +15,19 @@ from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_MEMORY_MIB
 from hitless_cloud.services.messages import GuestReport, GuestSpec
 from hitless_cloud.services.store.ledger import LedgerChange, change_ledger, update_routes
+from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has a colon.
 _log = logging.getLogger(__name__)
 
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.
-_MOVE_SQL = """
+_MOVE_SQL = f"""
 UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied_rules_revision = 0
 FROM guests previous
 WHERE g.id = $1 AND previous.id = $1 AND g.migration_id IS NULL AND (
     g.state IN ('pending', 'exited')
-    OR (g.state = 'starting' AND (SELECT is_recovering FROM database_history)))
+    OR (g.state = 'starting' AND (
+        (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
 RETURNING previous.host"""
 
 _INSERT_TENANT_SQL = f"""
