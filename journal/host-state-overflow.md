@@ -10,14 +10,27 @@ the same.
 conductor's cache of rules applies only where the database says so; it used to replace any empty list. The
 scheduler gives a host at most 200 running servers of one tenant.
 
-**Limits.** That count is read without the ledger's lock, and drains and the administrator's `host` ignore it.
-Several tenants together can still exceed the reply: `test_several_tenants_cannot_fill_the_state_of_a_host` is
-expected to fail. That needs a host's rules as a placement resource, or replies with only the changes.
+**Second fix: several tenants.** That count did not bound a host, and had three more causes behind it.
 
-**Cost.** One scan of `guests` in each scheduling round.
+| Cause | Fix |
+|---|---|
+| Several tenants, drains and the administrator's `host` could exceed the reply of 64 MiB. | Under the ledger's lock, a host takes 400 guests, and 20,000 with the exited ones. |
+| With 400 guests of 2,000 rules, the conductor's one statement exceeded its 2 s every time. | It reads lists of over 100 rules ten at a time, in one snapshot: 2.9 s in all. |
+| Each reply then took 1 s to encode and 1 s to decode, on the event loops. | Above 50,000 rules, a reply omits the large ports that this agent has received and applied. Agents of every release keep an unlisted port. |
+| A restarted agent that needed over 30 s for its rules would be killed, and so would each next one (by reading). | Without a live predecessor, it starts after 5 s and goes on loading. |
 
-**Test.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host` and
-`test_one_tenant_cannot_fill_the_state_of_a_host` in `tests/control/`.
+With 200,000 rules installed, a neighbour's change took an agent 0.16 to 0.20 s. All figures are from single runs
+on a busy machine.
 
-**Reruns.** api/05 had no verdict in 3 runs, because the busy machine did not start 40 guests in 30 s. Side by
-side, the old and the new code took 47 s each for 160. A copy that allows its set-up 180 s passes.
+**Open.** Loading those 200,000 rules took 35 s. A successor in an upgrade has `start_timeout_s`, 30 s by default,
+so such a host pauses the upgrade, while its old agent goes on applying changes. Its test is
+`test_successor_loads_many_rules_within_its_start_timeout`. After a crash of its agent, such a host applies no change until all rules are loaded again.
+
+**Cost.** One scan of `guests` in each scheduling round, and a count for each placement and reservation. A host
+that an earlier release filled beyond the limits keeps its guests. On a host above 50,000 rules, a guest whose
+interface an operator takes down gets its port back only with its next change or the agent's restart.
+
+**Tests.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host`, `tests/control/test_tenant_limits.py`, and the
+last test of `tests/agents/test_rule_fairness.py`.
+
+**Reruns.** api/05 had no verdict in 3 runs on a busier machine, and passed unchanged in a later one.

@@ -1,9 +1,17 @@
 """One tenant's valid rules do not keep another tenant's removed rules open."""
 
+import contextlib
+import math
+import time
+
+import pytest
+
 from hitless_cloud.services.messages import Port, SecurityRule
-from hitless_cloud.services.network import port_queue
+from hitless_cloud.services.network import agent, port_queue
+from hitless_cloud.services.network.host import HostNetworkAgent
 from hitless_cloud.services.network.port_queue import PortQueue
 from tests.agents.overlay import is_received
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import block_until
 
 
@@ -80,3 +88,42 @@ def test_successor_first_deletes_the_generations_of_killed_successors(overlay):
     generations = host.list_generations()
     host.switch_agent(successor)
     assert generations == [active, successor._generation.prefix]
+
+
+@pytest.mark.lab
+@pytest.mark.chaos
+@mark_known_issue("host-state-overflow", strict=False)
+def test_successor_loads_many_rules_within_its_start_timeout(overlay):
+    host = overlay.hosts[1]
+    host.conductor.update_state(ports=tuple(build_large_ports(1, 200)))
+    block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 400)
+    started_at = time.monotonic()
+    with contextlib.suppress(TimeoutError):
+        host.switch_agent(host.prepare_agent(2))
+    with expect_known_issue():
+        assert time.monotonic() - started_at < 30
+
+
+def test_only_an_agent_without_a_predecessor_starts_before_its_rules_are_loaded(
+    overlay, monkeypatch
+):
+    monkeypatch.setattr(agent, "MAX_SOLE_PREPARATION_S", 0)
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    update_rules, allowed_at = HostNetworkAgent.update_rules, [time.monotonic() + 3]
+    monkeypatch.setattr(
+        HostNetworkAgent,
+        "update_rules",
+        lambda *arguments: time.monotonic() > allowed_at[0] and update_rules(*arguments),
+    )
+    host.switch_agent(host.prepare_agent(2))
+    assert host.agent._generation.active
+    host.stop_agent()
+    host.conductor.update_state(ports=(guest.build_port((), 2),))
+
+    allowed_at[0] = math.inf
+    host.switch_agent(host.prepare_agent(2))
+    assert overlay.client.is_answered(guest.floating_address)
+    allowed_at[0] = 0
+
+    overlay.wait_until_applied()
+    assert not overlay.client.is_answered(guest.floating_address)

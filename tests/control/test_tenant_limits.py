@@ -1,14 +1,30 @@
 """One tenant's valid requests leave the shared resources to the others."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from hitless.rpc.peer import MAX_REPLY_BYTES
+from hitless_cloud.services import limits
 from hitless_cloud.services.api import servers, tenant_queues
 from hitless_cloud.services.api.operation import MAX_PAGE_BYTES, ApiError
+from hitless_cloud.services.messages import (
+    GuestSpec,
+    HostState,
+    Port,
+    PortState,
+    ReportPorts,
+    SecurityRule,
+    VolumeSpec,
+    WatchPorts,
+)
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.store import scheduling
+from hitless_cloud.services.store import desired_state, operations, scheduling
+from hitless_cloud.services.store.ledger import change_ledger
 from tests.control.test_api import get_error
+from tests.support.control_plane import import_release
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -134,16 +150,82 @@ async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkey
         assert placement["host"] == "host-1"
 
 
-@mark_known_issue("host-state-overflow")
-async def test_several_tenants_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
-    """One tenant's limit stands for half of the reply that lists a host's rules."""
-    monkeypatch.setattr(scheduling, "MAX_GUESTS_PER_HOST", 1)
+@pytest.mark.parametrize("limit", ["MAX_CLAIM_COUNT_PER_HOST", "MAX_ROW_COUNT_PER_HOST"])
+async def test_several_tenants_cannot_fill_the_state_of_a_host(cloud, monkeypatch, limit):
+    monkeypatch.setattr(limits, limit, 2)
     await cloud.add_node("host-0")
     for client in [cloud.client, await cloud.add_tenant("bob"), await cloud.add_tenant("carol")]:
         (await client.post("/v1/servers", json={"memory_mib": 1})).raise_for_status()
+    await cloud.create_server(host="host-0")
 
     await cloud.schedule_guests()
 
     guests = (await cloud.admin.get("/admin/guests")).json()["items"]
-    with expect_known_issue():
-        assert sum(item["host"] == "host-0" for item in guests) <= 2
+    assert sum(item["host"] == "host-0" for item in guests) == 2
+
+
+async def test_stale_proposal_does_not_exceed_the_guests_of_a_host(cloud, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_CLAIM_COUNT_PER_HOST", 1)
+    await cloud.run_server(await cloud.add_node("host-0"))
+    await cloud.create_server()
+    [pending] = await cloud.run_operation(scheduling.list_pending_guests, 0, "")
+
+    async with cloud.database.transaction() as connection, change_ledger(connection) as change:
+        assert not await scheduling.place_guests(change, {pending.guest: "host-0"})
+
+
+async def test_migrations_do_not_exceed_the_guests_of_a_host(cloud, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_CLAIM_COUNT_PER_HOST", 2)
+    source, destination = await cloud.add_node("host-0"), await cloud.add_node("host-1")
+    await cloud.run_server(destination)
+    route = {"source": "host-0", "destination": "host-1"}
+    moves = [
+        SimpleNamespace(migration_id=key, guest_id=await cloud.run_server(source), **route)
+        for key in "ab"
+    ]
+
+    assert not await cloud.run_operation(operations.reserve, moves, cordon=None, owner="")
+    [refusal] = await cloud.run_operation(operations.explain_refused_moves, moves)
+    assert refusal[:2] == (moves[1].guest_id, {"host-1"})
+    assert await cloud.run_operation(operations.reserve, moves[:1], cordon=None, owner="")
+
+
+@pytest.mark.parametrize("release", [1, 2, 3, 4])
+def test_largest_state_of_a_host_fits_a_reply(release):
+    codec, address, key = import_release(release, "messages").CODEC, "255.255.255.255", "0" * 36
+    rules = (SecurityRule("icmp", 65535, 65535, f"{address}/32"),) * limits.MAX_RULE_COUNT
+    volume = VolumeSpec(key, limits.MAX_VOLUME_SIZE_GB, f"{'h.' * 126}h:65535", key)
+    port = Port(key, address, (), 2**53)
+    guest = GuestSpec(key, limits.MAX_MEMORY_MIB, address, volume, "", "running")
+
+    for exited, running in (
+        (PortState(0, (port,), ()), PortState(0, (replace(port, rules=rules),), ())),
+        (HostState(0, (guest,)), HostState(0, (replace(guest, user_data="x" * (16 << 10)),))),
+    ):
+        byte_count = len(codec.encode(exited, release)) * limits.MAX_ROW_COUNT_PER_HOST
+        byte_count += len(codec.encode(running, release)) * limits.MAX_CLAIM_COUNT_PER_HOST
+        assert byte_count < MAX_REPLY_BYTES * 0.95
+
+
+async def test_long_rule_lists_are_read_in_pages_and_sent_until_applied(cloud, monkeypatch):
+    monkeypatch.setattr(desired_state, "MAX_REPEATED_RULE_COUNT", 0)
+    monkeypatch.setattr(desired_state, "_RULE_PAGE_SIZE", 2)
+    host, rule_count = await cloud.add_node("host-0"), desired_state.MAX_INLINE_RULE_COUNT + 1
+    large_ids = [
+        await cloud.run_server(host, rules=[{"protocol": "icmp"}] * (rule_count + index))
+        for index in range(3)
+    ]
+    small_id = await cloud.run_server(host, rules=[{"protocol": "icmp"}])
+    first = await host.call(WatchPorts(-1))
+    assert [len(port.rules) - rule_count for port in first.ports[:3]] == [0, 1, 2]
+    assert (
+        len(await cloud.database.fetch_value(desired_state._PORT_STATE_SQL, "host-0", "{}")) < 2000
+    )
+
+    await host.call(ReportPorts(dict.fromkeys(large_ids[:2], 1)))
+    await cloud.client.delete(f"/v1/servers/{large_ids[1]}")
+    second = await host.call(WatchPorts(first.revision))
+
+    assert [port.guest_id for port in second.ports] == [*large_ids[1:], small_id]
+    assert second.ports[1] == first.ports[2]
+    assert (await host.call(WatchPorts(first.revision))).ports[0] == first.ports[0]

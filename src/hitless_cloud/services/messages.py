@@ -133,7 +133,10 @@ class Gateway(Strict, frozen=True):
 
 
 class PortState(Strict, frozen=True):
-    """Complete at `revision`, which is the host's, as in `HostState`. Includes incoming guests."""
+    """Complete at `revision`, which is the host's, as in `HostState`. Includes incoming guests.
+
+    On a host with many rules, it omits large ports that the agent has received and applied.
+    """
 
     revision: int
     ports: tuple[Port, ...]

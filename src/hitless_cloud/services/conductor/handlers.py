@@ -10,7 +10,7 @@ from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.config import NetworkConfig
-from hitless_cloud.services.messages import Acknowledgement, HostState, Port, PortState, RouteState
+from hitless_cloud.services.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
 from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.reports import (
@@ -39,7 +39,7 @@ class AgentRequests:
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
         self._reports = GroupCommitter(database.transaction, ReportBatch, record_reports)
-        self._sent_ports = weakref.WeakKeyDictionary[Peer, tuple[Port, ...]]()
+        self._sent_ports = weakref.WeakKeyDictionary[Peer, PortState]()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
             messages.WatchHost: self._watch_host,
@@ -60,10 +60,15 @@ class AgentRequests:
     async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
         host = _authorize_node(peer, "host")
         if await self._wait_for_change(host, request.after_revision):
-            known_ports = self._sent_ports.get(peer, ())
+            sent = self._sent_ports.get(peer)
+            known_ports = sent.ports if sent else ()
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                 state = await desired_state.load_port_state(self._database, host, known_ports)
-            self._sent_ports[peer] = state.ports
+                self._sent_ports[peer] = state
+                if sent and sent.revision == request.after_revision:
+                    return await desired_state.omit_enforced_ports(
+                        self._database, host, state, sent
+                    )
             return state
         return PortState(request.after_revision, (), ())
 

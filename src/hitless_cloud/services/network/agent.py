@@ -54,6 +54,9 @@ from hitless_cloud.services.service import AgentBase
 HOST_MAC, GATEWAY_MAC = bytes.fromhex("02686c000001"), bytes.fromhex("02686c000002")
 AUDIT_INTERVAL_S = 15.0
 LOAD_TIMEOUT_S = 0.1  # Then the event loop runs before a generation's further rules are loaded.
+# Without a predecessor, an agent then starts and goes on loading. At its `start_timeout_s` it would
+# be killed, and so would each next one, while the host's removed rules stay open.
+MAX_SOLE_PREPARATION_S = 5.0
 # Subscribing to nftables' notifications would make each transaction send one for every element.
 _COMMIT_POLL_INTERVAL_S = 0.5
 _REPAIR_INTERVAL_S = 0.1  # Bounds the cost of changes that keep coming, and of retries.
@@ -179,7 +182,12 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.tasks.spawn(repeat_forever(self.receive_state))
         self.tasks.spawn(repeat_forever(self._audit))
         await asyncio.gather(super().prepare(), wait_for_event(self._loaded, self.conductor_wait_s))
+        deadline = time.monotonic() + MAX_SOLE_PREPARATION_S
         while self._is_loading():
+            if time.monotonic() >= deadline:
+                if not self._generation.has_live_peer():
+                    return
+                deadline += MAX_SOLE_PREPARATION_S
             await wait_for_event(self._loaded, LOAD_TIMEOUT_S)
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:

@@ -136,6 +136,11 @@ class Generation:
         self.verify()
         return list(self._others)
 
+    def has_live_peer(self) -> bool:
+        """Return whether a running process owns another generation."""
+        others = self._select_others(self._reader.list_objects(with_sets=False))
+        return not all(map(_is_abandoned, others))
+
     def is_bypassed(self) -> bool:
         """Return whether the base chains no longer lead here. This reads no large object."""
         installed = self._reader.list_objects(with_sets=False)  # The base has none.

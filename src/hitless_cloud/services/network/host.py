@@ -155,7 +155,7 @@ class HostNetworkAgent(NetworkAgent):
             return False
         listed_addresses = {port.address for port in self._listed_ports}
         ports = {
-            address: port
+            address: replace(port, incoming=False) if port.incoming else port
             for address, port in self._ports.items()
             if address not in listed_addresses and self._find_guest_interface(address)
         }

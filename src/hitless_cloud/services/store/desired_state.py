@@ -1,15 +1,24 @@
-"""What agents watch. Each statement reads one snapshot, so its content matches its revision."""
+"""What agents watch. Each state is read from one snapshot, so its content matches its revision."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from hitless.database.client import Database
-from hitless_cloud.services.messages import HostState, Port, PortState, Route, RouteState
+from hitless_cloud.services.messages import (
+    HostState,
+    Port,
+    PortState,
+    Route,
+    RouteState,
+    SecurityRule,
+)
 from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
+
+_Rules = tuple[SecurityRule, ...]
 
 _VOLUME_JSON = """json_build_object(
     'volume_id', v.id, 'size_gb', v.size_gb, 'server_address', v.server_address,
@@ -55,23 +64,33 @@ _GATEWAYS_JSON = """ARRAY(
         'node', name, 'tunnel_address', tunnel_address, 'health_address', health_address)
     FROM nodes WHERE role = 'network' AND NOT removed ORDER BY name)"""
 
-# Also returns the guests in $2 whose rules it leaves out, because $2 has their revision.
+# Leaves out the rules of which $2 has the revision, and long lists, and also returns those guests.
+# All rules of a full host would exceed a statement's timeout, and block the conductor.
+MAX_INLINE_RULE_COUNT = 100
+_RULE_PAGE_SIZE = 10  # In guests.
+_PAGING_TIMEOUT_S = 25.0  # Below the agents' timeout.
 _IS_CLOSED = f"(g.deleted OR {_IS_IDLE})"
-_HAS_KNOWN_RULES = "($2::jsonb -> g.id::text)::bigint = g.rules_revision"
+_OMITS_RULES = f"""CASE WHEN ($2::jsonb -> g.id::text)::bigint = g.rules_revision THEN true
+    ELSE jsonb_array_length(g.rules) > {MAX_INLINE_RULE_COUNT} END"""
 _PORT_STATE_SQL = f"""
 SELECT json_build_array(json_build_object(
     'revision', desired_revision,
     'ports', ARRAY(
         SELECT json_build_object(
             'guest_id', g.id, 'address', host(g.address),
-            'rules', CASE WHEN {_IS_CLOSED} OR {_HAS_KNOWN_RULES} THEN '[]' ELSE g.rules END,
+            'rules', CASE WHEN {_IS_CLOSED} OR {_OMITS_RULES} THEN '[]' ELSE g.rules END,
             'rules_revision', g.rules_revision,
             'deleted', g.deleted OR (g.host <> $1 AND m.phase IN ('completed', 'aborted')),
             'incoming', (m.destination = $1 AND m.phase NOT IN ('completed', 'aborted')) IS TRUE)
         FROM {_HOST_GUESTS} ORDER BY g.key),
     'gateways', {_GATEWAYS_JSON}),
-    ARRAY(SELECT g.id::text FROM {_HOST_GUESTS} AND {_HAS_KNOWN_RULES} AND NOT {_IS_CLOSED}))
+    ARRAY(SELECT g.id::text FROM {_HOST_GUESTS} AND NOT {_IS_CLOSED} AND {_OMITS_RULES}))
 FROM node_state WHERE name = $1"""
+_RULE_PAGE_SQL = "SELECT id::text, rules FROM guests WHERE id = ANY ($1)"
+_APPLIED_RULES_SQL = """
+SELECT id::text, applied_rules_revision FROM guests
+WHERE host = $1 AND state = 'running' AND migration_id IS NULL"""
+MAX_REPEATED_RULE_COUNT = 50_000  # Of a host whose every reply lists all ports.
 
 # One statement for all routes of a large cloud would exceed its timeout, and block the conductor.
 ROUTE_PAGE_SIZE = 5000
@@ -120,10 +139,53 @@ async def load_port_state(
     known = {port.guest_id: port for port in known_ports if port.rules}
     revisions = msgspec.json.encode({key: port.rules_revision for key, port in known.items()})
     content = await database.fetch_value(_PORT_STATE_SQL, host, revisions.decode())
-    state, unchanged_ids = msgspec.json.decode(content, type=tuple[PortState, list[str]])
-    known_rules = {guest_id: known[guest_id].rules for guest_id in unchanged_ids}
+    state, rules, missing_ids = _decode_port_state(content, known)
+    if missing_ids:
+        async with database.transaction(_PAGING_TIMEOUT_S) as connection:
+            await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            content = await connection.fetchval(_PORT_STATE_SQL, host, revisions.decode())
+            state, rules, missing_ids = _decode_port_state(content, known)
+            for start in range(0, len(missing_ids), _RULE_PAGE_SIZE):
+                page = missing_ids[start : start + _RULE_PAGE_SIZE]
+                for guest_id, text in await connection.fetch(_RULE_PAGE_SQL, page):
+                    rules[guest_id] = msgspec.json.decode(text, type=_Rules)
+    ports = (replace(port, rules=rules.get(port.guest_id, port.rules)) for port in state.ports)
+    return replace(state, ports=tuple(ports))
+
+
+def _decode_port_state(
+    content: str, known: Mapping[str, Port]
+) -> tuple[PortState, dict[str, _Rules], list[str]]:
+    """Also return the omitted rules that are `known`, and the guests whose rules are not."""
+    state, omitted_ids = msgspec.json.decode(content, type=tuple[PortState, list[str]])
+    revisions = {port.guest_id: port.rules_revision for port in state.ports}
+    rules = {
+        key: known[key].rules
+        for key in omitted_ids
+        if key in known and known[key].rules_revision == revisions[key]
+    }
+    return state, rules, [key for key in omitted_ids if key not in rules]
+
+
+async def omit_enforced_ports(
+    database: Database, host: str, state: PortState, received: PortState
+) -> PortState:
+    """Keep a host's many unchanged rules from delaying each change. Its agent has `received`.
+
+    An agent keeps an unlisted port that it has applied, as long as the guest's interface exists.
+    """
+    if sum(len(port.rules) for port in state.ports) <= MAX_REPEATED_RULE_COUNT:
+        return state
+    applied_revisions = {row[0]: row[1] for row in await database.fetch(_APPLIED_RULES_SQL, host)}
+    previous_ports = {port.guest_id: port for port in received.ports}
     ports = (
-        replace(port, rules=known_rules.get(port.guest_id, port.rules)) for port in state.ports
+        port
+        for port in state.ports
+        if len(port.rules) <= MAX_INLINE_RULE_COUNT
+        or applied_revisions.get(port.guest_id) != port.rules_revision
+        or previous_ports.get(port.guest_id) != port
+        or port.incoming
+        or port.deleted
     )
     return replace(state, ports=tuple(ports))
 

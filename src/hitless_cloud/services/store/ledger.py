@@ -7,13 +7,14 @@ cordon, a route or a migration holds the ledger's lock: through `change_ledger`,
 
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 
 import msgspec
 
 from hitless.database.client import Connection
 from hitless.placement import rules
 from hitless.placement.model import Guest, Host
+from hitless_cloud.services import limits
 
 LEDGER_CHANNEL = "ledger_changed"
 DESIRED_STATE_CHANNEL = "desired_state_changed"
@@ -65,6 +66,12 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
 WHERE role = 'host' AND (NOT removed OR cardinality($2) > 0)
   AND ($1::text[] IS NULL OR name = ANY ($1))
 ORDER BY name"""
+
+_FREE_SLOTS_SQL = f"""
+SELECT name, (
+    SELECT least($2 - count(*) FILTER (WHERE {HOLDS_CLAIM}), $3 - count(*))
+    FROM guests g WHERE host = name OR spare_host = name)
+FROM unnest($1::text[]) name"""
 
 _GROUP_HOSTS_SQL = """
 SELECT ARRAY(SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($1))"""
@@ -148,6 +155,13 @@ async def load_hosts(
     return [_host_decoder.decode(row[0]) for row in await connection.fetch(HOSTS_SQL, *arguments)]
 
 
+async def count_free_slots(connection: Connection, names: Iterable[str]) -> dict[str, int]:
+    """Return how many more guests each host can be sent. Every claim but a probe's needs a slot."""
+    maximums = limits.MAX_CLAIM_COUNT_PER_HOST, limits.MAX_ROW_COUNT_PER_HOST
+    rows = await connection.fetch(_FREE_SLOTS_SQL, list(set(names)), *maximums)
+    return {row[0]: row[1] for row in rows}
+
+
 async def list_responsive_hosts(
     connection: Connection,
     names: Collection[str] | None = None,
@@ -165,17 +179,20 @@ async def list_responsive_hosts(
 class Capacity:
     """Applies the placement rules to a series of claims that are not committed yet."""
 
-    def __init__(self, hosts: Sequence[Host]) -> None:
+    def __init__(self, hosts: Sequence[Host], free_slots: Mapping[str, int]) -> None:
+        self._free_slots = dict(free_slots)
         self.hosts = {host.name: host for host in hosts}
         self._free_mib = {host.name: rules.get_free_mib(host) for host in hosts}
 
     def claim_best_host(self, guest: Guest, host_names: Collection[str]) -> str | None:
         """Claim the best of `host_names` that may take `guest`, and return its name."""
         occupied = rules.find_occupied_domains(guest, self.hosts.values())
+        needs_slot = guest.memory_mib > 0  # A probe guest claims nothing.
         candidates = [
             host
             for name in host_names
             if (host := self.hosts.get(name))
+            and (self._free_slots.get(name, 0) > 0 or not needs_slot)
             and not rules.find_refusal(guest, host, self._free_mib[name], occupied)
         ]
         if not candidates:
@@ -184,6 +201,7 @@ class Capacity:
             candidates, key=lambda host: rules.rank_destination(host, self._free_mib[host.name])
         )
         self._free_mib[best.name] -= guest.memory_mib
+        self._free_slots[best.name] -= needs_slot
         if guest.group_id:
             self.hosts[best.name] = msgspec.structs.replace(best, incoming=(*best.incoming, guest))
         return best.name

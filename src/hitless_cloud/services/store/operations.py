@@ -155,6 +155,12 @@ async def explain_refused_moves(
         if move.destination in unregistered
     ]
     destinations = {move.guest_id: move.destination for move in moves}
+    free_slots = await ledger.count_free_slots(connection, destinations.values())
+    for move in moves:
+        free_slots[move.destination] -= 1
+        if free_slots[move.destination] < 0:
+            detail = "it would exceed the number of guests that one host may have"
+            refusals.append((move.guest_id, frozenset([move.destination]), detail))
     for guest_id, removed_host, hosts in await connection.fetch(_CLOSED_RACKS_SQL, [*destinations]):
         if destinations[guest_id] in hosts:
             detail = (
@@ -248,7 +254,8 @@ async def _can_reserve(change: LedgerChange, moves: Sequence[Move]) -> bool:
     if await _find_unregistered_hosts(change.connection, destinations):
         return False
     hosts = await ledger.load_relevant_hosts(change.connection, guests.values(), destinations)
-    capacity = ledger.Capacity(hosts)
+    free_slots = await ledger.count_free_slots(change.connection, destinations)
+    capacity = ledger.Capacity(hosts, free_slots)
     return all(
         sources[move.guest_id] == move.source != move.destination
         and guests[move.guest_id].migratable

@@ -81,6 +81,7 @@ class FleetView:
         self.responsive_hosts: list[str] = []
         self._responsive_until = 0.0
         self._hosts: dict[str, Host] = {}  # Without their guests.
+        self._free_slots: dict[str, int] = {}
         self._start_times: dict[tuple[object, str], float] = {}  # By guest ID and host.
         self._guest_counts: dict[str, collections.Counter[str]] = {}  # By tenant and host.
 
@@ -101,6 +102,8 @@ class FleetView:
     ) -> ledger.Capacity:
         revisions = {name: host.revision for name, host in self._hosts.items()}
         changes = await operations.list_hosts(connection, revisions, with_guests=False)
+        if changes:
+            self._free_slots |= await ledger.count_free_slots(connection, changes)
         self._hosts = {name: host for name, host in (self._hosts | changes).items() if host}
         self._guest_counts = {item.tenant: collections.Counter() for item in pending}
         for tenant, host, count in await connection.fetch(
@@ -109,7 +112,7 @@ class FleetView:
             self._guest_counts[tenant][host] = count
         guests = [item.guest for item in pending]
         group_hosts = await ledger.load_relevant_hosts(connection, guests, ())
-        return ledger.Capacity([*self._hosts.values(), *group_hosts])
+        return ledger.Capacity([*self._hosts.values(), *group_hosts], self._free_slots)
 
     def propose_hosts(
         self, capacity: ledger.Capacity, pending: Sequence[PendingGuest]
@@ -164,7 +167,8 @@ async def place_guests(change: LedgerChange, proposals: Mapping[Guest, str]) -> 
     pending_ids = {row[0] for row in rows}
     proposals = {guest: host for guest, host in proposals.items() if guest.guest_id in pending_ids}
     hosts = await ledger.load_relevant_hosts(connection, proposals, proposals.values())
-    capacity = ledger.Capacity(hosts)
+    free_slots = await ledger.count_free_slots(connection, proposals.values())
+    capacity = ledger.Capacity(hosts, free_slots)
     placements = {
         guest.guest_id: host
         for guest, host in proposals.items()
