@@ -26,6 +26,7 @@ from hitless.node.process import ServiceError
 from hitless.node.queries import NodeQueries
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
+from hitless.node.replicas import ReplicaStore
 from hitless.node.services import ComponentManager
 from hitless.node.state import NodeState, Selection, StepRecord
 from hitless.node.steps import RUNNING, StepRunner
@@ -77,6 +78,7 @@ class NodeAgent:
         self._epoch = 0
         self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
         self._releases = ReleaseStore(config)
+        self._replicas = ReplicaStore(config.state_directory)
         self._services = ComponentManager(config, self._releases)
         self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
@@ -174,6 +176,12 @@ class NodeAgent:
             case "cancel":
                 await self._steps.cancel(request.step_id)
                 return self._observe_step(request.step_id)
+            case "load_replica":
+                return self._replicas.load_replica(request.name)
+            case "save_replica":
+                revision, content = msgspec.msgpack.decode(request.content, type=tuple[int, bytes])
+                self._replicas.save_replica(request.name, request.epoch, revision, content)
+                return None
             case "stage_installation":
                 await self._installation.stage_bundle(request.content)
                 return None

@@ -132,6 +132,22 @@ class NodeClient:
         request = NodeRequest(component=component, name=name, content=argument)
         return await self._call(node, "query", request)
 
+    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
+        await self._call_replica(node, "save_replica", name, (revision, content))
+
+    async def load_replica(self, node: str, name: str) -> bytes:
+        reply = await self._call_replica(node, "load_replica", name)
+        return msgspec.msgpack.decode(reply, type=bytes) if reply else b""
+
+    async def _call_replica(self, node: str, method: str, name: str, value: object = None) -> bytes:
+        content = msgspec.msgpack.encode(value)
+        try:
+            return await self._call_with_epoch(node, method, name=name, content=content)
+        except NodeRefusedError as error:
+            if f"unknown method {method!r}" not in str(error):
+                raise
+            return b""  # A node agent before 0.2.1 keeps no replica.
+
     async def _call_step(self, node: str, method: str, **fields: Any) -> StepOutcome:
         return msgspec.msgpack.decode(
             await self._call_with_epoch(node, method, **fields), type=StepOutcome
