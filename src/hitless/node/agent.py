@@ -201,6 +201,8 @@ class NodeAgent:
                 if method == "switch_except":
                     excluded = msgspec.msgpack.decode(request.content, type=tuple[str, ...])
                 return await self._steps.run(intent, lambda: self._switch(release, excluded))
+            case "replace_bundle":
+                return await self._steps.run(intent, lambda: self._replace_bundle(request.content))
             case "run_reboot_action" | "run_command":
                 release = self._releases.get_release(request.release)
                 command = self._find_command(method, release, request.name)
@@ -277,6 +279,17 @@ class NodeAgent:
 
         unresponsive = await self._services.find_unresponsive(release, list_pending())
         return unresponsive or await self._services.switch(release, list_pending(), excluded)
+
+    async def _replace_bundle(self, content: bytes) -> StepOutcome:
+        """Processes are known by their release's name, so each one is replaced."""
+        with self._releases.replace_bundle(content) as release:
+            await self._services.discard_successors()
+            names = list(release.components)
+            outcome = await self._services.find_unresponsive(release, names)
+            outcome = outcome or await self._services.switch(release, names)
+            if outcome.state != "succeeded":
+                raise ServiceError(f"{outcome.component} {outcome.state}: {outcome.detail}")
+        return outcome
 
     def _find_command(self, method: str, release: StagedRelease, name: str) -> NamedCommand:
         manifest, commands = release.manifest, list(release.manifest.commands)

@@ -106,6 +106,11 @@ class NodeClient:
             node, method, step_id=step_id, release=release, content=content
         )
 
+    async def replace_bundle(self, node: str, step_id: str, bundle: Bundle) -> StepOutcome:
+        return await self._call_step(
+            node, "replace_bundle", step_id=step_id, content=bundle.content
+        )
+
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction
     ) -> StepOutcome:

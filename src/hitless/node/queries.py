@@ -6,7 +6,7 @@ from hitless.linux.probe_capture import ProbeCapture
 from hitless.node.services import ComponentManager
 from hitless.node.usage import UsageMeter, derive_hardware_class, measure_load
 from hitless.protocol.node_api import NodeRefusedError
-from hitless.protocol.usage import TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
+from hitless.protocol.usage import PING_QUERY, TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
 
 _CAPTURE_IDLE_TIMEOUT_S = 5.0  # The filter runs for every packet that the node forwards.
 _MAX_CAPTURE_COUNT = 8
@@ -20,7 +20,11 @@ class NodeQueries:
         self._meter = UsageMeter()
         self._captures: dict[str, tuple[ProbeCapture, asyncio.TimerHandle]] = {}
 
-    async def answer_query(self, name: str, argument: bytes) -> NodeUsage | ProbeTrace:
+    async def answer_query(
+        self, name: str, argument: bytes
+    ) -> NodeUsage | ProbeTrace | dict[str, str]:
+        if name == PING_QUERY:
+            return await self._ping_services()
         if name == TRACE_QUERY:
             return self._take_trace(argument.decode(errors="replace"))
         if name != USAGE_QUERY:
@@ -29,6 +33,12 @@ class NodeQueries:
         services = self._meter.measure_services(await self._services.get_statuses())
         counts = {key: item.restart_count for key, item in self._services.supervisors.items()}
         return NodeUsage(self._hardware_class, self._boot_id, services, measure_load(), counts)
+
+    async def _ping_services(self) -> dict[str, str]:
+        supervisors = dict(self._services.supervisors)
+        pings = (supervisor.check_responsive() for supervisor in supervisors.values())
+        errors = await asyncio.gather(*pings, return_exceptions=True)
+        return {name: str(error) for name, error in zip(supervisors, errors, strict=True) if error}
 
     def _take_trace(self, address: str) -> ProbeTrace:
         if was_capturing := address in self._captures:

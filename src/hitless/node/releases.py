@@ -5,12 +5,13 @@ runtime directory holds a second copy and the extracted files, which are verifie
 again after each reboot. Either copy restores the other. Staging deletes obsolete releases.
 """
 
+import contextlib
 import dataclasses
 import logging
 import re
 import shutil
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 from hitless.linux.files import write_file
@@ -85,6 +86,14 @@ class ReleaseStore:
         except OSError as error:
             _log.warning("cannot delete the obsolete releases: %s", error)
 
+    @contextlib.contextmanager
+    def replace_bundle(self, content: bytes) -> Iterator[StagedRelease]:
+        """Yield another bundle of a release in use. It is staged only if the block succeeds."""
+        bundle = open_bundle(content, Path(self._config.release_key).read_bytes())
+        self.check_manifest(bundle.manifest)
+        yield self._build_release(bundle)
+        self._install(bundle)
+
     def _delete_obsolete(self, required: set[str]) -> None:
         """Keep the `required` releases, and those one upgrade or rollback away from them."""
         retained = set(required)
@@ -154,13 +163,15 @@ class ReleaseStore:
                 write_file(path, bundle.content, sync=directory is self._durable_directory)
 
     def _extract(self, bundle: Bundle) -> StagedRelease:
+        release = self.staged[bundle.manifest.release] = self._build_release(bundle)
+        return release
+
+    def _build_release(self, bundle: Bundle) -> StagedRelease:
         directory = self._runtime_directory / f"{bundle.manifest.release}-{bundle.digest[:16]}"
         if not directory.exists():
             extract_bundle(bundle, directory)
         variables = self._get_node_variables() | {"bundle": str(directory)}
         components = bundle.manifest.get_components(self._config.role)
-        release = StagedRelease(
+        return StagedRelease(
             bundle.manifest, bundle.digest, variables, {item.name: item for item in components}
         )
-        self.staged[release.name] = release
-        return release

@@ -9,6 +9,7 @@ USAGE_QUERY = "usage"
 # The argument is a prober's IPv4 address. The first query starts a capture of its probes, and each
 # later one returns the ProbeTrace since the previous one.
 TRACE_QUERY = "trace"
+PING_QUERY = "ping"  # Returns the cause for each component whose process does not answer.
 
 
 class ServiceUsage(msgspec.Struct, frozen=True):
@@ -58,3 +59,12 @@ async def fetch_usage(nodes: NodeApi, node: str) -> NodeUsage:
         }
         return NodeUsage("", status.boot_id, services)
     return msgspec.msgpack.decode(reply, type=NodeUsage)
+
+
+async def ping_services(nodes: NodeApi, node: str) -> dict[str, str]:
+    """Raises NodeUnreachableError. An older node agent reports none as unresponsive."""
+    try:
+        reply = await nodes.query(node, NODE_AGENT, PING_QUERY)
+    except NodeRefusedError:
+        return {}
+    return msgspec.msgpack.decode(reply, type=dict[str, str])
