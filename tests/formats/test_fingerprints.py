@@ -25,8 +25,10 @@ from hitless_cloud.services.hypervisor import state as hypervisor_state
 from hitless_cloud.services.hypervisor.messages import HYPERVISOR_REQUESTS
 from hitless_cloud.services.hypervisor.migration import record as migration_record
 from hitless_cloud.services.hypervisor.migration.messages import (
+    FALLBACK_PROTOCOL,
     STREAM_MESSAGES,
     UDP_FLOWS_PROTOCOL,
+    FallbackAddress,
     UdpFlows,
 )
 from hitless_cloud.services.network import layout
@@ -59,6 +61,7 @@ UNVERSIONED_TYPES = (
 PRODUCT_TYPES = {
     f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
     UDP_FLOWS_PROTOCOL: UdpFlows,
+    FALLBACK_PROTOCOL: FallbackAddress,
     "command record 1": CommandRecord,
     "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[

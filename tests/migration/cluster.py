@@ -88,7 +88,9 @@ class MigrationHost(Host):
         (directory / "node.toml").write_bytes(msgspec.toml.encode(self.config))
         path = directory / "cloud.toml"
         conductor = json.dumps(f"{CLIENT_ADDRESS}:{CONDUCTOR_PORT}")
-        path.write_text(path.read_text().replace(f'"127.0.0.1:{CONDUCTOR_PORT}"', conductor))
+        content = path.read_text().replace(f'"127.0.0.1:{CONDUCTOR_PORT}"', conductor)
+        tunnel_address = f'tunnel_address = "{self.address}"'
+        path.write_text(content.replace('tunnel_address = ""', tunnel_address))
         run_ip(f"link add host{index} type veth peer name uplink netns {self.namespace_path}")
         run_ip(f"link set host{index} master switch up")
         self.run(f"ip address add {self.address}/24 dev uplink")
@@ -126,6 +128,11 @@ class MigrationHost(Host):
     async def get_report(self, spec):
         reply = await self.call_hypervisor(messages.WatchGuests(-1))
         return next((report for report in reply.guests if report.guest_id == spec.guest_id), None)
+
+    async def reboot(self):
+        self.shut_down()
+        self.client = self.create_client()
+        await self.start_in_namespace("")
 
     def shut_down(self):
         self.client.close()

@@ -18,7 +18,7 @@ from hitless_cloud.services.hypervisor.migration.forwarding import BATCH_LENGTH
 from hitless_cloud.services.hypervisor.migration.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.messages import (
     PAGES_PROTOCOL,
-    UDP_FLOWS_PROTOCOL,
+    STREAM_PROTOCOLS,
     Forward,
     Hello,
     Refused,
@@ -82,16 +82,20 @@ class Receiver:
         self._tls_context: ssl.SSLContext | None = None
 
     def listen(self, addresses: set[str]) -> None:
-        """Accept connections on exactly `addresses`."""
+        """Accept connections on exactly `addresses` and their fallback addresses."""
         loop = asyncio.get_running_loop()
-        for address in self._listeners.keys() - addresses:
+        fallback_addresses = set(filter(None, map(self._get_fallback_address, addresses)))
+        for address in self._listeners.keys() - addresses - fallback_addresses:
             listener = self._listeners.pop(address)
             loop.remove_reader(listener.fileno())
             listener.close()
         for address in addresses - self._listeners.keys():
-            listener = self._listeners[address] = socket.create_server(split_address(address))
-            listener.setblocking(False)
-            loop.add_reader(listener.fileno(), self._accept_connection, listener)
+            self._open_listener(address)
+        for address in fallback_addresses - self._listeners.keys():
+            try:
+                self._open_listener(address)
+            except OSError as error:
+                _log.warning("migrations have no fallback at %s: %s", address, error)
 
     async def disconnect(self, guest_id: str | None = None) -> None:
         """End the streams of `guest_id`, or all, and return once none can touch a guest."""
@@ -117,6 +121,16 @@ class Receiver:
         if tasks := [task for task, served_id in self._guest_ids.items() if served_id == guest_id]:
             await asyncio.wait(tasks, timeout=FLUSH_TIMEOUT_S)
             await self.disconnect(guest_id)
+
+    def _get_fallback_address(self, address: str) -> str:
+        """Use the tenant network: without it, the guest would be unreachable here anyway."""
+        host = self._table.context.config.node.tunnel_address
+        return f"{host}:{split_address(address)[1]}" if host else ""
+
+    def _open_listener(self, address: str) -> None:
+        listener = self._listeners[address] = socket.create_server(split_address(address))
+        listener.setblocking(False)
+        asyncio.get_running_loop().add_reader(listener.fileno(), self._accept_connection, listener)
 
     def _accept_connection(self, listener: socket.socket) -> None:
         try:
@@ -157,11 +171,12 @@ class Receiver:
                     self._copy_process_quota + MAX_COPY_PROCESS_COUNT,
                     self._count_receiving_guests() * MAX_COPY_PROCESS_COUNT,
                 )
+                await self._send_fallback_address(stream, guest)
                 await self._method.receive_guest(stream, guest)
                 self._kill_copy_processes(guest)
                 save_stage(self._table, guest, "ready")
             await self._deliver_packets(stream, guest)
-        except ConnectionError as error:
+        except (ConnectionError, ssl.SSLEOFError) as error:  # Also a source's probe of the link.
             _log.debug("a migration stream ended: %s", error)
         except Exception as error:
             detail = f"{type(error).__name__}: {error}"
@@ -171,6 +186,11 @@ class Receiver:
                     await stream.run(functools.partial(stream.send, Refused(detail)))
                 else:
                     await stream.run(lambda: process.call(PageEndpoint.refuse, detail))
+
+    async def _send_fallback_address(self, stream: Stream, guest: Guest) -> None:
+        if (record := get_record(guest)) is not None:
+            address = self._get_fallback_address(record.destination_address)
+            await stream.run(functools.partial(stream.send_fallback_address, address))
 
     def _count_receiving_guests(self) -> int:
         records = filter(None, map(get_record, self._table.guests.values()))
@@ -226,7 +246,7 @@ class Receiver:
             return identity, hello
         if self._tls_context is None:
             context = create_context(self._table.context.config.tls, server_side=True)
-            context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
+            context.set_alpn_protocols(STREAM_PROTOCOLS)
             self._tls_context = context
         identity = stream.accept(self._tls_context)
         return identity, stream.receive_hello()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import weakref
 from collections.abc import Awaitable, Iterable
 
 from hitless.rpc.tasks import TaskSet
@@ -21,7 +22,7 @@ from hitless_cloud.services.hypervisor.migration.record import (
     get_record,
     save_record,
 )
-from hitless_cloud.services.hypervisor.migration.source import Source
+from hitless_cloud.services.hypervisor.migration.source import RESTART_DETAIL, Source
 from hitless_cloud.services.hypervisor.migration.stream import finish_despite_cancellation
 from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH, QUEUE_LENGTH
 from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
@@ -43,6 +44,7 @@ class MigrationEngine:
         self._receiver = Receiver(table, method)
         self._sources: dict[str, Source] = {}
         self._copies: dict[str, asyncio.Task[None]] = {}
+        self._cancelled_copies = weakref.WeakSet[asyncio.Task[None]]()
         self._absent_reports: dict[str, GuestReport] = {}
         self._tasks = TaskSet()
         self._monitor_task: asyncio.Task[None] | None = None
@@ -132,10 +134,11 @@ class MigrationEngine:
             await self._finish(guest_id)
             await asyncio.to_thread(decision.delete)
         elif guest is None:
-            self._report_absent_source(guest_id, migration, decision.is_switched())
+            is_switched = decision.is_switched() or decision.is_prepared_before_reboot()
+            self._report_absent_source(guest_id, migration, is_switched)
         elif guest_id in self._sources:
             if migration.phase == "aborting":
-                await self._cancel_copy(guest_id)
+                self._request_cancellation(guest_id)  # The copy's end may need the next phase.
         elif migration.phase in ("copying", "aborting"):
             await self.end_arrival(guest_id)
             peer, address = migration.destination, migration.destination_address
@@ -225,6 +228,8 @@ class MigrationEngine:
 
     async def _release(self, guest: Guest, flush_timeout_s: float) -> None:
         guest_id = guest.spec.guest_id
+        if (source := self._sources.get(guest_id)) is not None:
+            source.resume_allowed.set()  # The conductor has the outcome, or has deleted the guest.
         await self._cancel_copy(guest_id)
         # A running guest keeps its stream, which the source closes after its last packets.
         if guest.state == "incoming":
@@ -246,15 +251,21 @@ class MigrationEngine:
             await finish_despite_cancellation(work)
         finally:
             del self._copies[source.guest.spec.guest_id]
-            source.abort("failed", "the source's hypervisor restarted")
+            source.abort("failed", RESTART_DETAIL)
 
     async def _stop_departed_process(self, guest: Guest, source: Source) -> None:
         await source.forwarder.wait_until_delivered(0.1)  # This work would lengthen the pause.
         await self._table.stop_process(guest)
 
-    async def _cancel_copy(self, guest_id: str) -> None:
-        if (task := self._copies.get(guest_id)) is not None:
+    def _request_cancellation(self, guest_id: str) -> None:
+        """A second cancellation would interrupt the cleanup of the first."""
+        if (task := self._copies.get(guest_id)) is not None and task not in self._cancelled_copies:
+            self._cancelled_copies.add(task)
             task.cancel()
+
+    async def _cancel_copy(self, guest_id: str) -> None:
+        self._request_cancellation(guest_id)
+        if (task := self._copies.get(guest_id)) is not None:
             await asyncio.wait([task])
 
     def _create_source(self, guest: Guest, record: Record) -> Source:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from hitless.rpc.tls import create_context
 from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess, PageEndpoint
-from hitless_cloud.services.hypervisor.migration.messages import UDP_FLOWS_PROTOCOL, Hello
+from hitless_cloud.services.hypervisor.migration.messages import STREAM_PROTOCOLS, Hello
 from hitless_cloud.services.hypervisor.migration.record import Record
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.hypervisor.runtime import RuntimeContext
@@ -25,16 +25,16 @@ class Link:
         weakref.finalize(self, os.close, self.available_event)
         self._tls_context: ssl.SSLContext | None = None
 
-    async def open_stream(self, record: Record, hello: Hello) -> Stream:
-        """Connect to the destination of `record`, and return once it has accepted `hello`."""
+    async def open_stream(self, address: str, node: str, hello: Hello) -> Stream:
+        """Connect to `node` at `address`, and return once it has accepted `hello`."""
         stream = Stream(socket.socket(), self._context.message_codec)
 
         def connect() -> None:
             if self._tls_context is None:
                 context = create_context(self._context.config.tls, server_side=False)
-                context.set_alpn_protocols([UDP_FLOWS_PROTOCOL])
+                context.set_alpn_protocols(STREAM_PROTOCOLS)
                 self._tls_context = context
-            stream.connect(record.destination_address, record.peer, self._tls_context)
+            stream.connect(address, node, self._tls_context)
             stream.call(hello)
 
         try:

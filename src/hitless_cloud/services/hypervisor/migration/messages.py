@@ -20,10 +20,12 @@ the destination passes them to a copy process; one that ignores it receives them
 
 The source sends `UdpFlows`, and `datagrams` in a TCP socket's state, only if the TLS handshake has
 selected the protocol UDP_FLOWS_PROTOCOL. That does not depend on the cap, and a build that does not
-know these extensions never receives them.
+know these extensions never receives them. FALLBACK_PROTOCOL includes them, and makes the
+destination send `FallbackAddress` before it accepts `Hello(copy)`.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
-After it, the source reconnects with `Hello(forward)` and repeats `Forward` until it is accepted.
+After it, the source reconnects with `Hello(forward)`, alternately to the migration address and the
+fallback address, and repeats `Forward` until it is accepted.
 """
 
 from typing import Literal
@@ -33,6 +35,8 @@ from hitless.linux.tcp_repair import Connection
 from hitless.protocol.configuration import Strict
 
 UDP_FLOWS_PROTOCOL = "hitless-migration-udp-flows/1"
+FALLBACK_PROTOCOL = "hitless-migration-fallback/1"
+STREAM_PROTOCOLS = (FALLBACK_PROTOCOL, UDP_FLOWS_PROTOCOL)  # In the order of preference.
 PAGES_PROTOCOL = "hitless-migration-pages/1"
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
@@ -105,6 +109,10 @@ class UdpFlows(Strict, frozen=True):
     flows: list[tuple[bytes, int]]  # From `udp_flows.export_flows`.
 
 
+class FallbackAddress(Strict, frozen=True):
+    address: str  # HOST:PORT of the destination's listener on the tenant network, or empty.
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
 # A message's index here is its kind in the frame header: append only.
-MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows)
+MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress)

@@ -31,6 +31,7 @@ COPY_PROCESS_MIN_MEMORY_MIB = 64  # Copying less takes less CPU time than starti
 _ATTEMPT_INTERVAL_S = 0.1
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
+_MAX_SYNC_WITHOUT_ROUND_S = 0.005  # The guest keeps writing during the sync.
 # One stream saturates a core at each end at about 700 MiB/s; a third gained nothing measurable
 # (journal/migration.md). A drain admits at least a quarter of a link, so 10 GbE qualifies.
 _SECOND_STREAM_MIN_MIB_PER_S = 250
@@ -72,6 +73,10 @@ class ProcessMethod:
             )
             precopy.throttle.ratio = throttle_ratio
             await precopy.converge(max_ratio)
+            sync_start_time = time.monotonic()
+            await stream.run(source.decision.persist_preparation)
+            if time.monotonic() - sync_start_time > _MAX_SYNC_WITHOUT_ROUND_S:
+                await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
             while retry_reason := await self._attempt_switch(
                 source, tracker, stream, precopy, max_ratio
@@ -147,13 +152,16 @@ class ProcessMethod:
             async with source.link.switchover_lock:
                 await switchover.pause()
                 with source.link.reserve_bandwidth():
-                    await switchover.transfer_state()
+                    await switchover.transfer_state(source.decision.record_checkpoint)
                     source.copied_mib = precopy.copied_size / MIB
                     packets = switchover.list_first_packets()
                     await source.decide(stream, packets, switchover.pause_start_time)
                     await source.forwarder.wait_until_delivered(_DELIVERY_TIMEOUT_S)
         except sockets.NotTransferableError as error:
             return str(error)
+        except BaseException as error:
+            await finish_despite_cancellation(source.revoke_checkpoint(error))
+            raise
         finally:
             await finish_despite_cancellation(switchover.close())
         return None

@@ -21,6 +21,7 @@ DestinationStage = Literal["listening", "receiving", "ready", "running"]
 
 # A format version and the decision. Equal sizes: the overwrite syncs one block and no metadata.
 _UNDECIDED = b"1 copying \n"
+_PREPARED = b"1 prepared\n"  # Earlier hypervisors take it for `_UNDECIDED`.
 _SWITCHED = b"1 switched\n"
 
 
@@ -54,8 +55,10 @@ class Decision:
     """Two files for each migration. Its methods block.
 
     The one in the runtime directory keeps a guest from running twice, and waits for no disk. A
-    reboot ends the source's copy of the guest, so the one in the state directory may lag: it only
-    lets a destination that the decision has not reached yet continue the guest.
+    reboot ends the source's copy of the guest, and then the one in the state directory tells
+    whether the destination may continue it. That one is "prepared" before the pause, so the switch
+    needs no sync. In return, a guest whose checkpoint may have left must not resume until
+    `persist_abort` has returned or the conductor has committed the abort.
     """
 
     def __init__(self, table: GuestTable, migration_id: str) -> None:
@@ -68,27 +71,48 @@ class Decision:
         write_file(self._durable_path, _UNDECIDED)
         write_file(self._runtime_path, _UNDECIDED, sync=False)
 
+    def persist_preparation(self) -> None:
+        _overwrite_file(self._durable_path, _PREPARED, os.O_DSYNC)
+
+    def record_checkpoint(self) -> None:
+        """Call after `persist_preparation`, and before the checkpoint is sent."""
+        _overwrite_file(self._runtime_path, _PREPARED)
+
+    def has_checkpoint(self) -> bool:
+        return _read_file(self._runtime_path) == _PREPARED
+
+    def persist_abort(self) -> None:
+        _overwrite_file(self._durable_path, _UNDECIDED, os.O_DSYNC)
+        _overwrite_file(self._runtime_path, _UNDECIDED)
+
     def record_switch(self) -> None:
-        _overwrite_file(self._runtime_path, 0)
+        _overwrite_file(self._runtime_path, _SWITCHED)
 
     def persist_switch(self) -> None:
         with contextlib.suppress(FileNotFoundError):  # The migration has finished meanwhile.
-            _overwrite_file(self._durable_path, os.O_DSYNC)
+            _overwrite_file(self._durable_path, _SWITCHED, os.O_DSYNC)
 
     def is_switched(self) -> bool:
-        for path in (self._runtime_path, self._durable_path):
-            with contextlib.suppress(FileNotFoundError):
-                return path.read_bytes() == _SWITCHED
-        return False
+        return (_read_file(self._runtime_path) or _read_file(self._durable_path)) == _SWITCHED
+
+    def is_prepared_before_reboot(self) -> bool:
+        """Return whether the destination has either the guest's last state or no checkpoint."""
+        return not self._runtime_path.exists() and _read_file(self._durable_path) == _PREPARED
 
     def delete(self) -> None:
         for path in (self._durable_path, self._runtime_path):
             path.unlink(missing_ok=True)
 
 
-def _overwrite_file(path: Path, flags: int) -> None:
+def _read_file(path: Path) -> bytes:
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
+
+
+def _overwrite_file(path: Path, content: bytes, flags: int = 0) -> None:
     descriptor = os.open(path, os.O_WRONLY | flags)
     try:
-        os.write(descriptor, _SWITCHED)
+        os.write(descriptor, content)
     finally:
         os.close(descriptor)

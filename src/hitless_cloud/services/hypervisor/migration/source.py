@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable
 
 from hitless.rpc.channel import close_descriptors
+from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration.copy_process import CopyProcess
@@ -30,7 +31,17 @@ from hitless_cloud.services.network import udp_flows
 CONNECT_TIMEOUT_S = 3.0  # Covers a handoff or a restart of the destination's hypervisor.
 _CONNECT_INTERVAL_S = 0.05
 _FLOWS_TIMEOUT_S = 0.45  # From the start of the pause, which may last 500 ms.
+_ABORT_SYNC_TIMEOUT_S = 0.02  # Then the conductor is asked too.
+RESTART_DETAIL = "the source's hypervisor restarted"
 _log = logging.getLogger(__name__)
+
+
+def _describe_failure(error: BaseException) -> tuple[AbortReason, str]:
+    if isinstance(error, asyncio.CancelledError):
+        return "cancelled", ""
+    if isinstance(error, MigrationError):
+        return error.reason, str(error)
+    return "failed", f"{type(error).__name__}: {error}"
 
 
 class Source:
@@ -41,7 +52,10 @@ class Source:
         self.link = link
         self.spool = PacketSpool(table.context.service.runtime_directory, record.migration_id)
         self.rebuild_log = RebuildLog(table.context.service.runtime_directory, record.migration_id)
-        self.forwarder = MigrationRelay(link, guest, record, self.spool)
+        self.forwarder = MigrationRelay(
+            link, guest, record, self.spool, table.context.service.runtime_directory
+        )
+        self.resume_allowed = asyncio.Event()  # Once no reboot can start the destination's copy.
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
         self._table = table
@@ -57,15 +71,13 @@ class Source:
         try:
             await self.guest.resize_inbound_queue(MIGRATION_QUEUE_LENGTH)
             await self._method.send_guest(self, spec)
-        except asyncio.CancelledError:
-            self.abort("cancelled", "")
+        except asyncio.CancelledError as error:
+            self.abort(*_describe_failure(error))
             raise
-        except MigrationError as error:
-            self.abort(error.reason, str(error))
         except Exception as error:
-            if not isinstance(error, OSError):
+            if not isinstance(error, OSError | MigrationError):
                 _log.exception("migration %s failed", spec.migration_id)
-            self.abort("failed", f"{type(error).__name__}: {error}")
+            self.abort(*_describe_failure(error))
         finally:
             for stream in self._streams:
                 stream.close()
@@ -82,6 +94,33 @@ class Source:
         save_stage(self._table, self.guest, "aborted")
         close_descriptors(orphans)
 
+    async def revoke_checkpoint(self, error: BaseException) -> None:
+        """Return once the paused guest may resume after `error`. The caller must not cancel this.
+
+        The wait has no deadline: a guest that resumed without it could be repeated from its
+        checkpoint after a power loss.
+        """
+        if self.guest.state == "departed" or not self.decision.has_checkpoint():
+            return
+        self._table.tasks.spawn_isolated(self._persist_abort())
+        if not await wait_for_event(self.resume_allowed, _ABORT_SYNC_TIMEOUT_S):
+            guest_id = self.guest.spec.guest_id
+            _log.warning("guest %s waits until the disk or the conductor has its abort", guest_id)
+            self.guest.migration_report = MigrationReport(
+                self._record.migration_id, "aborted", self.copied_mib, *_describe_failure(error)
+            )
+            self._table.context.report_change()
+            await self.resume_allowed.wait()
+
+    async def _persist_abort(self) -> None:
+        try:
+            await asyncio.to_thread(self.decision.persist_abort)
+        except OSError as error:
+            if not self.resume_allowed.is_set():  # Otherwise the files are deleted.
+                _log.error("cannot record the abort of %s: %s", self._record.migration_id, error)
+        else:
+            self.resume_allowed.set()
+
     def recover(self) -> Awaitable[None] | None:
         """Settle a migration whose hypervisor died between its start and its saved outcome.
 
@@ -90,15 +129,23 @@ class Source:
         if self.decision.is_switched():
             self._mark_departed()
             return None
-        return self._method.recover_source(self)
+        if not self.decision.has_checkpoint():
+            return self._method.recover_source(self)
+        self.guest.inbound.hold()
+        self.guest.outbound.hold()
+        return self._revoke_and_recover()
+
+    async def _revoke_and_recover(self) -> None:
+        await self.revoke_checkpoint(MigrationError("failed", RESTART_DETAIL))
+        await self._method.recover_source(self)
 
     async def connect(self) -> Stream:
         """Return the copy stream. `migrate` closes it."""
         hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "copy")
-        deadline = time.monotonic() + CONNECT_TIMEOUT_S
+        address, deadline = self._record.destination_address, time.monotonic() + CONNECT_TIMEOUT_S
         while True:
             try:
-                stream = await self.link.open_stream(self._record, hello)
+                stream = await self.link.open_stream(address, self._record.peer, hello)
                 break
             except (ConnectionRefusedError, ConnectionResetError):
                 if time.monotonic() > deadline:
@@ -108,6 +155,7 @@ class Source:
         await stream.run(self.decision.create)
         await stream.run(self.spool.create)
         await stream.run(self.rebuild_log.create)
+        await stream.run(lambda: self.forwarder.save_fallback_address(stream.fallback_address))
         self._limit_rate(stream, 1)
         return stream
 
@@ -187,6 +235,7 @@ class Source:
     def delete_files(self) -> None:
         self.spool.delete()
         self.rebuild_log.delete()
+        self.forwarder.delete_fallback_address()
         self.decision.delete()
 
     def report_progress(self, copied_mib: float) -> None:

@@ -17,9 +17,11 @@ from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.hypervisor.migration.messages import (
+    FALLBACK_PROTOCOL,
     MESSAGE_KINDS,
-    UDP_FLOWS_PROTOCOL,
+    STREAM_PROTOCOLS,
     Accepted,
+    FallbackAddress,
     Hello,
     Refused,
 )
@@ -70,6 +72,7 @@ class Stream:
     def __init__(self, connection: socket.socket, codec: Codec) -> None:
         self.version = 0  # Of the messages to send. `receive` sets it to that of the request.
         self.on_end: list[Callable[[], None]] = []  # Called by a cancellation and by `close`.
+        self.fallback_address = ""  # Set by `call`, if the destination has one.
         self._codec = codec
         self._socket = connection
         self._socket.settimeout(HANDSHAKE_TIMEOUT_S)
@@ -111,7 +114,12 @@ class Stream:
 
     def is_extended(self) -> bool:
         """Return whether both ends know the extensions that `messages.py` describes."""
-        return self._get_tls().selected_alpn_protocol() == UDP_FLOWS_PROTOCOL
+        return self._get_tls().selected_alpn_protocol() in STREAM_PROTOCOLS
+
+    def send_fallback_address(self, address: str) -> None:
+        """Send `address`, unless the source does not know the message."""
+        if self._get_tls().selected_alpn_protocol() == FALLBACK_PROTOCOL:
+            self.send(FallbackAddress(address))
 
     def disable_timeout(self) -> None:
         self._get_tls().settimeout(None)
@@ -173,6 +181,8 @@ class Stream:
     def call(self, request: object) -> None:
         self.send(request)
         reply = self.receive()
+        if isinstance(reply, FallbackAddress):
+            self.fallback_address, reply = reply.address, self.receive()
         if not isinstance(reply, Accepted):
             detail = reply.detail if isinstance(reply, Refused) else type(reply).__name__
             raise ConnectionError(f"the destination refused {type(request).__name__}: {detail}")

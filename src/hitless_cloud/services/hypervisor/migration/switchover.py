@@ -4,7 +4,7 @@ import asyncio
 import logging
 import signal
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -135,13 +135,13 @@ class Switchover:
         guest.outbound.drain()
         guest.outbound.hold()
 
-    async def transfer_state(self) -> None:
+    async def transfer_state(self, before_checkpoint: Callable[[], None]) -> None:
         """Send the rest, and return once the destination could start the guest."""
         deadline = self.pause_start_time + PAUSE_TIMEOUT_S
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
                 await self._guest.volume.disconnect()  # The storage may admit one writer.
-                await self._stream.run(lambda: self._send_checkpoint(deadline))
+                await self._stream.run(lambda: self._send_checkpoint(deadline, before_checkpoint))
         except TimeoutError:
             detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
             raise TimeoutError(f"the switchover took {detail}") from None
@@ -207,10 +207,11 @@ class Switchover:
                 f"queues take over {_MAX_PREDICTED_PAUSE_S} s to copy"
             )
 
-    def _send_checkpoint(self, deadline: float) -> None:
+    def _send_checkpoint(self, deadline: float, before_checkpoint: Callable[[], None]) -> None:
         # No reset: if this attempt is cancelled, the next round still sees these pages.
         ranges = self._tracker.scan(reset=False)
         self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
         states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline)
+        before_checkpoint()
         self._stream.call(Checkpoint(states + self._states_without_descriptor))
