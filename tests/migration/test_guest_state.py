@@ -93,11 +93,7 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
         (WRITE_IN_CHILD.format(disposition="SIG_DFL"), "new"),
         (WRITE_IN_CHILD.format(disposition="SIG_IGN"), "new"),
         ("import builtins; builtins.second = mmap.mmap(3, 0); second[:3] = b'new'", "new"),
-        pytest.param(
-            "with mmap.mmap(3, 0) as second: second[:3] = b'new'",
-            "new",
-            marks=mark_known_issue("untracked-ram-writes"),
-        ),
+        ("with mmap.mmap(3, 0) as second: second[:3] = b'new'", "new"),
     ],
     ids=[
         "pwrite",
@@ -121,9 +117,7 @@ async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(
         assert await execute(spec, statement) is None
         (source.directory / "armed-continue").touch()
         assert (await migration.finish()).status == "switched"
-        actual = await execute(spec, "result = ram[:3].decode()")
-        with expect_known_issue():
-            assert actual == expected
+        assert await execute(spec, "result = ram[:3].decode()") == expected
 
 
 @pytest.mark.parametrize(

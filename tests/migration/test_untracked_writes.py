@@ -7,11 +7,13 @@ import sys
 
 import pytest
 
+from hitless.linux.fork_canary import ForkCanary
 from hitless_cloud.services.hypervisor.migration.untracked import UntrackedWrites
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 PROGRAM = """
-import ctypes, mmap, os, signal, sys, threading
+import ctypes, mmap, os, signal, struct, sys, threading
+os.setresuid(65534, 65534, 65534)  # Like a guest, it lacks CAP_FSETID.
 libc, memory = ctypes.CDLL(None), int(sys.argv[1])
 ram = mmap.mmap(memory, 0)
 print(address := ctypes.addressof(ctypes.c_char.from_buffer(ram)), flush=True)
@@ -20,7 +22,22 @@ for line in sys.stdin:
     print(flush=True)
 """
 MAP_FIXED_SHARED = 0x11
-IO_SETUP = {"x86_64": 206}.get(os.uname().machine, 0)
+IO_SETUP, IO_SUBMIT = {"x86_64": (206, 209)}.get(os.uname().machine, (0, 2))
+WRITE_WITH_AIO = (
+    f"libc.syscall({IO_SETUP}, 1, ctypes.byref(context := ctypes.c_long()));"
+    "request = struct.pack('16xHhIQQq16x', 1, 0, memory, address, 8, 8192);"
+    f"assert libc.syscall({IO_SUBMIT}, context, 1, ctypes.byref(ctypes.c_char_p(request))) == 1"
+)
+# `wait` returns once the kernel has reaped the child. The flag 2 is SA_NOCLDWAIT.
+FORK_WITHOUT_ZOMBIE = (
+    "libc.sigaction(signal.SIGCHLD, struct.pack('136xi12x', 2), None);"
+    "os.fork() or os._exit(0); assert libc.wait(None) == -1"
+)
+MAP_TWICE_WITH_MREMAP = (
+    "libc.mremap.restype = ctypes.c_long;"
+    "second = libc.mremap(ctypes.c_long(address), ctypes.c_long(), 4096, 1);"
+    "ctypes.memset(second, 1, 1); libc.munmap(ctypes.c_long(second), 4096)"
+)
 
 
 @contextlib.contextmanager
@@ -41,7 +58,6 @@ def watch_process():
         try:
             yield find_cause_after
         finally:
-            os.close(writes.watch)
             os.close(memory)
 
 
@@ -50,9 +66,8 @@ def watch_process():
     [
         f"libc.mmap(ctypes.c_long(address + 8192), 4096, 3, {MAP_FIXED_SHARED}, memory, 0)",
         "second = mmap.mmap(memory, 0, prot=mmap.PROT_READ)",
-        f"libc.syscall({IO_SETUP}, 1, ctypes.byref(ctypes.c_long()))",
     ],
-    ids=["mapping inside the first", "read-only mapping", "AIO"],
+    ids=["mapping inside the first", "read-only mapping"],
 )
 def test_other_way_to_write_is_noticed(statement):
     with watch_process() as find_cause_after:
@@ -61,10 +76,52 @@ def test_other_way_to_write_is_noticed(statement):
         assert "maps its RAM again" in find_cause_after(statement)
 
 
-@mark_known_issue("untracked-ram-writes")
+@pytest.mark.parametrize(
+    ("statement", "expected_cause"),
+    [
+        ("os.pwrite(memory, b'new', 0)", "pwrite"),
+        ("ram.madvise(mmap.MADV_REMOVE, 0, 4096)", "MADV_REMOVE"),
+        (WRITE_WITH_AIO, "pwrite"),
+        ("mmap.mmap(memory, 0).close()", "maps its RAM again"),
+        (FORK_WITHOUT_ZOMBIE, "child processes"),
+    ],
+    ids=["pwrite", "remove", "AIO", "brief mapping", "SA_NOCLDWAIT"],
+)
+def test_write_that_ends_between_two_scans_is_noticed_each_time(statement, expected_cause):
+    with watch_process() as find_cause_after:
+        for _ in range(2):
+            assert find_cause_after("ram[:3] = b'old'") == ""
+            assert expected_cause in find_cause_after(statement)
+            find_cause_after("pass")
+
+
 def test_thread_of_a_process_that_ignores_sigchld_is_no_child():
     with watch_process() as find_cause_after:
         find_cause_after("signal.signal(signal.SIGCHLD, signal.SIG_IGN)")
-        cause = find_cause_after("thread = threading.Thread(); thread.start(); thread.join()")
+        assert find_cause_after("thread = threading.Thread(); thread.start(); thread.join()") == ""
+
+
+def test_fork_of_a_program_without_relocations_is_noticed(tmp_path):
+    source = (
+        "int main() { for (signal(SIGCHLD, SIG_IGN); write(1, &(char){0}, 1) && getchar() > 0;)"
+    )
+    source += " if (fork()) wait(0); else _exit(0); }"
+    headers = [f"-include{name}.h" for name in ("signal", "stdio", "unistd", "sys/wait")]
+    options = ["-static", "-Wl,-z,norelro", "-o", tmp_path / "program", "-xc", "-"]
+    subprocess.run(["gcc", *headers, *options], input=source.encode(), check=True)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([tmp_path / "program"], bufsize=0, **pipes) as process:
+        process.stdout.read(1)
+        canary = ForkCanary(process.pid)
+        assert not canary.consume_fork()
+        process.stdin.write(b"1")
+        process.stdout.read(1)
+        assert [canary.consume_fork(), canary.consume_fork()] == [True, False]
+
+
+@mark_known_issue("untracked-ram-writes")
+def test_brief_duplicate_of_the_mapping_is_noticed():
+    with watch_process() as find_cause_after:
+        cause = find_cause_after(MAP_TWICE_WITH_MREMAP)
         with expect_known_issue():
-            assert cause == ""
+            assert cause

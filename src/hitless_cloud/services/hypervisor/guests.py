@@ -251,13 +251,9 @@ class GuestTable:
             "HITLESS_NODE": self.context.service.node,
             **environment,
         }
-        # The file that `memfd_create` opened causes no inotify events, which a migration needs.
-        with (
-            contextlib.closing(pending),
-            io.FileIO(f"/proc/self/fd/{guest.memory}", "r+") as memory,
-        ):
+        with contextlib.closing(pending):
             endpoints = {number: end.fileno() for number, end in pending.endpoints.items()}
-            inherited = {MEMORY_DESCRIPTOR: memory.fileno(), **endpoints, **descriptors}
+            inherited = {MEMORY_DESCRIPTOR: guest.memory, **endpoints, **descriptors}
             await execute_command(pending.channel, command, variables, inherited)
 
     async def _delete_interfaces(self, guest: Guest) -> None:

@@ -67,10 +67,9 @@ class WriteTracker:
         with self._lock:
             self._untracked = UntrackedWrites(self._pid, memory, self._get_address())
 
-    def end_watch(self) -> int | None:
-        """Return the descriptor to close. Call this when no migration scans."""
-        untracked, self._untracked = self._untracked, None
-        return None if untracked is None else untracked.watch
+    def end_watch(self) -> None:
+        """Call this when no migration scans."""
+        self._untracked = None
 
     def scan(self, *, reset: bool) -> userfaultfd.PackedRanges:
         """Return the ranges written since the last reset. Raises OSError if that is unknown."""

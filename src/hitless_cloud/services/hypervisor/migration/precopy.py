@@ -29,6 +29,7 @@ class Precopy:
     def __init__(
         self,
         guest: Guest,
+        memory: int,
         tracker: WriteTracker,
         stream: Stream,
         processes: Mapping[Stream, CopyProcess],
@@ -36,10 +37,11 @@ class Precopy:
         link_mib_per_s: float,
         report_progress: Callable[[float], None],
     ) -> None:
-        """Without `processes`, the pages go through the copy stream `stream`."""
+        """`memory` is from `open_for_copy`. Without `processes`, the pages take `stream`."""
         self.bytes_per_s = 0.0  # What the first stream alone is expected to carry.
         self.throttle = Throttle(guest)
         self._guest = guest
+        self._memory = memory
         self._tracker = tracker
         self._stream = stream
         self._processes = processes
@@ -86,7 +88,7 @@ class Precopy:
     def send_last_round(self, ranges: PackedRanges) -> None:
         """Runs in the copy stream's thread. The checkpoint must not overtake another stream."""
         share = pages.Share(
-            self._guest.memory, ranges, _LAST_ROUND_BATCH_BYTES, 0, 1, None, bool(self._processes)
+            self._memory, ranges, _LAST_ROUND_BATCH_BYTES, 0, 1, None, bool(self._processes)
         )
         self._send_share(share)
 
@@ -99,7 +101,7 @@ class Precopy:
             ranges = PackedRanges([(0, self._guest.spec.memory_mib * MIB)])
         start_time, start_size = time.monotonic(), self.copied_size
         batch_size, stream_count = self._choose_batch_size(), len(self._page_streams)
-        memory, link_event = self._guest.memory, self._link.available_event
+        memory, link_event = self._memory, self._link.available_event
         shares = [
             pages.Share(memory, ranges, batch_size, index, stream_count, link_event)
             for index in range(stream_count)

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import os
 import time
 from collections.abc import Awaitable
 
@@ -23,6 +24,7 @@ from hitless_cloud.services.hypervisor.migration.precopy import Precopy
 from hitless_cloud.services.hypervisor.migration.source import Source
 from hitless_cloud.services.hypervisor.migration.stream import Stream, finish_despite_cancellation
 from hitless_cloud.services.hypervisor.migration.switchover import Switchover, recover_switchover
+from hitless_cloud.services.hypervisor.migration.untracked import open_for_copy
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec
 from hitless_cloud.services.retry import repeat_forever
 
@@ -54,16 +56,18 @@ class ProcessMethod:
         max_ratio = min(spec.max_throttle_ratio, MAX_THROTTLE_RATIO)
         throttle_ratio = await self._choose_throttle(guest, spec.link_mib_per_s, max_ratio)
         tracker = self._monitor.get_tracker(guest)
+        memory = open_for_copy(guest.memory)
         tracker.reserved = True
         try:
             stream = await source.connect()
             await stream.run(functools.partial(_start_tracking, tracker, guest))
             await stream.run(functools.partial(sockets.check_socket_count, guest))
             processes = await source.start_copy_processes(
-                _choose_process_count(guest.spec.memory_mib, spec.link_mib_per_s)
+                _choose_process_count(guest.spec.memory_mib, spec.link_mib_per_s), memory
             )
             precopy = Precopy(
                 guest,
+                memory,
                 tracker,
                 stream,
                 processes,
@@ -88,8 +92,8 @@ class ProcessMethod:
                 await asyncio.sleep(_ATTEMPT_INTERVAL_S)
                 await precopy.converge(max_ratio)
         finally:
-            if (watch := tracker.end_watch()) is not None:
-                self._table.kernel_path.close_later(watch)
+            tracker.end_watch()
+            os.close(memory)
             tracker.reserved = False
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
@@ -178,9 +182,9 @@ def _choose_process_count(memory_mib: int, link_mib_per_s: float) -> int:
 def _start_tracking(tracker: WriteTracker, guest: Guest) -> None:
     try:
         tracker.get_written_size()
+        tracker.watch_untracked_writes(guest.memory)
     except OSError as error:
         raise MigrationError("not_migratable", f"cannot track its writes: {error}") from None
-    tracker.watch_untracked_writes(guest.memory)
 
 
 def _receive_state(stream: Stream, guest: Guest) -> None:

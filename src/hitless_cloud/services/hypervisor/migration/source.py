@@ -159,14 +159,13 @@ class Source:
         self._limit_rate(stream, 1)
         return stream
 
-    async def start_copy_processes(self, count: int) -> dict[Stream, CopyProcess]:
+    async def start_copy_processes(self, count: int, memory: int) -> dict[Stream, CopyProcess]:
         """Return `count` streams for pages, with their processes. `migrate` ends them."""
         hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "pages")
         streams = [Stream(socket.socket(), self._table.context.message_codec) for _ in range(count)]
         self._streams += streams
         processes = await gather_or_cancel(
-            self.link.start_copy_process(stream, self._record, hello, self.guest.memory)
-            for stream in streams
+            self.link.start_copy_process(stream, self._record, hello, memory) for stream in streams
         )
         for stream in streams:
             self._limit_rate(stream, count)
