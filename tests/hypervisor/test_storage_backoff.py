@@ -8,19 +8,17 @@ import pytest
 
 from hitless_lab.checker.faults import STORAGE_RECOVERY_S
 from tests.hypervisor.host import NBD_PORT, build_spec
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
-pytestmark = [pytest.mark.lab, pytest.mark.chaos]
+pytestmark = pytest.mark.lab
 # Every kernel refuses this option number, as an old one refuses the real number.
 WITHOUT_RTO_LIMIT = """
 import runpy
-from hitless_cloud.services.hypervisor import nbd
-nbd._TCP_RTO_MAX_MS = 9999
+from hitless.linux import tcp_backoff
+tcp_backoff._TCP_RTO_MAX_MS = 9999
 runpy.run_module("hitless_cloud.releases.v2.hypervisor", run_name="__main__")
 """
 
 
-@mark_known_issue("storage-backoff-on-old-kernels")
 async def test_write_resumes_within_the_recovery_bound(host):
     host.replace_program(2, WITHOUT_RTO_LIMIT)
     assert (await host.switch_release(2)).state == "succeeded"
@@ -34,5 +32,4 @@ async def test_write_resumes_within_the_recovery_bound(host):
     subprocess.run(["nft", "delete table ip test"], check=True)
     start_time = time.monotonic()
     assert await write == 4
-    with expect_known_issue():
-        assert time.monotonic() - start_time < STORAGE_RECOVERY_S
+    assert time.monotonic() - start_time < STORAGE_RECOVERY_S

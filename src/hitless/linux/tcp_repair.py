@@ -163,6 +163,14 @@ def get_initial_sequence(connection: socket.socket) -> int:
         return (_get_number(connection, _TCP_QUEUE_SEQ) - 1) % 2**32
 
 
+def get_unacknowledged_sequence(connection: socket.socket) -> int:
+    """Return the sequence number of the first byte that the peer has not acknowledged."""
+    with _enter_repair_mode(connection):
+        _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
+        send_end = _get_number(connection, _TCP_QUEUE_SEQ)
+    return (send_end - _get_queue_size(connection, _SIOCOUTQ)) % 2**32
+
+
 def set_initial_sequence(connection: socket.socket, sequence: int, local: Address) -> None:
     """Make the next `connect` repeat an earlier SYN. A peer may refuse a different one."""
     with _enter_repair_mode(connection):

@@ -13,11 +13,11 @@ import logging
 import os
 import select
 import socket
-import struct
 from collections.abc import Callable
 from pathlib import Path
 
 from hitless.linux.fuse import MAX_TRANSFER_BYTES
+from hitless.linux.tcp_backoff import KEEPALIVE_INTERVAL_S, shorten_backoff
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import split_address
@@ -34,15 +34,12 @@ _SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _CONNECT_TIMEOUT_MS = 2000
 # A timeout would skip the fence, so only the server's FIN or RST ends a connection.
 _ESTABLISHED_TIMEOUT_MS = (1 << 31) - 1
-_KEEPALIVE_INTERVAL_S = 10  # A server that rebooted answers a probe with RST.
 _MIN_RETRY_DELAY_S = 0.005
 _MAX_RETRY_DELAY_S = 0.5
 # The kernel accepts whole requests, so a crash of this process truncates none. It is only a limit.
 _SEND_BUFFER_BYTES = 1 << 29
 _STALL_CHECK_INTERVAL_S = 1.0
-_SHORT_RTO_MAX_MS, _DEFAULT_RTO_MAX_MS = 1000, 120_000
-_SO_SNDBUFFORCE, _TCP_RTO_MAX_MS = 32, 44
-_UNACKNOWLEDGED_COUNT = struct.Struct("=24xI")  # In tcp_info.
+_SO_SNDBUFFORCE = 32
 _DISCONNECT_REQUEST = wire.REQUEST.pack(wire.REQUEST_MAGIC, 0, wire.DISCONNECT, 0, 0, 0)
 # Shared: one thread serves all volumes.
 _receive_buffer = memoryview(bytearray(wire.REPLY.size + MAX_TRANSFER_BYTES))
@@ -52,18 +49,6 @@ _log = logging.getLogger(__name__)
 def _raise_send_limits(connection: socket.socket) -> None:
     connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SEND_BUFFER_BYTES)
     connection.setsockopt(socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT, _SEND_BUFFER_BYTES)
-
-
-def _shorten_backoff(connection: socket.socket) -> None:
-    """Make TCP notice the end of an outage within a second, where it would take up to 120 s."""
-    connection.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)  # Retries data that had no route.
-    information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _UNACKNOWLEDGED_COUNT.size)
-    # Only for retransmissions. Despite TCP_USER_TIMEOUT, 15 unanswered window probes end the
-    # connection, which would skip the fence.
-    is_retransmitting = _UNACKNOWLEDGED_COUNT.unpack(information)[0] > 0
-    limit_ms = _SHORT_RTO_MAX_MS if is_retransmitting else _DEFAULT_RTO_MAX_MS
-    with contextlib.suppress(OSError):  # Linux 6.15 added the option.
-        connection.setsockopt(socket.SOL_TCP, _TCP_RTO_MAX_MS, limit_ms)
 
 
 def _receive_into(connection: socket.socket, buffer: memoryview) -> int:
@@ -217,8 +202,8 @@ class NbdClient:
         try:
             self.connection = connection = socket.socket(socket.AF_INET, _SOCKET_TYPE)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_INTERVAL_S)
-            connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_S)
+            connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)
+            connection.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_S)
             connection.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, _CONNECT_TIMEOUT_MS)
             _raise_send_limits(connection)
@@ -268,7 +253,7 @@ class NbdClient:
     def _check_stall(self) -> None:
         self._stall_timer = None
         if self.connection is not None:
-            _shorten_backoff(self.connection)
+            shorten_backoff(self.connection)
             self._schedule_stall_check()
 
     def _log_stall(self, reason: str) -> None:

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from hitless.linux import fuse
+from hitless.linux import fuse, tcp_repair
 from hitless.protocol.service import DescriptorStore
 from hitless_cloud.services import nbd_protocol
 from hitless_cloud.services.hypervisor import nbd
@@ -70,6 +70,8 @@ class Volume:
         """Take over from a server that died with requests in any state, on `connection`."""
         if connection is not None:
             self.client.adopt_connection(connection)
+            assert self.client.connection is not None
+            tcp_repair.cancel_repair(self.client.connection)  # See `tcp_backoff.py`.
             self.client.fence()
         fuse.resend_requests(self._descriptor)
 
