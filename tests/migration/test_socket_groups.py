@@ -179,24 +179,19 @@ async def test_loopback_connection_whose_client_has_closed_is_not_reset():
 
 CLOSE_SENDING_CLIENT = """
 client, server = connect_pair()
-client.send(bytes(1 << 22), socket.MSG_DONTWAIT)
+result = client.send(bytes(1 << 22), socket.MSG_DONTWAIT)
 client.close()
 move_socket(server, 101)
 """
-SINGLE_ATTEMPT = """
-from hitless_cloud.services.hypervisor.migration import process
-process.TRANSFERABLE_TIMEOUT_S = 0
-"""
 
 
-@mark_known_issue("closed-loopback-connection")
 async def test_closed_loopback_connection_with_unsent_data_moves():
-    async with run_scripted_guest((SINGLE_ATTEMPT, "")) as (cluster, spec):
-        assert await execute(spec, CLOSE_SENDING_CLIENT) is None
+    async with run_scripted_guest() as (cluster, spec):
+        sent_size = await execute(spec, CLOSE_SENDING_CLIENT)
         outcome = await cluster.migrate(spec)
-        assert outcome.status == "switched" or "unknown data in flight" in outcome.detail
-        with expect_known_issue():
-            assert outcome.status == "switched"
+        assert outcome.status == "switched", outcome
+        sizes = await execute(spec, "result = read_sizes(101)")
+        assert (sum(sizes), sizes[-1]) == (sent_size, 0)
 
 
 async def check_migration_waits(cluster, spec, release_statements):
@@ -205,6 +200,55 @@ async def check_migration_waits(cluster, spec, release_statements):
     assert (await migration.source.get_report(spec)).migration.status == "copying"
     assert await execute(spec, release_statements) is None
     assert (await migration.finish()).status == "switched"
+
+
+SEND_URGENT_BYTE = """
+listener = open_socket(101)
+connection = listener.accept()[0]
+connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+connection.sendall(bytes(100_000))
+connection.send(b"!", socket.MSG_OOB)
+connection.sendall(b"end")
+move_socket(connection, 102)
+"""
+
+
+async def test_migration_waits_for_an_unsent_urgent_byte(stack):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, "move_socket(socket.create_server(('', 8080)), 101)") is None
+        client = stack.enter_context(socket.socket())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.settimeout(60)
+        client.connect((spec.address, 8080))
+        assert await execute(spec, SEND_URGENT_BYTE) is None
+        migration = await cluster.start_migration(spec)
+        await asyncio.sleep(2.5)
+        assert (await migration.source.get_report(spec)).migration.status == "copying"
+        content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, 100_003)
+        assert content == bytes(100_000) + b"end"
+        assert (await migration.finish()).status == "switched"
+
+
+SEND_LOCAL_URGENT_BYTE = """
+client, server = connect_pair()
+client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+result = client.send(bytes(1 << 22), socket.MSG_DONTWAIT)
+client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+client.send(b"!", socket.MSG_OOB)
+move_socket(server, 101)
+move_socket(client, 102)
+"""
+
+
+@mark_known_issue("socket-state-without-a-read")
+async def test_unsent_urgent_byte_of_a_loopback_connection_stays_urgent():
+    async with run_scripted_guest() as (cluster, spec):
+        sent_size = await execute(spec, SEND_LOCAL_URGENT_BYTE)
+        assert (await cluster.migrate(spec)).status == "switched"
+        received_size = await execute(spec, "os.close(102); result = sum(read_sizes(101))")
+        assert received_size >= sent_size
+        with expect_known_issue():
+            assert received_size == sent_size
 
 
 async def test_migration_waits_for_the_connections_of_a_filtering_listener(stack):

@@ -18,7 +18,6 @@ from tests.migration.test_sockets import (
     GUEST_ADDRESS,
     PEER_ADDRESS,
     TIMEOUT_S,
-    fill_window,
     network,  # noqa: F401
     receive,
     wait_for_state,
@@ -142,20 +141,6 @@ def test_peek_offset_moves_and_hides_no_data(link):
     for receiver in migrate_twice(link, connection):
         assert receiver.recv(99, socket.MSG_PEEK) == b"second"
         assert receiver.recv(99) == b"first second"
-
-
-@mark_known_issue("socket-state-without-a-read")
-def test_unsent_urgent_byte_stays_urgent(link):
-    connection, peer = link.connect()
-    connection.setsockopt(SOCKET, socket.SO_SNDBUF, 16_384)
-    sent = fill_window(connection, 1)
-    connection.setsockopt(SOCKET, socket.SO_SNDBUF, 100_000)
-    connection.send(b"!", socket.MSG_OOB)
-    link.migrate(connection).close()
-    content = receive(peer)
-    assert content.startswith(sent)
-    with expect_known_issue():
-        assert len(content) == len(sent)
 
 
 @mark_known_issue("socket-state-without-a-read")

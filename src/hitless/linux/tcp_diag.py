@@ -33,6 +33,7 @@ class TableEntry(NamedTuple):
     queued_size: int  # Both directions.
     retry_count: int
     has_descriptor: bool
+    send_size: int = 0  # Unacknowledged or unsent.
 
 
 class SendQueue(NamedTuple):
@@ -62,7 +63,8 @@ def list_sockets(pid: int) -> list[TableEntry]:
             reset_counts[local_port] += sizes[0]  # The length of its accept queue.
             continue
         reset_counts[local_port] -= not inode and state in _QUEUED_STATES
-        entries.append(TableEntry(*addresses, TcpState(state), sum(sizes), retry_count, inode != 0))
+        fields = (TcpState(state), sum(sizes), retry_count, inode != 0, sizes[1])
+        entries.append(TableEntry(addresses[0], addresses[1], *fields))
     for port in reset_counts.elements():
         addresses = (_UNKNOWN_HOST, port), (_UNKNOWN_HOST, 0)
         entries.append(TableEntry(*addresses, TcpState.CLOSE, 0, 0, False))

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 
 from hitless.linux import packets
 from hitless.linux.packets import Address, Segment
+from hitless.linux.tcp_repair import TCP_URG
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
@@ -37,13 +38,18 @@ class IsolatedConnection:
         """Halve the delay of the next retransmission, which begins at `sequence` (RFC 6069)."""
         self._guest.inbound.inject(packets.build_unreachable_error(self.local, self.peer, sequence))
 
-    def probe(self) -> Segment | None:
+    def has_unsent_urgent_byte(self) -> bool:
+        """No socket option shows the send side's urgent pointer, but every ACK does."""
+        reply = self.probe(ignored_flags=TCP_URG)
+        return reply is not None and bool(reply.flags & TCP_URG)
+
+    def probe(self, ignored_flags: int = 0) -> Segment | None:
         """Return the reply to data outside the window: both sequence numbers and the clock."""
         for flags, sequence in _PROBES:
             start = len(self.segments)
             self.send_segment(sequence, 0, flags, b"\0")
             for segment in self.segments[start:]:
-                if segment.flags == packets.TCP_ACK and not segment.payload:
+                if segment.flags & ~ignored_flags == packets.TCP_ACK and not segment.payload:
                     return segment
         return None
 

@@ -41,6 +41,7 @@ MAX_SOCKET_COUNT = 2048  # Each takes about 0.2 ms of the pause, which ends afte
 MAX_SEGMENT_BYTES = 15_800  # Of a replay. With the kernel's overhead it just fills 16 KiB.
 _SO_PEERNAME = 28
 _MAX_WINDOW_BYTES = 0xFFFF << 14
+_WINDOW_SLACK_BYTES = 256 << 10  # The kernel announces no window below one loopback segment.
 _TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
 
 
@@ -212,6 +213,31 @@ def check_local_connections(states: Sequence[SocketState], guest_address: str) -
         receive_end = receiver.receive_sequence + len(receiver.unread)
         if (receive_end - sender.send_sequence) % 2**32 > len(sender.unacknowledged):
             raise NotTransferableError(f"a loopback connection of port {local[1]} is sending")
+
+
+def open_receive_windows(guest: Guest, sizes: Mapping[tuple[Address, Address], int]) -> None:
+    """Make room for the last `sizes` bytes of loopback connections, by local and peer address."""
+    for descriptor in _list_socket_descriptors(guest):
+        with (
+            contextlib.suppress(OSError),  # The guest runs, and may have closed it.
+            socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection,
+        ):
+            local, peer = connection.getsockname(), read_peer(connection)
+            if connection.proto == socket.IPPROTO_TCP and peer and (local, peer) in sizes:
+                _open_receive_window(connection, local, peer, sizes[local, peer])
+
+
+def _open_receive_window(
+    connection: socket.socket, local: Address, peer: Address, size: int
+) -> None:
+    """The buffer can stay enlarged, since the peer has closed."""
+    size += socket_control.get_memory_usage(connection).receive_bytes
+    size = max(size, connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2)
+    connection.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, size + _WINDOW_SLACK_BYTES)
+    connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, size + _WINDOW_SLACK_BYTES)
+    for sequence in (0, 1 << 31):  # One is outside the window, so the socket announces the new one.
+        probe = packets.build_tcp_segment(peer, local, sequence, 0, packets.TCP_ACK, 0)
+        socket_restore.inject_local_packet(connection, probe)
 
 
 def open_listeners(guest: Guest) -> list[socket.socket]:

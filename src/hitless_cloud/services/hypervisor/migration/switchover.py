@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from hitless.linux import tcp_diag
+from hitless.linux.tcp_repair import TcpState
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import handshakes, sockets
@@ -19,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.orphans import Orphans
 from hitless_cloud.services.hypervisor.migration.parking import park_guest, resume_guest
 from hitless_cloud.services.hypervisor.migration.precopy import Precopy
 from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
+from hitless_cloud.services.hypervisor.migration.socket_restore import is_local_host
 from hitless_cloud.services.hypervisor.migration.sockets import NotTransferableError
 from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
@@ -86,6 +88,7 @@ class Switchover:
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
         self._queued_size = self._connection_count = 0
         self._earlier_keys: frozenset[object] = frozenset()  # Unaccepted when `settle` began.
+        self._enlarged_keys: set[object] = set()
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
 
@@ -167,6 +170,7 @@ class Switchover:
     async def _find_retry_reason(self, entries: list[tcp_diag.TableEntry]) -> str:
         """Replace the orphans among `entries`, and describe what cannot move yet."""
         if remaining := await self._orphans.replace(entries):
+            await self._flush_local_orphans(remaining)
             return f"a closed connection of port {remaining[0].local[1]} has unknown data in flight"
         pending = handshakes.select_pending(entries)
         if pending and len(pending) > (limit := handshakes.get_pending_limit()):
@@ -181,6 +185,27 @@ class Switchover:
             return f"a loopback connection of port {busy.local[1]} waits to be accepted"
         return ""
 
+    async def _flush_local_orphans(self, orphans: list[tcp_diag.TableEntry]) -> None:
+        """No probe reaches these, so their data must flow into their open ends."""
+        sizes = {
+            (entry.peer, entry.local): entry.send_size
+            for entry in orphans
+            if is_local_host(entry.peer[0], self._guest.spec.address)
+            and (entry.peer, entry.local) not in self._enlarged_keys
+        }
+        if sizes:
+            self._enlarged_keys |= sizes.keys()
+            await self._stream.run(lambda: sockets.open_receive_windows(self._guest, sizes))
+
+    def _check_urgent_data(self, entries: list[tcp_diag.TableEntry]) -> None:
+        """The checkpoint would turn an unsent urgent byte into ordinary data."""
+        for entry in entries:
+            if entry.has_descriptor and entry.send_size and entry.state is not TcpState.SYN_SENT:
+                with self._interceptor.isolate(entry.local, entry.peer) as isolated:
+                    if isolated.has_unsent_urgent_byte():
+                        detail = f"a connection of port {entry.local[1]} has an unsent urgent byte"
+                        raise NotTransferableError(detail)
+
     async def _read_connections_without_descriptor(self) -> None:
         entries = await self._list_connections()
         try:
@@ -190,6 +215,7 @@ class Switchover:
             retry_reason = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
         if retry_reason:
             raise NotTransferableError(retry_reason)
+        self._check_urgent_data(entries)
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
