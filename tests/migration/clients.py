@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import socket
+import struct
 import time
 
 from hitless_lab.guest import protocol
@@ -12,6 +13,7 @@ from hitless_lab.guest.protocol import Operation
 from tests.support.waiting import wait_until
 
 MAX_DURATION_S = 120
+SO_TIMESTAMPNS = 35
 
 
 class Connection:
@@ -54,6 +56,7 @@ class Load:
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.setblocking(False)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         asyncio.get_running_loop().add_reader(self.socket, self._receive_pings)
         loops = [self._ping(), self._write_memory(), self._write_disk(), self._open_connections()]
         loops += [self._echo_bulk()] if self.bulk else []
@@ -101,8 +104,13 @@ class Load:
 
     def _receive_pings(self):
         with contextlib.suppress(BlockingIOError):
-            while reply := protocol.decode_reply(self.socket.recv(256)):
-                round_trip_s = time.monotonic() - self.ping_times[reply.request_id]
+            while True:
+                content, ((_, _, timestamp),), *_ = self.socket.recvmsg(256, 64)
+                # This event loop can block, as in `ip`, while a reply waits in the socket.
+                seconds, nanoseconds = struct.unpack("2q", timestamp)
+                arrival_time = time.monotonic() - (time.time() - seconds - nanoseconds / 1e9)
+                reply = protocol.decode_reply(content)
+                round_trip_s = arrival_time - self.ping_times[reply.request_id]
                 self.round_trips_s.setdefault(reply.request_id, round_trip_s)
                 self.nonces.add(reply.nonce)
 

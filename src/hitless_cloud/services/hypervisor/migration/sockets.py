@@ -306,15 +306,25 @@ def _get_injector(
     return guest.inbound.inject
 
 
-def replay_handshake(guest: Guest, listeners: Sequence[socket.socket], state: SocketState) -> None:
-    """Inject the packets of `state`, if it has any. Its TIME_WAIT socket must exist."""
+def replay_handshake(
+    guest: Guest,
+    listeners: Sequence[socket.socket],
+    state: SocketState,
+    *,
+    is_checked: bool = False,
+) -> None:
+    """Inject the packets of `state`, if it has any. Its TIME_WAIT socket must exist.
+
+    `is_checked` tells that the caller will notice a dropped packet, so less slack is enough.
+    """
     if state.protocol != "tcp" or not state.datagrams:
         return
     replay = [packet for _, packet in state.datagrams]
     inject = _get_injector(guest, listeners, state)
-    # Twice the memory that the segments take. The peer fills the rest before the next migration.
+    # Full segments take 1.1 times their size. The peer fills the slack before the next migration.
     has_full_segments = max(map(len, replay)) > MAX_SEGMENT_BYTES
-    required_size = sum(map(len, replay)) * (2 if has_full_segments else 4)
+    size_ratio = (1.4 if is_checked else 2) if has_full_segments else 4
+    required_size = int(sum(map(len, replay)) * size_ratio)
     with admit_connection(listeners, state.local[1]), contextlib.ExitStack() as stack:
         inject(replay[0])  # The listener's own buffer size selects the window scale.
         for listener in listeners:
@@ -436,7 +446,7 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
         for state in states:
             if is_local_handshake(guest, state):  # Its client must exist first.
                 create_time_wait(guest, listeners, state)
-            replay_handshake(guest, listeners, state)
+            replay_handshake(guest, listeners, state, is_checked=True)
         _check_replays(guest, states)
         # The others are closed at the end of this block, and then deliver their data as orphans.
         numbers = {state.descriptor: connection.fileno() for state, connection in pairs}
