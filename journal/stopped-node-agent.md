@@ -11,4 +11,4 @@ before that limit. Waiting for the backlog at each decision was rejected: it wou
 **Cost.** The same memory, now in the kernel. No message changes, so an older node agent works.
 
 **Test.** `test_guest_survives_a_crash_after_many_changes_that_a_stopped_node_agent_has_not_read`. Three reruns of guests/06 timed out in its
-set-up, at a load of 60 to 100 on 32 cores, so that script has no verdict on the fix.
+set-up, at a load of 60 to 100 on 32 cores. A fourth, at a load of about 60, passed.

@@ -1,11 +1,16 @@
-# Before Linux 6.15, disk requests resume late after a storage outage (open)
+# Disk requests resumed late after a storage outage
 
-**Found by** a model's comparison of the documents (K38): the recovery bound is 10 s, and `docs/hypervisor.md` said 120 s.
+**Found by** a model's comparison of the documents (K38), and by a model-run test of the data path (datapath/01), in which requests resumed up to 10 s late on a new kernel.
 
-**Symptom.** After the storage network returns, a request waits for TCP's next retransmission: about as long as the outage
-lasted, up to 120 s. Nothing fails or is lost.
+| Cause | Fix |
+|---|---|
+| Before Linux 6.15 the host has no `TCP_RTO_MAX_MS`, so a request waited about as long again as the outage, up to 120 s. | Each second of a stall, the hypervisor sends ICMP errors to its own socket. Each halves the timeout (RFC 6069). |
+| A dropped reply waited for the server's own backoff. | The storage node's listener has `TCP_RTO_MAX_MS`. |
+| After the server's timeout of 20 s, an idle connection learned of it only from a keepalive, every 10 s. | A silent connection sends one each second. |
 
-**Cause.** The hypervisor shortens the backoff with `TCP_RTO_MAX_MS`, which older kernels lack. It cannot simply reconnect,
-since the old connection's writes must end first ([waits-in-a-pause.md](waits-in-a-pause.md)). No other fix was tried.
+**Rejected.** Reconnecting, or a `TCP_USER_TIMEOUT` that is extended each second: both can give up a connection whose writes are still running ([waits-in-a-pause.md](waits-in-a-pause.md)).
 
-**Test.** `tests/hypervisor/test_storage_backoff.py` simulates such a kernel with an option number that every kernel refuses.
+**Cost.** The socket is in repair mode for a moment, to read its sequence number, so a recovery ends that mode. A storage node with a kernel before 6.15 still repeats a reply
+up to 8 s late, by computation from its timeout.
+
+**Tests.** `tests/hypervisor/test_storage_backoff.py` simulates an old kernel with an option number that every kernel refuses. `test_server_repeats_a_dropped_reply_each_second` checks the listener.

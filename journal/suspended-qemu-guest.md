@@ -10,4 +10,4 @@ cancelled. Disabling S3 was rejected: it would not help running guests, and remo
 **Cost.** A suspended guest wakes before its alarm.
 
 **Test.** `test_suspended_machine_runs_after_a_migration_and_a_replacement`. Two reruns of assumptions/08 at a load of about 90 on 32 cores gave no verdict:
-one drain took over 60 s, and once a guest did not answer before the drain.
+one drain took over 60 s, and once a guest did not answer before the drain. A third, at a load of about 60, passed.
