@@ -236,3 +236,47 @@ async def test_unit_is_reported_while_the_temporary_directory_is_full(machine, n
     machine.run_script("mount -t tmpfs -o size=4k tmpfs /tmp; cat /dev/zero >/tmp/filler || true")
     [process] = (await node.client.get_status(node.name)).processes
     assert process.phase == "serving"
+
+
+async def test_unit_that_the_node_lacks_does_not_block_the_rollback(machine, node):
+    bundle = build_bundle(node, "2", "second", unit="absent.service")
+    assert (await node.switch_to(bundle, "up")).state == "failed"
+    await roll_back(node)
+    assert machine.run_script("cat /run/web/text") == "first"
+
+
+@pytest.mark.parametrize("directory", ["/etc/systemd/system", "/opt"])
+async def test_replaced_unit_does_not_start_at_a_boot_and_can_be_restored(machine, node, directory):
+    write_unit(machine, "web-2.service", UNIT)
+    write_unit(machine, "web.service", f"{UNIT}[Install]\nWantedBy=multi-user.target\n")
+    if directory == "/opt":
+        machine.run_script("mv /etc/systemd/system/web.service /opt/")
+    machine.run_script(f"systemctl enable {directory}/web.service")
+    bundle = build_bundle(node, "2", "second", unit="web-2.service")
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    assert "web.service" not in machine.run_script("systemctl show -P Wants multi-user.target")
+    await roll_back(node)
+    assert list_active_units(machine, "web", "web-2") == ["web"]
+
+
+async def test_unit_that_a_boot_has_started_does_not_outrank_the_selection(machine, node):
+    """The files are those of a boot into release 2, in which systemd has started the unit."""
+    machine.run_script("cp /var/lib/hitless/units/web.env /run/")
+    assert (await node.switch_to(build_bundle(node, "2", "second"), "up")).state == "succeeded"
+    machine.run_script(
+        "systemctl stop hitless-node; cp /run/web.env /var/lib/hitless/units/\n"
+        "rm -r /run/hitless/units; systemctl restart web; systemctl start hitless-node"
+    )
+    assert (await get_unit_process(node))[0] == "2"
+    assert machine.run_script("cat /run/web/text") == "second"
+
+
+async def test_renamed_component_keeps_its_unit(machine, node):
+    files = "EnvironmentFile=-/var/lib/hitless/units/"
+    unit = UNIT.replace("EnvironmentFile=", "EnvironmentFile=-") + f"{files}frontend.env\n"
+    write_unit(machine, "web.service", unit)
+    bundle = build_bundle(node, "2", "second", name="frontend")
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    assert machine.run_script("cat /run/web/text") == "second"
+    await roll_back(node)
+    assert machine.run_script("cat /run/web/text /run/stopped") == "first1\n2"

@@ -65,7 +65,8 @@ class ComponentManager:
         for name, supervisor in self.supervisors.items():
             if isinstance(supervisor, ProcessSupervisor):
                 self._select_serving_process(supervisor, selection.get(name))
-        for name, running in (await find_running_units(self._config, self._releases)).items():
+        units = await find_running_units(self._config, self._releases, selection)
+        for name, running in units.items():
             if name not in self.supervisors:
                 self._add_supervisor(name, running)
         for name, release in selection.items():
@@ -150,6 +151,7 @@ class ComponentManager:
         previous = self.supervisors.get(name)
         supervisor = previous
         try:
+            await self._remove_former_names(name, release)
             if supervisor is None or get_unit(supervisor.release, name) != get_unit(release, name):
                 if previous is not None:
                     await previous.remove(release)
@@ -161,6 +163,18 @@ class ComponentManager:
         finally:
             if supervisor is not None and supervisor is not previous:
                 supervisor.start()
+
+    async def _remove_former_names(self, name: str, release: StagedRelease) -> None:
+        """Removed after the switch, such a component would stop the unit that `name` now has."""
+        for other in self.supervisors.keys() - release.components.keys():
+            unit = get_unit(release, name)
+            if (
+                unit
+                and (item := self.supervisors.get(other))
+                and get_unit(item.release, other) == unit
+            ):
+                await item.remove(release)
+                del self.supervisors[other]
 
     def list_pending(self, release: StagedRelease) -> list[str]:
         return [

@@ -7,6 +7,7 @@ environment for the selected release. systemd, not the node agent, restarts it a
 import asyncio
 import contextlib
 import logging
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -53,14 +54,21 @@ def get_unit(release: StagedRelease, name: str) -> str:
 
 
 async def find_running_units(
-    config: NodeConfig, releases: ReleaseStore
+    config: NodeConfig, releases: ReleaseStore, selection: Mapping[str, str]
 ) -> dict[str, StagedRelease]:
     """Return, by component, the release of each running unit that a node agent has started."""
+
+    def is_from_boot(name: str, unit: str) -> bool:
+        """systemd starts an enabled unit with the environment file of the previous boot."""
+        selected = releases.staged.get(selection.get(name, ""))
+        is_selected = selected is not None and get_unit(selected, name) == unit
+        return is_selected and not _get_invocation_path(config, name).exists()
+
     candidates = {
         (name, unit): release
         for release in releases.staged.values()
         for name in release.components
-        if (unit := get_unit(release, name))
+        if (unit := get_unit(release, name)) and not is_from_boot(name, unit)
     }
     supervisors = (SystemdSupervisor(config, name, item) for (name, _), item in candidates.items())
     groups = await asyncio.gather(*(item.get_statuses() for item in supervisors))
@@ -70,6 +78,10 @@ async def find_running_units(
         for status in statuses
         if (release := releases.staged.get(status.release)) and get_unit(release, name) == unit
     }
+
+
+def _get_invocation_path(config: NodeConfig, name: str) -> Path:
+    return Path(config.runtime_directory, "units", f"{name}.json")
 
 
 def _quote(value: str) -> str:
@@ -83,7 +95,7 @@ class SystemdSupervisor:
         self.restart_count = 0
         self._name = name
         self._environment_path = Path(config.state_directory, "units", f"{name}.env")
-        self._invocation_path = Path(config.runtime_directory, "units", f"{name}.json")
+        self._invocation_path = _get_invocation_path(config, name)
         self._ready = False  # The selected release has started, and has once been ready.
         self._invocation_id = ""  # At the last query; empty without a process.
         self._ready_invocation_id = ""  # The last one that has passed `readiness_command`.
@@ -127,9 +139,14 @@ class SystemdSupervisor:
     async def remove(self, target: StagedRelease) -> None:
         async with self._lock:
             await self._prepare_stop(target)
-            await self._change_state(self.release, "stop")
+            unit = await self._query_properties("LoadState,ActiveState,UnitFileState,FragmentPath")
+            if unit["UnitFileState"] == "enabled":
+                await self._disable_unit(Path(unit["FragmentPath"]))
+            # systemctl refuses to stop a unit that it does not have.
+            if (unit["LoadState"], unit["ActiveState"]) != ("not-found", "inactive"):
+                await self._change_state(self.release, "stop")
             await self._tasks.cancel()
-        # Without its file, an enabled unit cannot start this release again at the next boot.
+        # Without its file, the unit cannot start this release again if another one wants it.
         for path in (self._environment_path, self._invocation_path):
             path.unlink(missing_ok=True)
 
@@ -204,6 +221,13 @@ class SystemdSupervisor:
                 await self._run_release(self.release, "start")
             raise
 
+    async def _disable_unit(self, fragment_path: Path) -> None:
+        """At the next boot it would start beside its successor, with that one's environment."""
+        path = fragment_path.resolve()
+        await self._run_systemctl(self.release, "disable")
+        if not fragment_path.exists():  # That has also removed its link, which a rollback needs.
+            await self._run_systemctl(self.release, "link", unit=str(path))
+
     async def _run_pre_stop_command(self, target: StagedRelease) -> None:
         """A unit that is not known to be ready may have traffic, but must remain replaceable."""
         try:
@@ -270,9 +294,9 @@ class SystemdSupervisor:
         finally:
             watchdog.cancel()
 
-    async def _run_systemctl(self, release: StagedRelease, *arguments: str) -> str:
+    async def _run_systemctl(self, release: StagedRelease, *arguments: str, unit: str = "") -> str:
         component = release.components[self._name]
-        command = ["systemctl", *arguments, "--", release.substitute(component.unit)]
+        command = ["systemctl", *arguments, "--", unit or release.substitute(component.unit)]
         stop_timeout_s = self.release.components[self._name].stop_timeout_s
         timeout_s = component.start_timeout_s + stop_timeout_s
         outcome = await run_command(command, timeout_s, buffers_in_memory=True)
