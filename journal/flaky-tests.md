@@ -112,7 +112,7 @@ These failures are time limits that were exceeded with far less CPU than `make t
 `test_closed_connection_survives_a_crash_while_it_is_rebuilt` failed once in a whole suite with "sent 0 of 395830 bytes", and in none of 144
 repetitions. By reading, the hypervisor can take the guest's window probe for the reply to its own probe. That sequence number is one too low,
 so the guest ignores every ACK that follows. The test migrates 200 ms after the window closes, which is the first probe's delay. Two replies
-must now agree. The cause was not confirmed by a reproduction.
+must now agree. `test_window_probe_of_a_closed_connection_is_not_taken_for_its_reply` injects such a reply, and fails without that check.
 
 ## Baselines taken too early
 

@@ -14,3 +14,4 @@
 up to 8 s late, by computation from its timeout.
 
 **Tests.** `tests/hypervisor/test_storage_backoff.py` simulates an old kernel with an option number that every kernel refuses. `test_server_repeats_a_dropped_reply_each_second` checks the listener.
+A rerun of datapath/01 resumed after 0.7 to 1.0 s.

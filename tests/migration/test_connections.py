@@ -249,6 +249,35 @@ async def test_closed_connection_survives_a_crash_while_it_is_rebuilt(guest_path
         assert clients.anomalies == set()
 
 
+WINDOW_PROBE_PATCH = """
+from hitless_cloud.services.hypervisor.migration.interception import IsolatedConnection
+probe = IsolatedConnection.probe
+def return_window_probe_once(self, **keywords):
+    reply = probe(self, **keywords)
+    if reply and not keywords and os.path.exists(MARKER):
+        os.unlink(MARKER)
+        return reply._replace(sequence=reply.sequence - 1)
+    return reply
+IsolatedConnection.probe = return_window_probe_once
+"""
+
+
+async def test_window_probe_of_a_closed_connection_is_not_taken_for_its_reply(guest_path):
+    async with run_cluster(guest_path, patches=(WINDOW_PROBE_PATCH, "")) as cluster:
+        spec = await cluster.start_guest(8, Workload(SEED, socket_buffer_kib=512))
+        (await connect(spec.address)).writer.close()
+        with socket.socket() as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            client.connect((spec.address, protocol.SERVICE_PORT))
+            client.send(protocol.encode_request(Operation.STREAM, 1, 400_000, StreamEnding.CLOSE))
+            await wait_for_state(cluster, spec, TcpState.FIN_WAIT1)
+            await asyncio.sleep(0.2)  # The client's window closes.
+            cluster.hosts[0].arm_patch()
+            await check_migrations(cluster, spec, 1)
+            assert not cluster.hosts[0].is_patch_armed()
+            await check_stream(Connection(*await asyncio.open_connection(sock=client)), 400_000)
+
+
 async def test_more_orphans_than_the_descriptor_store_takes(cluster):
     spec, size = await start_guest(cluster), 20_000
     with attach_distant_clients(cluster, 0.02) as clients:
