@@ -74,6 +74,13 @@ class ControlGroup(NamedTuple):
             return not os.path.exists(f"{self.path}/cgroup.type")
         return os.path.exists(f"{self.path}/release_agent")
 
+    def find_root(self) -> "ControlGroup | None":
+        """Return the machine's root group, or None if it is not mounted, as in a container."""
+        group = self
+        while not os.path.ismount(group.path):
+            group = group._replace(path=os.path.dirname(group.path))
+        return group if group.is_root() else None
+
     def _write_file(self, name: str, value: object) -> None:
         descriptor = os.open(f"{self.path}/{name}", os.O_WRONLY, dir_fd=self.directory_descriptor)
         try:

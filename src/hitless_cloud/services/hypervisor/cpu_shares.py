@@ -1,4 +1,4 @@
-"""Divides a host's CPU time: each guest has a control group below the hypervisor's own.
+"""Divides a host's CPU time: each guest has a control group below the node agent's.
 
 However many threads or sessions a guest has, it then competes like one thread. A group is named
 after the guest's PID, so a successor finds it without any state.
@@ -10,12 +10,34 @@ import os
 from hitless.linux.cgroups import ControlGroup, compute_weight, find_own_group
 
 _NAME_PREFIX = "guest-"
+_PARENT_VARIABLE = "HITLESS_PARENT_GROUP"  # The path of the group that the hypervisor has left.
 
 
 def find_parent_group() -> ControlGroup | None:
     """Return None in the root group, which belongs to the init system."""
     group = find_own_group()
+    if group is not None and _PARENT_VARIABLE in os.environ:
+        return group._replace(path=os.environ[_PARENT_VARIABLE])
     return None if group is None or group.is_root() else group
+
+
+def leave_parent_group() -> None:
+    """Move this process to the root group, if it has access. Blocks, and raises OSError."""
+    if (parent := find_parent_group()) and (root := parent.find_root()):
+        root.add_process(0)
+        os.environ[_PARENT_VARIABLE] = parent.path
+
+
+def rejoin_parent_group() -> None:
+    """Undo `leave_parent_group` of this process or of its parent. Blocks, and raises OSError."""
+    if _PARENT_VARIABLE in os.environ and (parent := find_parent_group()):
+        parent.add_process(0)
+        del os.environ[_PARENT_VARIABLE]
+
+
+def get_group_environment() -> dict[str, str]:
+    """Return the variables that a child needs for `rejoin_parent_group`."""
+    return {name: os.environ[name] for name in (_PARENT_VARIABLE,) if name in os.environ}
 
 
 def create_guest_group(parent: ControlGroup, pid: int, nice: int) -> ControlGroup:

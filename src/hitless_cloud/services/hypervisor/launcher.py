@@ -27,7 +27,11 @@ from hitless.linux import fuse, libc, seccomp, tun
 from hitless.linux.cgroups import ControlGroup
 from hitless.linux.scheduling import set_session_nice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
-from hitless_cloud.services.hypervisor.cpu_shares import create_guest_group, find_parent_group
+from hitless_cloud.services.hypervisor.cpu_shares import (
+    create_guest_group,
+    find_parent_group,
+    rejoin_parent_group,
+)
 
 READY = b"ready"
 GUEST_INTERFACE = "eth0"
@@ -68,6 +72,9 @@ def main(runtime: str, paths: Sequence[str]) -> None:
     own_pidfd = os.pidfd_open(os.getpid())
     is_qemu = runtime == "qemu"
     proc_directory = os.open("/proc", os.O_PATH)
+    # In cgroup v2, a thread can enter a guest's group only from within the parent group.
+    with contextlib.suppress(OSError):  # `_enter_own_group` reports the consequence.
+        rejoin_parent_group()
     parent_group = find_parent_group()
     parent_group = parent_group and parent_group.open_directory()
     _enter_minimal_root(paths, _DEVICES | {"kvm": _KVM_DEVICE} if is_qemu else _DEVICES)

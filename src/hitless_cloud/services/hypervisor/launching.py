@@ -12,7 +12,7 @@ import hitless
 from hitless.linux.children import start_background_process
 from hitless.linux.scheduling import set_cpus
 from hitless.rpc.peer import RemoteError
-from hitless_cloud.services.hypervisor import launcher, transfer
+from hitless_cloud.services.hypervisor import cpu_shares, launcher, transfer
 
 _IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
 
@@ -67,7 +67,8 @@ class LauncherClient:
                 process = start_background_process(
                     [sys.executable, "-P", "-S", "-m", launcher.__name__, *self._arguments],
                     stdin=launcher_end.fileno(),
-                    env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])},
+                    env={"PYTHONPATH": str(Path(hitless.__file__).parents[1])}
+                    | cpu_shares.get_group_environment(),
                 )
             try:
                 if self._cpus:  # Before the first request, so every guest inherits them.

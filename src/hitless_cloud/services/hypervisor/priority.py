@@ -10,12 +10,34 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from hitless.linux.scheduling import set_real_time_priority
+from hitless_cloud.services.hypervisor import cpu_shares
 
 WORKER_PRIORITY = 2
 EVENT_LOOP_PRIORITY = 3  # A busy worker on the same core must not delay a handoff.
-# Where real-time threads are refused, as in a control group under CONFIG_RT_GROUP_SCHED.
-FALLBACK_NICE = -10
+FALLBACK_NICE = -10  # Where real-time threads are refused, as in some containers.
 _log = logging.getLogger(__name__)
+
+
+def obtain_real_time_permission() -> None:
+    """Leave a control group that refuses real-time threads. Call before any thread needs that.
+
+    With CONFIG_RT_GROUP_SCHED every group but the root does, and cgroup v2 cannot give it a budget
+    (journal/real-time-in-control-group.md).
+    """
+    if _is_real_time_permitted():
+        return
+    try:
+        cpu_shares.leave_parent_group()
+        if not _is_real_time_permitted():
+            cpu_shares.rejoin_parent_group()
+    except OSError as error:
+        _log.warning("cannot change the control group: %s", error)
+
+
+def _is_real_time_permitted() -> bool:
+    """Tries it in a new thread, as the node agent may be changing the caller's policy."""
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        return executor.submit(set_real_time_priority, 0, WORKER_PRIORITY).exception() is None
 
 
 def raise_priority(thread_id: int, priority: int) -> None:
@@ -31,10 +53,7 @@ def raise_priority(thread_id: int, priority: int) -> None:
 
 @functools.cache
 def _warn_once() -> None:
-    _log.warning(
-        "real-time scheduling is not permitted; busy cores will delay the guests. On a kernel with "
-        "CONFIG_RT_GROUP_SCHED, set Delegate=no in a drop-in of hitless-node.service"
-    )
+    _log.warning("real-time scheduling is not permitted; busy cores will delay the guests")
 
 
 def start_real_time_executor() -> ThreadPoolExecutor:

@@ -34,6 +34,7 @@ from hitless_cloud.services.hypervisor.messages import (
 from hitless_cloud.services.hypervisor.priority import (
     EVENT_LOOP_PRIORITY,
     FALLBACK_NICE,
+    obtain_real_time_permission,
     raise_priority,
 )
 from hitless_cloud.services.hypervisor.runtime import Feature, GuestRuntime, RuntimeContext
@@ -65,6 +66,7 @@ class HypervisorService(AgentBase):
         self._changed = Signal()
         self._revision = 0
         _reserve_descriptor_table()
+        obtain_real_time_permission()
         move_logging_to_thread()
         self._runtime = self._create_runtime()
         self._socket: socket.socket | None = None
