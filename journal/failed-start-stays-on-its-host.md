@@ -1,19 +1,27 @@
-# Partly open: a host that cannot start guests took all new ones
+# A host that could not start guests took all new ones, and kept them
 
 **Found by.** Model-run tests of the tenant API (api/12), with a full disk.
 
-**Cause.** The scheduler tested only heartbeats, and the tightest fit chose the same host each time.
+**Cause.** The scheduler tested only heartbeats, the tightest fit chose the same host each time, and no report
+said that a start fails.
 
-**Fix.** A host on which a routed guest has been `starting` for 5 s gets only the guests that fit nowhere
-else. Each scheduler scans `guests` once a second for that.
+**Fix.** A host on which a routed guest has been `starting` for 5 s comes last, for 60 s. A compute agent whose
+start has failed for 15 s gives the guest back in two steps:
 
-**Still open.** The guests that were placed before stay `starting` until the host works, or is removed with
-`--powered-off`. Moving one needs the host's promise never to start it. No message has that, and a promise
-inside an existing one would be ignored by an older agent after a rollback, which would give the volume two
-writers. It was not built.
+1. It reports `start-failed`. The row becomes `pending` and keeps its host.
+2. Every conductor lists such a row as "running", which no agent or hypervisor of any release launches. The agent
+   sends that spec to the hypervisor, which answers after any earlier start. If the guest is unknown there, the
+   agent reports `not-started`, and the row loses its host.
 
-**Test.** `tests/control/test_tenant_limits.py`: `test_host_that_does_not_start_a_guest_is_chosen_last`, and
-`test_guest_that_its_host_does_not_start_moves_to_another`, which is expected to fail.
+**Wrong guess.** The first attempt stopped because a host's promise never to start a guest seemed to need a new
+message, which an older agent would ignore after a rollback. The listing as "running" is that promise.
 
-**Reruns.** api/12 still fails, in 2 of 2 runs. In the one that was read, the first of four servers stayed
-`starting` and the other three ran.
+**Cost.** Each scheduler scans `guests` once a second. While the storage is down, a new server changes its host
+about every 16 s, and reads `pending` in between. If the agent is replaced between the two steps, the server ends
+as `exited` without having run. A server with the administrator's `host` stays.
+
+**Tests.** `test_guest_that_its_host_does_not_start_moves_to_another` and its neighbours in
+`tests/control/test_tenant_limits.py`, and `test_guest_that_does_not_start_is_given_back` in
+`tests/agents/test_compute.py`.
+
+**Reruns.** api/12 failed in 2 of 2 runs with only the scheduler's part, and passed with the whole fix.

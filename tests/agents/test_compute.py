@@ -14,7 +14,9 @@ from hitless_cloud.services.compute.agent import ComputeAgent
 from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
+    NOT_STARTED_MARKER,
     REVISION_STEP,
+    START_FAILED_MARKER,
     UNLISTED_MARKER,
     VOLUME_USAGE_MARKER,
     Acknowledgement,
@@ -46,7 +48,8 @@ class Host:
         self.conductor.state = HostState(0, ())
         self.guests, self.connected_guest_ids, self.requests = {}, set(), []
         self.discovery_complete = True
-        self.refusal = None
+        self.refusal = self.start_error = None
+        self.launching_guests = {}  # Listed once a later request for a guest has waited for them.
 
     async def start(self):
         self.storage = await start_storage_agent(self.files, 1)
@@ -79,6 +82,12 @@ class Host:
                 return network.PortList(tuple(self.connected_guest_ids))
             case network.ConnectPort(guest_id):
                 self.connected_guest_ids.add(guest_id)
+            case hypervisor.StartGuest(guest) if guest.state != "starting":
+                self.guests |= self.launching_guests
+                if guest.guest_id not in self.guests:
+                    raise RemoteError("unknown_guest", guest.guest_id)
+            case hypervisor.StartGuest() if self.start_error:
+                raise self.start_error
             case hypervisor.StartGuest(guest):
                 self.guests[guest.guest_id] = GuestReport(guest.guest_id, "running")
             case hypervisor.DeleteGuest(guest_id):
@@ -191,6 +200,23 @@ async def test_unusable_volume_blocks_only_its_own_guest(host):
     host.conductor.update_state(guests=(blocked, host.build_guest("starting")))
     await host.wait_for_report("running")
     assert list(host.guests) == ["guest"]
+
+
+@pytest.mark.parametrize("is_launched_late", [False, True])
+async def test_guest_that_does_not_start_is_given_back(host, monkeypatch, is_launched_late):
+    def build_marker(marker):
+        return GuestReport("guest", "departed", migration=MigrationReport(marker, "finished"))
+
+    monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
+    host.start_error = RemoteError("internal", "no space left on device")
+    host.set_desired("starting")
+    await wait_until(lambda: host.list_reports() == [build_marker(START_FAILED_MARKER)])
+    host.launching_guests = {"guest": build_report("running")} if is_launched_late else {}
+
+    host.set_desired("running")
+
+    expected = build_report("running") if is_launched_late else build_marker(NOT_STARTED_MARKER)
+    await wait_until(lambda: host.list_reports()[1:] == [expected])
 
 
 async def test_absence_deletes_nothing(host):

@@ -11,6 +11,8 @@ from hitless_cloud.services import limits
 from hitless_cloud.services.api import servers, tenant_queues
 from hitless_cloud.services.api.operation import MAX_PAGE_BYTES, ApiError
 from hitless_cloud.services.messages import (
+    NOT_STARTED_MARKER,
+    START_FAILED_MARKER,
     GuestSpec,
     HostState,
     Port,
@@ -24,8 +26,7 @@ from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import desired_state, operations, scheduling
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.control.test_api import get_error
-from tests.support.control_plane import import_release
-from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.control_plane import get_guests, import_release, report_guest
 from tests.support.waiting import wait_until
 
 
@@ -132,22 +133,43 @@ async def test_one_tenant_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
     assert sorted(item["tenant"] for item in guests if item["host"]) == ["alice", "alice", "bob"]
 
 
-@mark_known_issue("failed-start-stays-on-its-host")
 async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkeypatch):
     monkeypatch.setattr(scheduling, "SLOW_START_S", 0)
-    await cloud.add_node("host-0")
+    host, view = await cloud.add_node("host-0"), scheduling.FleetView()
     server_id = (await cloud.create_server())["id"]
-    view = scheduling.FleetView()
-    await schedule_guests(cloud.database, view=view)
-    await cloud.add_node("host-1")
+    pinned_id = (await cloud.create_server(host="host-0"))["id"]
 
-    for _ in range(3):
-        view.record_starting_guests(await cloud.database.fetch(scheduling.STARTING_GUESTS_SQL))
-        await schedule_guests(cloud.database, view=view)
+    async def report_and_schedule(marker):
+        for guest_id in (server_id, pinned_id) if marker else ():
+            await report_guest(host, guest_id, "departed", marker, "finished")
+        for _ in ("placed", "routed"):
+            await schedule_guests(cloud.database, view=view)
+        return {key: guest.state for key, guest in (await get_guests(host)).items()}
+
+    await report_and_schedule(None)
+    view.record_starting_guests(await cloud.database.fetch(scheduling.STARTING_GUESTS_SQL))
+    view.record_starting_guests([])
+    other = await cloud.add_node("host-1")
+    await asyncio.sleep(0.01)  # The view caches the responsive hosts.
+
+    assert (await report_and_schedule(NOT_STARTED_MARKER))[server_id] == "starting"
+    assert (await report_and_schedule(START_FAILED_MARKER))[server_id] == "running"
+    assert await get_guests(other) == {}
+    assert await report_and_schedule(NOT_STARTED_MARKER) == {pinned_id: "starting"}
+    assert (await get_guests(other))[server_id].state == "starting"
+
+
+async def test_guest_that_starts_while_it_is_given_back_stays(cloud):
+    host = await cloud.add_node("host-0")
+    server_id = (await cloud.create_server())["id"]
+    await cloud.schedule_guests()
+
+    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+    await report_guest(host, server_id, "running")
+    await report_guest(host, server_id, "departed", NOT_STARTED_MARKER, "finished")
 
     placement = await cloud.get_placement(server_id)
-    with expect_known_issue():
-        assert placement["host"] == "host-1"
+    assert (placement["host"], placement["status"]) == ("host-0", "running")
 
 
 @pytest.mark.parametrize("limit", ["MAX_CLAIM_COUNT_PER_HOST", "MAX_ROW_COUNT_PER_HOST"])

@@ -18,6 +18,10 @@ BYTES_PER_GB = 10**9
 UNLISTED_MARKER = "unlisted"
 # Likewise for a report that is about no guest, and whose `detail` is a VolumeUsage as JSON.
 VOLUME_USAGE_MARKER = "volume-usage"
+# The `migration_id`s with which a host gives back a guest that it cannot start. After the first,
+# the guest's row is `pending` on that host, and so is listed as "running", which no agent launches.
+# The second answers that listing: the guest has no process, and may be placed again.
+START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 

@@ -1,6 +1,7 @@
 """Brings one guest to its desired state. Every step is idempotent, and all are repeated on failure.
 
 create      attach, start, connect the port                        -> running
+            after START_TIMEOUT_S of failures, give it back   -> start-failed, not-started
 delete      delete, detach                                         -> deleted
             during a migration: delete, and follow its phases to their end
 preparing   destination: attach as standby, listen, connect        -> listening
@@ -20,10 +21,18 @@ from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
-from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
+from hitless_cloud.services.messages import (
+    NOT_STARTED_MARKER,
+    START_FAILED_MARKER,
+    GuestReport,
+    GuestSpec,
+    MigrationReport,
+    MigrationSpec,
+)
 from hitless_cloud.services.network.messages import ConnectPort
 
 PREPARATION_TIMEOUT_S = 10.0
+START_TIMEOUT_S = 15.0
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
 _UNLOGGED_RETRY_COUNT = 7
 _log = logging.getLogger(__name__)
@@ -48,6 +57,7 @@ class GuestController:
         self._task: asyncio.Task[None] | None = None
         self._executed_spec: GuestSpec | None = None
         self._preparation_deadlines: dict[str, float] = {}  # By migration ID.
+        self._start_deadline: float | None = None  # While a start has not launched the guest.
 
     @property
     def busy(self) -> bool:
@@ -95,15 +105,46 @@ class GuestController:
         self._publish(GuestReport(spec.guest_id, "deleted"))
 
     async def _start(self, spec: GuestSpec) -> None:
-        await self._host.attach_volume(spec, "writer")
-        if self._executed_spec != spec:
-            await self._host.hypervisor.call(StartGuest(spec))
+        is_due = self._executed_spec != spec
+        if is_due and self._start_deadline is None:
+            self._start_deadline = time.monotonic() + START_TIMEOUT_S
+        try:
+            await self._host.attach_volume(spec, "writer")
+            if is_due:
+                await self._host.hypervisor.call(StartGuest(spec))
+        except (OSError, RemoteError):
+            is_late = self._start_deadline is not None and time.monotonic() >= self._start_deadline
+            if is_late and spec.guest_id not in await self._host.fetch_guests():
+                self._publish_marker(START_FAILED_MARKER)
+            raise
+        self._start_deadline = None
+        if is_due:
             await self._host.network.call(ConnectPort(spec.guest_id))
             self._executed_spec = spec
         if (observed := self._get_observed()) is not None:
             self._publish(observed)
 
+    def _publish_marker(self, marker: str) -> None:
+        report = MigrationReport(marker, "finished")
+        self._publish(GuestReport(self.spec.guest_id, "departed", migration=report))
+
+    async def _is_launched(self, spec: GuestSpec) -> bool:
+        """The hypervisor answers after any start that timed out, and `spec` launches nothing."""
+        try:
+            await self._host.hypervisor.call(StartGuest(spec))
+        except RemoteError as error:
+            if error.code != "unknown_guest":
+                raise
+            return False
+        return True
+
     async def _adopt(self, spec: GuestSpec) -> None:
+        if self._start_deadline is not None:
+            if not await self._is_launched(spec):
+                self._publish_marker(NOT_STARTED_MARKER)
+                return
+            await self._host.network.call(ConnectPort(spec.guest_id))
+            self._start_deadline = None
         # The watch can lag, so only a fresh listing shows that a guest is absent.
         observed = self._get_observed() or (await self._host.fetch_guests()).get(spec.guest_id)
         if observed is None:

@@ -69,7 +69,7 @@ SELECT id::text FROM guests WHERE (host = $1 OR id = ANY ($2)) AND NOT deleted O
 _RELEASE_GUESTS_SQL = """
 WITH released AS (
     UPDATE guests SET host = NULL, requested_host = NULL, applied_rules_revision = 0,
-                      state = CASE state WHEN 'starting' THEN 'pending' ELSE 'lost' END
+        state = CASE WHEN state IN ('pending', 'starting') THEN 'pending' ELSE 'lost' END
     WHERE host = $1 AND migration_id IS NULL RETURNING id, volume_id, state, deleted
 ), detached AS (
     UPDATE volumes SET server_id = NULL, delete_with_server = false

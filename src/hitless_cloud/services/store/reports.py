@@ -8,6 +8,8 @@ import asyncpg
 
 from hitless.database.client import Database
 from hitless_cloud.services.messages import (
+    NOT_STARTED_MARKER,
+    START_FAILED_MARKER,
     GuestReport,
     MigrationReport,
     ReportGuests,
@@ -23,6 +25,17 @@ UPDATE guests g SET state = r.state
 FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
 WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state AND g.state <> 'exited'
 RETURNING g.host, g.spare_host"""
+
+# A guest that was requested for its host, as each probe is, has no other one.
+_WITHDRAW_STARTS_SQL = f"""
+UPDATE guests g SET state = 'pending' FROM unnest($1::text[], $2::uuid[]) r (host, id)
+WHERE g.id = r.id AND g.host = r.host AND state = 'starting' AND NOT deleted
+  AND requested_host IS NULL AND NOT {ledger.IS_PROBE}
+RETURNING g.host"""
+_RELEASE_UNSTARTED_SQL = """
+UPDATE guests g SET host = NULL, applied_rules_revision = 0
+FROM unnest($1::text[], $2::uuid[]) r (host, id)
+WHERE g.id = r.id AND g.host = r.host AND state = 'pending' RETURNING g.id, r.host"""
 
 _DIRTY_RATES_SQL = """
 UPDATE guests g SET dirty_mib_per_s = r.rate, working_set_mib = r.size
@@ -151,6 +164,7 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
     await _record_guests(change, batch.guests)
     if batch.migrations:
+        await _record_failed_starts(change, batch.guests)
         await migrations.apply_reports(change, batch.migrations)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
@@ -182,6 +196,19 @@ async def _record_guests(
     deleted = [key for key, guest in guests.items() if guest.state == "deleted"]
     rows = await _run_for_rows(change, _DELETED_GUESTS_SQL, deleted)
     await ledger.delete_guests(change, [row[0] for row in rows])
+
+
+async def _record_failed_starts(
+    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
+) -> None:
+    markers = {key: item.migration.migration_id for key, item in guests.items() if item.migration}
+    failed = [key for key, marker in markers.items() if marker == START_FAILED_MARKER]
+    for row_hosts in await _run_for_rows(change, _WITHDRAW_STARTS_SQL, failed):
+        change.notified_hosts.update(row_hosts)
+    unstarted = [key for key, marker in markers.items() if marker == NOT_STARTED_MARKER]
+    if rows := await _run_for_rows(change, _RELEASE_UNSTARTED_SQL, unstarted):
+        await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)
+        change.notified_hosts.update(row["host"] for row in rows)
 
 
 async def _run_for_rows(

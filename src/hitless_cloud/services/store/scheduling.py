@@ -17,6 +17,7 @@ from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 BATCH_SIZE = 200  # Bounds how long one transaction holds the ledger's lock.
 SLOW_START_S = 5.0  # A host with a longer start gets only the guests that fit nowhere else.
+SLOW_HOST_TIMEOUT_S = 60.0  # Outlasts that start, so that its guest is placed on another host.
 # The query reads every member. This keeps its share of a CPU constant: 1 s at 4,000 hosts.
 _RESPONSIVE_TTL_S_PER_HOST = 0.00025
 
@@ -83,12 +84,16 @@ class FleetView:
         self._hosts: dict[str, Host] = {}  # Without their guests.
         self._free_slots: dict[str, int] = {}
         self._start_times: dict[tuple[object, str], float] = {}  # By guest ID and host.
+        self._slow_until: dict[str, float] = {}  # By host.
         self._guest_counts: dict[str, collections.Counter[str]] = {}  # By tenant and host.
 
     def record_starting_guests(self, rows: Iterable[asyncpg.Record]) -> None:
         """Takes the rows of `STARTING_GUESTS_SQL`."""
         now, keys = time.monotonic(), [(row[0], row[1]) for row in rows]
         self._start_times = {key: self._start_times.get(key, now) for key in keys}
+        for (_, host), since in self._start_times.items():
+            if now - since >= SLOW_START_S:
+                self._slow_until[host] = now + SLOW_HOST_TIMEOUT_S
 
     async def refresh_responsive_hosts(self, connection: Connection) -> None:
         if time.monotonic() >= self._responsive_until:
@@ -119,8 +124,8 @@ class FleetView:
     ) -> dict[Guest, str]:
         """A guest that fits nowhere stays pending, and does not hold up those behind it."""
         proposals = {}
-        slow_before = time.monotonic() - SLOW_START_S
-        slow_hosts = {host for (_, host), since in self._start_times.items() if since < slow_before}
+        now = time.monotonic()
+        slow_hosts = {host for host, deadline in self._slow_until.items() if now < deadline}
         tiers = [
             [host for host in self.responsive_hosts if (host in slow_hosts) == is_slow]
             for is_slow in (False, True)
