@@ -11,6 +11,7 @@ from hitless_cloud.services.hypervisor.messages import GuestList
 from hitless_cloud.services.local import LocalClient
 from hitless_cloud.services.messages import GuestReport, ReportPorts
 from hitless_cloud.services.network import replies, udp_flows
+from hitless_cloud.services.network.guest_sets import GuestSets
 from tests.agents.overlay import CLIENT_ADDRESS, is_received
 from tests.agents.test_replies import (
     OTHER_ADDRESS,
@@ -77,6 +78,39 @@ def test_directions_of_connections_outlast_a_flushed_ruleset(overlay, is_removed
     set_rules(overlay, rules_revision=2)
     assert is_delivered(*outbound)
     assert not is_delivered(*inbound)
+
+
+@pytest.mark.parametrize("is_agent_replaced", [False, True])
+def test_connection_from_after_the_last_copy_ends_with_its_rule(
+    overlay, monkeypatch, is_agent_replaced
+):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    monkeypatch.setattr(GuestSets, "save_flows", lambda *_: None)
+    set_rules(overlay, "tcp", ports=WIDE_RANGE)
+    inbound = connect_inbound(overlay)
+    outbound = connect_outbound(overlay, guest.open_socket(socket.SOCK_STREAM))
+    if is_agent_replaced:
+        host.stop_agent()
+    host.execute("nft", "flush ruleset")
+    if is_agent_replaced:
+        host.switch_agent(host.prepare_agent(1))
+    set_rules(overlay, rules_revision=2)
+    assert is_delivered(*outbound)
+    assert not is_delivered(*inbound)
+
+
+def test_outbound_connection_keeps_its_record_while_a_rule_admits_its_peer(overlay):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    set_rules(overlay, "tcp")
+    connect_inbound(overlay)
+    listener = overlay.client.open_socket(socket.SOCK_STREAM, (CLIENT_ADDRESS, 0))
+    listener.listen()
+    open_shared_port(guest).connect(listener.getsockname())
+
+    flows = host.call(udp_flows.export_flows, guest.address)
+
+    (lifetime_ms,) = (ms for key, ms in flows if socket.inet_aton(CLIENT_ADDRESS) in key)
+    assert lifetime_ms > 10**9
 
 
 def accept_under_stateless_filter(overlay, ports):

@@ -117,6 +117,26 @@ def test_guest_with_too_many_flows_leaves_its_neighbour_alone(overlay):
     assert len(destination.call(udp_flows.export_flows, guest.address)) == FLOW_LIMIT
 
 
+@pytest.mark.parametrize("is_set_older", [False, True])
+def test_expired_flows_do_not_count_against_the_limit(overlay, is_set_older):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    if is_set_older:
+        options = "type ipv4_addr . inet_service . ipv4_addr . inet_service; flags dynamic, timeout"
+        options += f"; timeout 30s; gc-interval 30s; size {FLOW_LIMIT};"
+        host.execute("nft", f"add set inet hitless udp_flows_{guest.address} {{ {options} }}")
+        host.switch_agent(host.prepare_agent(2))
+    prefix = socket.inet_aton(guest.address) + bytes(8)
+    expired = [(prefix + port.to_bytes(2) + bytes(2), 1) for port in range(FLOW_LIMIT)]
+    host.call(udp_flows.import_flows, guest.address, expired)
+    fill_flows(overlay.guests[1])  # The set that all guests share.
+    server = overlay.client.open_socket(address=SERVER)
+
+    client, reply_address = open_flow(guest, server)
+    server.sendto(b"reply", reply_address)
+
+    assert is_received(client, 5)
+
+
 def test_flows_of_another_guest_are_refused():
     with pytest.raises(ValueError, match=r"is no flow of 10\.128\.0\.2"):
         udp_flows.import_flows("10.128.0.2", [(socket.inet_aton("10.128.0.3") + bytes(12), 1000)])

@@ -133,6 +133,10 @@ class NftablesNetlink:
             return False
         return not int.from_bytes(parse_attributes(reply, _HEADER_SIZE)[2]) & _TABLE_DORMANT
 
+    def list_tables(self, family: int) -> list[Table]:
+        tables = self._dump(_build_message(_GET_TABLE, Table(family, "")))
+        return [Table(family, _parse_text(attributes[1])) for attributes in tables]
+
     def has_chain(self, table: Table, name: str) -> bool:
         return self._netlink.get(_build_message(_GET_CHAIN, table, pack_text(3, name))) is not None
 

@@ -157,6 +157,9 @@ class NetworkAgent(AgentBase, abc.ABC):
         view = AppliedView(1, self.revision, self.gateways)
         write_file(self._view_path, msgspec.json.encode(view), sync=False)
 
+    def build_guard(self, prefix: str) -> list[str]:
+        return build_guard_commands(prefix, self.build_base(""))
+
     def prepare_activation(self, generation: Generation) -> None:
         """Adapt the sets outside the generations to `generation`."""
 
@@ -243,8 +246,7 @@ class NetworkAgent(AgentBase, abc.ABC):
     def _install_guard(self) -> None:
         """A failure is reported and retried, and delays no rule."""
         try:
-            commands = build_guard_commands(self._generation.prefix, self.build_base(""))
-            self._generation.commit_beside(commands)
+            self._generation.commit_beside(self.build_guard(self._generation.prefix))
         except OSError as error:
             problem = f"a deletion of table {TABLE} would leave this node unfiltered: {error}"
             if problem != self._guard_problem:

@@ -4,12 +4,19 @@ Only the socket that created a table with the flag `owner` can change it. Such a
 forwarded packet that the filter's table has not marked. It ends with that socket, which the node
 agent holds until the next network agent has started. So it outlasts a crash, and never remains
 under an agent that does not restore the mark.
+
+On a host it also records the ports that have accepted a connection lately, for `saved_flows.py`.
 """
 
-from hitless.linux.nftables_netlink import Hook
+import socket
+import sys
+
+from hitless.linux.nftables_netlink import IPV4_FAMILY, Hook, NftablesNetlink
+from hitless_cloud.services.network.layout import EPHEMERAL_PORTS, OVERLAY
 from hitless_cloud.services.network.ruleset import Chain, Ruleset, declare_chain
 
 _MARK = 0x40000000  # One bit of the packet's mark, set only within the forward hook.
+_ACCEPTING_PORTS = "accepting_ports"
 
 
 def build_marking_rules() -> Ruleset:
@@ -34,6 +41,32 @@ def build_guard_commands(prefix: str, base: Ruleset) -> list[str]:
         *_build_table_commands(f"ip hitless_{prefix}guard", isolation),
         *_build_table_commands(f"ip6 hitless_{prefix}guard", isolation._replace(rules=ipv6_rules)),
     ]
+
+
+def build_recording_commands(prefix: str) -> list[str]:
+    """Follow `build_guard_commands`. An interface's index, unlike its address, is not reused."""
+    table = f"ip hitless_{prefix}guard"
+    options = "type iface_index . inet_service; flags dynamic, timeout; timeout 1h; gc-interval 1m;"
+    return [
+        f"add set {table} {_ACCEPTING_PORTS} {{ {options} }}",
+        f"add set {table} {_ACCEPTING_PORTS} {{ {options} size {1 << 20}; }}",
+        f"add rule {table} unfiltered tcp flags & (syn | ack) == syn | ack iifname != {OVERLAY}"
+        f" tcp sport {EPHEMERAL_PORTS} update @{_ACCEPTING_PORTS} {{ iif . tcp sport }}",
+    ]
+
+
+def list_accepting_ports(netlink: NftablesNetlink, interface: str) -> set[int]:
+    """Return what the tables of this agent and of its predecessor have recorded."""
+    try:
+        prefix = socket.if_nametoindex(interface).to_bytes(4, sys.byteorder)
+    except OSError:
+        return set()
+    return {
+        int.from_bytes(key[4:6])
+        for table in netlink.list_tables(IPV4_FAMILY)
+        if table.name.startswith("hitless_")
+        for key in netlink.list_expiring_keys(table, _ACCEPTING_PORTS, prefix, 8)
+    }
 
 
 def _build_table_commands(table: str, isolation: Chain) -> list[str]:

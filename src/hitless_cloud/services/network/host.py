@@ -32,6 +32,7 @@ from hitless_cloud.services.network.agent import (
     synchronize_routes,
 )
 from hitless_cloud.services.network.generation import Generation
+from hitless_cloud.services.network.guard import build_recording_commands
 from hitless_cloud.services.network.guest_sets import SAVE_INTERVAL_S, GuestSets
 from hitless_cloud.services.network.health import GatewayProber
 from hitless_cloud.services.network.layout import FlowLayout, build_host_base
@@ -106,6 +107,9 @@ class HostNetworkAgent(NetworkAgent):
 
     def build_base(self, prefix: str) -> Ruleset:
         return build_host_base(self.config.network, prefix and prefix + replies.HOST_ENTRY_CHAIN)
+
+    def build_guard(self, prefix: str) -> list[str]:
+        return super().build_guard(prefix) + build_recording_commands(prefix)
 
     def update_rules(self, generation: Generation) -> bool:
         ports = self._ports

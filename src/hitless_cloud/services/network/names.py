@@ -10,7 +10,7 @@ SHARED_SET, DEPARTED_SET = "udp_flows", "departed_guests"
 UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
 # Its name starts like EXCEPTIONS, so the agents of earlier bundles delete it with the guest.
 EXTRA_EXCEPTIONS = "exceptions_extra_"
-MAX_EXCEPTION_COUNT = 16384
+MAX_EXCEPTION_COUNT = MAX_UDP_FLOW_COUNT = 16384
 HANDSHAKE_TIMEOUT_S = 120  # Of a connection that opens or closes, since its last segment.
 SERVER_MARKER_KEY = bytes(8)  # In SERVED_PORTS.
 UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.

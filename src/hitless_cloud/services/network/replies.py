@@ -38,6 +38,7 @@ from hitless_cloud.services.network.names import (
     HANDSHAKE_TIMEOUT_S,
     LAST_EPHEMERAL_PORT,
     MAX_EXCEPTION_COUNT,
+    MAX_UDP_FLOW_COUNT,
     SERVED_PORTS,
     SERVER_MARKER_KEY,
     SHARED_SET,
@@ -51,8 +52,10 @@ HOST_ENTRY_CHAIN = "host"  # Runs the layout's entry chain between the rules of 
 _UNTRACKED_SET = "untracked_guests"
 UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
 _EXCEPTION_TYPE = "inet_proto . inet_service . ipv4_addr . inet_service"
+_UDP_FLOW_TYPE = "ipv4_addr . inet_service . ipv4_addr . inet_service"
 _GUEST_SETS = {  # Key type, default and longest timeout, size.
-    UDP_FLOWS: ("ipv4_addr . inet_service . ipv4_addr . inet_service", "30s", 16384),
+    # An expired element counts until the next collection, 30 s later or more on a busy host.
+    UDP_FLOWS: (_UDP_FLOW_TYPE, "30s", 3 * MAX_UDP_FLOW_COUNT),
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
     EXCEPTIONS: (_EXCEPTION_TYPE, "3650d", MAX_EXCEPTION_COUNT),
     EXTRA_EXCEPTIONS: (_EXCEPTION_TYPE, "5d", 65535),
@@ -75,14 +78,24 @@ def build_set_commands(installed: Collection[str], addresses: Collection[str]) -
     if _UNTRACKED_SET not in installed:
         options = "type ipv4_addr; flags timeout; gc-interval 30s;"
         commands.append(f"add set {TABLE} {_UNTRACKED_SET} {{ {options} }}")
-    for kind, (key_type, timeout, size) in _GUEST_SETS.items():
-        options = f"type {key_type}; flags dynamic, timeout; timeout {timeout}; gc-interval 30s;"
-        for name in (kind + address for address in addresses):
-            if name not in installed:
+    for kind in _GUEST_SETS:
+        for address in addresses:
+            if kind + address not in installed:
                 # With a size from the start, the kernel would allocate all of the buckets.
-                commands.append(f"add set {TABLE} {name} {{ {options} }}")
-                commands.append(f"add set {TABLE} {name} {{ {options} size {size}; }}")
+                commands += [_declare_set(kind, address, is_sized=item) for item in (False, True)]
     return commands
+
+
+def build_resize_commands(installed: Collection[str], addresses: Collection[str]) -> list[str]:
+    """An earlier bundle's agent created these sets with a third of the size."""
+    existing = (address for address in addresses if UDP_FLOWS + address in installed)
+    return [_declare_set(UDP_FLOWS, address, is_sized=True) for address in existing]
+
+
+def _declare_set(kind: str, address: str, *, is_sized: bool) -> str:
+    key_type, timeout, size = _GUEST_SETS[kind]
+    options = f"type {key_type}; flags dynamic, timeout; timeout {timeout}; gc-interval 30s;"
+    return f"add set {TABLE} {kind}{address} {{ {options} {f'size {size};' * is_sized} }}"
 
 
 def list_unused_sets(installed: Collection[str], addresses: Collection[str]) -> list[str]:
@@ -159,13 +172,14 @@ def covers_ephemeral_port(rule: SecurityRule) -> bool:
 def build_host_rules(prefix: str) -> Ruleset:
     """Return HOST_ENTRY_CHAIN, and an empty replacement of the layouts' stateless `replies`."""
     ruleset = Ruleset()
-    for name in "outbound", "datagrams", "unmatched":
+    for name in "outbound", "datagrams", "segments", "unmatched":
         ruleset.add_set(prefix + name, "ipv4_addr : verdict", ())
     ruleset.add_chain(f"{prefix}replies")
     ruleset.add_chain(
         prefix + HOST_ENTRY_CHAIN,
         f"oifname {OVERLAY} ip saddr vmap @{prefix}outbound",
         f"iifname {OVERLAY} udp dport {EPHEMERAL_PORTS} ip daddr vmap @{prefix}datagrams",
+        f"iifname {OVERLAY} tcp dport {EPHEMERAL_PORTS} ip daddr vmap @{prefix}segments",
         f"jump {prefix}{ENTRY_CHAIN}",
         f"iifname {OVERLAY} ip daddr vmap @{prefix}unmatched",
     )
@@ -187,6 +201,7 @@ def build_guest_rules(prefix: str, port: Port, *, is_server: bool) -> Ruleset:
     for name, texts in (
         ("outbound", outbound),
         ("datagrams", _list_datagram_rules(address, rules, recorder)),
+        *([("segments", _list_known_segment_rules(address))] if is_server else []),
         ("unmatched", unmatched),
     ):
         chain = f"{prefix}{name}_{address}"
@@ -295,12 +310,10 @@ def _list_reply_rules(prefix: str, port: Port) -> list[str]:
     ]
 
 
-def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
+def _list_known_segment_rules(address: str) -> list[str]:
+    """These precede the security rules, or a connection that one admits would lose its record."""
     flow, exceptions = "meta l4proto . th dport . ip saddr . th sport", f"@{EXCEPTIONS}{address}"
-    endpoint, extra = (
-        "meta l4proto . th dport & 0 . ip saddr . th sport",
-        f"@{EXTRA_EXCEPTIONS}{address}",
-    )
+    extra = f"@{EXTRA_EXCEPTIONS}{address}"
     known_segment = f"{_SEGMENT} {flow} {exceptions}"
     renew_closing = " ".join(
         f"update {name} {{ {flow} {_HANDSHAKE_TIMEOUT} }}" for name in (exceptions, extra)
@@ -312,6 +325,13 @@ def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
         # The acknowledgements of a half-closed connection keep its record.
         f"{known_segment} {flow} {extra} {renew_closing} accept",
         f"{known_segment} accept",
+    ]
+
+
+def _list_server_reply_rules(prefix: str, address: str) -> list[str]:
+    endpoint = "meta l4proto . th dport & 0 . ip saddr . th sport"
+    extra = f"@{EXTRA_EXCEPTIONS}{address}"
+    return [
         f"{_SEGMENT} {endpoint} {extra} update {extra} {{ {endpoint} }} accept",
         f"{_ECHO_REPLY} {_format_echo('saddr')} {extra} accept",
         f"{_SEGMENT} meta l4proto . th dport @{SERVED_PORTS}{address} goto {prefix}departed",

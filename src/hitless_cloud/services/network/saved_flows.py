@@ -5,6 +5,8 @@ Without them the repaired filter would take each inbound connection for one that
 
 import contextlib
 import logging
+import socket
+import struct
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +15,9 @@ import msgspec
 from hitless.linux.files import write_file
 from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.protocol.configuration import Strict
+from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import Port
+from hitless_cloud.services.network.guard import list_accepting_ports
 from hitless_cloud.services.network.names import (
     EXCEPTIONS,
     EXTRA_EXCEPTIONS,
@@ -62,6 +66,10 @@ class SavedFlows:
             return False
         if copy.guest_id != port.guest_id:
             return False
+        # These include the ports that accepted their first connection after the copy.
+        numbers = list_accepting_ports(self._netlink, get_interface_name(port.address))
+        keys = [(struct.pack("!B3xH2x", socket.IPPROTO_TCP, number), 0) for number in numbers]
+        self._netlink.add_keys(TABLE_ID, SERVED_PORTS + port.address, keys)
         for kind in _KEY_SIZES:
             keys = [item for item in copy.sets[kind].items() if item[1]]
             keys.sort(key=lambda item: item[0] == SERVER_MARKER_KEY)

@@ -24,6 +24,7 @@ from hitless_cloud.services.network.names import (
     FIRST_EPHEMERAL_PORT,
     HANDSHAKE_TIMEOUT_S,
     MAX_EXCEPTION_COUNT,
+    MAX_UDP_FLOW_COUNT,
     SERVED_PORTS,
     SHARED_SET,
     TABLE_ID,
@@ -62,6 +63,7 @@ def export_flows(address: str) -> list[tuple[bytes, int]]:
             flows |= netlink.list_expiring_keys(TABLE_ID, name, packed_address, _KEY_SIZE)
         keys = netlink.list_expiring_keys(TABLE_ID, SERVED_PORTS + address, b"", 8)
         keys |= _list_exceptions(netlink, address)
+    flows = _select_longest_lived(flows, MAX_UDP_FLOW_COUNT)  # What earlier bundles' sets hold.
     flows |= {packed_address + key: time_ms for key, time_ms in keys.items()}
     return [item for item in flows.items() if item[1]]
 
@@ -71,10 +73,14 @@ def _list_exceptions(netlink: NftablesNetlink, address: str) -> dict[bytes, int]
     keys = netlink.list_expiring_keys(TABLE_ID, EXCEPTIONS + address, b"", _KEY_SIZE)
     extra_keys = netlink.list_expiring_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, b"", _KEY_SIZE)
     keys |= {key: time_ms for key, time_ms in extra_keys.items() if not _has_guest_port(key)}
-    if len(keys) <= MAX_EXCEPTION_COUNT:
+    return _select_longest_lived(keys, MAX_EXCEPTION_COUNT)
+
+
+def _select_longest_lived(keys: dict[bytes, int], max_count: int) -> dict[bytes, int]:
+    if len(keys) <= max_count:
         return keys
     by_lifetime = sorted(keys.items(), key=lambda item: item[1], reverse=True)
-    return dict(by_lifetime[:MAX_EXCEPTION_COUNT])
+    return dict(by_lifetime[:max_count])
 
 
 def _has_guest_port(key: bytes) -> bool:
