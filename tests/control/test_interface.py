@@ -1,14 +1,12 @@
 """The database interface that a release must keep for the driver."""
 
-import contextlib
-
 import pytest
 
 from hitless.orchestrator.driver import BlockedError, CloudVersion, Move
+from hitless_cloud.compat.schema import BATCH_SEPARATOR
 from hitless_cloud.driver import interface
 from hitless_cloud.services.store import probes
 from tests.control.test_contract import BUNDLE, CONTRACT, EXPAND, activate_release
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.releases import create_bundle
 from tests.support.renamed_columns import PIN_FUNCTIONS_SQL, list_interface_columns
 
@@ -87,18 +85,37 @@ async def test_contract_that_breaks_the_interface_is_refused(
     assert await driver.get_version() == CloudVersion("2", "2", "1")
 
 
-@mark_known_issue("interface-value-meaning")
-async def test_expansion_that_changes_the_unit_of_a_column_is_refused(cloud, create_driver):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE nodes SET memory_mib = memory_mib * 1024",
+        CREATE_SCHEMA_SQL
+        + format_view("guests").replace("memory_mib", "memory_mib * 1024 AS memory_mib")
+        + PIN_FUNCTIONS_SQL,
+    ],
+)
+async def test_expansion_that_changes_the_unit_of_a_column_is_refused(cloud, create_driver, sql):
     driver = await create_driver(1)
-    await cloud.add_node("host-0", memory_mib=100)
-    bundle = extend_step(EXPAND, "UPDATE nodes SET memory_mib = memory_mib * 1024")
+    await cloud.run_server(await cloud.add_node("host-0", memory_mib=100), memory_mib=100)
 
-    with contextlib.suppress(BlockedError):
-        await driver.advance_schema_step(bundle, EXPAND)
+    with pytest.raises(BlockedError, match=r"memory_mib of .* from 100 to 102400"):
+        await driver.advance_schema_step(extend_step(EXPAND, sql), EXPAND)
 
     host = await driver.get_host("host-0")
-    with expect_known_issue():
-        assert host.memory_mib == 100
+    assert (host.memory_mib, host.claimed_mib) == (100, 100)
+
+
+async def test_backfill_that_changes_the_unit_of_a_column_is_refused(cloud, create_driver):
+    driver = await create_driver(1)
+    await cloud.create_server(100)
+    [step] = (step for step in BUNDLE.manifest.schema_steps if step.phase == "migrate")
+    sql = f"SELECT max(key) FROM guests{BATCH_SEPARATOR}"
+    sql += "UPDATE guests SET memory_mib = memory_mib * 1024 WHERE key >= $1 AND key < $2"
+    bundle = create_bundle(2, {step.file: sql.encode()})
+    await driver.advance_schema_step(bundle, EXPAND)
+
+    with pytest.raises(BlockedError, match="from 100 to 102400"):
+        await driver.advance_schema_step(bundle, step)
 
 
 async def test_expansion_that_breaks_the_interface_is_refused(cloud, create_driver):

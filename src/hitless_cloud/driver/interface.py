@@ -7,6 +7,11 @@ that changes one of them provides the interface's columns as a view of that name
 This version is frozen. A driver that needs more puts a `driver_v2` before it in the search path.
 """
 
+import contextlib
+from collections.abc import AsyncIterator
+
+import msgspec
+
 from hitless.database.client import Connection
 from hitless_cloud.compat.schema import SchemaStepError
 
@@ -76,6 +81,17 @@ WHERE relnamespace = to_regnamespace('{SCHEMA_NAME}') AND relkind = 'v'
   AND prosrc ~* ('\m' || relname || '\M') AND coalesce(proconfig::text, '') !~ 'search_path='"""
 
 
+# By relation, its key and the columns that no service changes while a guest or a node runs.
+CONSTANT_COLUMNS = {
+    "guests": ("id", "memory_mib, tenant, group_id, volume_id, address, floating_address"),
+    "nodes": ("name", "role, memory_mib, migration_mib_per_s, rack_uplink_mib_per_s"),
+}
+_SAMPLE_ROW_COUNT = 100  # The step's exclusive locks are held during the second read.
+_RELATIONS_SQL = f"""
+SELECT coalesce(to_regclass('{SCHEMA_NAME}.' || name), to_regclass(name))::text
+FROM unnest($1::text[]) WITH ORDINALITY _ (name, ordinal) ORDER BY ordinal"""
+
+
 def list_columns() -> list[tuple[str, str, str, bool]]:
     """Return each column's relation, name and type, and whether the driver writes it."""
     return [
@@ -93,3 +109,30 @@ async def verify_interface(connection: Connection) -> None:
     ):
         problems = "; ".join(row[0] for row in rows[:5])
         raise SchemaStepError(f"the step would break the interface {SCHEMA_NAME}: {problems}")
+
+
+@contextlib.asynccontextmanager
+async def preserve_interface(connection: Connection) -> AsyncIterator[None]:
+    """Like `verify_interface` after the block, which must also keep the values' meaning."""
+    previous = await _sample_values(connection)
+    yield
+    await verify_interface(connection)
+    for row_name, row in (await _sample_values(connection)).items():
+        for column, value in previous.get(row_name, {}).items():
+            if row[column] != value:
+                raise SchemaStepError(
+                    f"the step would break the interface {SCHEMA_NAME}: {column} of {row_name}"
+                    f" would change from {value!r} to {row[column]!r}"
+                )
+
+
+async def _sample_values(connection: Connection) -> dict[str, dict[str, object]]:
+    relations = await connection.fetch(_RELATIONS_SQL, list(CONSTANT_COLUMNS))
+    sql = " UNION ALL ".join(
+        f"SELECT '{name} ' || {key}, to_json(sample)::text FROM (SELECT {key}, {columns}"
+        f" FROM {relation} ORDER BY {key} LIMIT {_SAMPLE_ROW_COUNT}) sample"
+        for (name, (key, columns)), (relation,) in zip(
+            CONSTANT_COLUMNS.items(), relations, strict=True
+        )
+    )
+    return {name: msgspec.json.decode(row) for name, row in await connection.fetch(sql)}

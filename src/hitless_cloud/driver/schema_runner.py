@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -16,7 +17,13 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat import release_names, schema, table_locks
-from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL, verify_interface
+from hitless_cloud.driver.interface import (
+    CONSTANT_COLUMNS,
+    USE_INTERFACE_SQL,
+    USE_TABLES_SQL,
+    preserve_interface,
+    verify_interface,
+)
 from hitless_cloud.driver.trigger_references import verify_triggers
 from hitless_cloud.releases.build import format_verification
 
@@ -59,9 +66,12 @@ class SchemaRunner:
             )
 
         async def apply_step() -> None:
-            async with self._transaction() as connection, verify_triggers(connection):
+            async with (
+                self._transaction() as connection,
+                verify_triggers(connection),
+                preserve_interface(connection),
+            ):
                 await schema.apply_step(connection, bundle, step)
-                await verify_interface(connection)
             # Not fenced: it changes no data, and a new leader must not wait for its scan.
             async with self._begin_unfenced(_VALIDATION_TIMEOUT_S) as connection:
                 await schema.validate_constraints(connection, bundle, step)
@@ -87,12 +97,15 @@ class SchemaRunner:
         sql = _read_files(bundle, *(step.file for step in steps))
 
         async def commit_steps() -> None:
-            async with self._transaction() as connection, verify_triggers(connection):
+            async with (
+                self._transaction() as connection,
+                verify_triggers(connection),
+                preserve_interface(connection),
+            ):
                 await table_locks.stop_vacuums(connection, sql)  # Before registrations are locked.
                 await release_names.commit_contract(connection, manifest.release)
                 for step in steps:
                     await schema.apply_step(connection, bundle, step)
-                await verify_interface(connection)
 
         if steps:
             await self._run_with_lock_retries(
@@ -188,9 +201,15 @@ class SchemaRunner:
         latency_s = await self._measure_api_latency()
         is_api_slow = latency_s is None or latency_s > _API_LATENCY_LIMIT_S
         deadline = time.monotonic() + _SLICE_DURATION_S
+        is_checked = not CONSTANT_COLUMNS.keys().isdisjoint(
+            re.findall(r"\w+", _read_files(bundle, step.file).lower())
+        )
         while True:
             started_at = time.monotonic()
-            async with self._fenced_transaction(_TRANSACTION_TIMEOUT_S) as connection:
+            async with (
+                self._fenced_transaction(_TRANSACTION_TIMEOUT_S) as connection,
+                preserve_interface(connection) if is_checked else contextlib.nullcontext(),
+            ):
                 position, conversion_s = await schema.migrate_batch(
                     connection, bundle, step, self._batch_size
                 )
