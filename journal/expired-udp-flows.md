@@ -1,7 +1,8 @@
 # A guest lost UDP replies at half of its limit of flows
 
 **Found by** a model-run test of the data path (datapath/02). A guest that sent 400 queries a second, each from a new
-socket, lost replies, although it had 12,000 flows in any 30 s and the limit is 16,384.
+socket, lost replies, although it had 12,000 flows in any 30 s and the limit is 16,384. A guest above the limit
+could not migrate (datapath/04), because its own and the shared set together had more flows than the destination's holds.
 
 **Cause.** The set had the limit as its size, but an expired element counts until the kernel collects it, every 30 s.
 
@@ -14,4 +15,4 @@ socket, lost replies, although it had 12,000 flows in any 30 s and the limit is 
 
 **Test.** `test_expired_flows_do_not_count_against_the_limit` in `tests/agents/test_udp_flows.py`.
 
-**Reruns.** datapath/02 passed.
+**Reruns.** datapath/02 and datapath/04 passed.

@@ -6,7 +6,7 @@ original then erased the volume.
 
 **Cause.** Only a success was stored under the idempotency key, so a refusal fenced nothing.
 
-**Fix.** A 404 or 409 is stored under the key before it is answered, so any earlier attempt violates the
+**Fix.** A 409, or a [404 that need not last](refusal-after-rollback.md), is stored under the key before it is answered, so any earlier attempt violates the
 primary key. The row has a derived hash: an older API answers it with `idempotency_key_reused`, and not as a
 success. When the API's own retry meets a retryable refusal, the answer stays `outcome_unknown`.
 

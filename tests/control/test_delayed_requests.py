@@ -1,6 +1,8 @@
 """An attempt that executes after its retry was answered has no effect."""
 
 import asyncio
+import hashlib
+import uuid
 
 import asyncpg
 import pytest
@@ -9,6 +11,7 @@ from hitless.database.config import OutcomeUnknownError
 from hitless_cloud.services.api import servers
 from tests.control.test_api import get_error
 from tests.support.control_plane import report_guest
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 KEY = {"Idempotency-Key": "first"}
@@ -142,3 +145,28 @@ async def test_update_returns_the_rules_that_committed_before_it(cloud):
         await connection.execute(sql, "alice", server_id, "[]")
 
     assert (await update).json()["rules_revision"] == 2
+
+
+async def list_keys_that_the_previous_api_misreads(cloud, path, expected_status):
+    """That of hitless 0.2.0 answers `idempotency_key_reused` for a row with another hash."""
+    response = await cloud.client.delete(path, headers={"Idempotency-Key": "repeated"})
+    assert response.status_code == expected_status
+    request_hash = hashlib.sha256(f"DELETE {path}\n".encode()).digest()
+    sql = "SELECT key FROM idempotency_keys WHERE key = 'repeated' AND request_hash <> $1"
+    return await cloud.database.fetch(sql, request_hash)
+
+
+async def test_repeat_of_a_404_gets_it_again_after_a_rollback(cloud):
+    path = f"/v1/servers/{uuid.uuid4()}"
+
+    assert await list_keys_that_the_previous_api_misreads(cloud, path, 404) == []
+
+
+@mark_known_issue("refusal-after-rollback")
+async def test_repeat_of_a_conflict_gets_it_again_after_a_rollback(cloud):
+    path = f"/v1/volumes/{(await cloud.create_server())['volume_id']}"
+
+    keys = await list_keys_that_the_previous_api_misreads(cloud, path, 409)
+
+    with expect_known_issue():
+        assert keys == []

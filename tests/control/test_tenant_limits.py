@@ -1,6 +1,7 @@
 """One tenant's valid requests leave the shared resources to the others."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import pytest
@@ -251,3 +252,22 @@ async def test_long_rule_lists_are_read_in_pages_and_sent_until_applied(cloud, m
     assert [port.guest_id for port in second.ports] == [*large_ids[1:], small_id]
     assert second.ports[1] == first.ports[2]
     assert (await host.call(WatchPorts(first.revision))).ports[0] == first.ports[0]
+
+
+@pytest.mark.parametrize("rule_count", [1, 500])
+async def test_only_requests_for_a_large_server_are_queued(cloud, monkeypatch, rule_count):
+    body = {"memory_mib": 1, "rules": [{"protocol": "icmp"}] * rule_count}
+    path = f"/v1/servers/{(await cloud.client.post('/v1/servers', json=body)).json()['id']}"
+    await cloud.client.get(path)
+    monkeypatch.setattr(tenant_queues, "MAX_REQUEST_COUNT", 0)
+    monkeypatch.setattr(tenant_queues, "BURST_COUNT", 0)
+    content = json.dumps(body, indent=4)
+
+    responses = [
+        await cloud.client.get(path),
+        await cloud.client.patch(path, json={}),
+        await cloud.client.post("/v1/servers", content=content),
+    ]
+
+    expected = [200, 200, 202] if rule_count == 1 else [429] * 3
+    assert [response.status_code for response in responses] == expected

@@ -25,7 +25,7 @@ from hitless_cloud.services.api.draining import DrainMonitor
 from hitless_cloud.services.api.openapi import build_document
 from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Error, ErrorDetail, IdempotencyKey
-from hitless_cloud.services.api.tenant_queues import TenantQueues
+from hitless_cloud.services.api.tenant_queues import LARGE_BODY_BYTES, TenantQueues
 
 MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the same limit.
 MAX_CONCURRENT_REQUESTS = 1024
@@ -161,8 +161,13 @@ class Application:
         parameters = dict(request.query_params) if request.scope["query_string"] else {}
         query = _convert_input(parameters, operation.query_type, "invalid_request", "query")
         write: tuple[Any, str, bytes] = (None, "", b"")
+        # A small response of another route of the resource says nothing about this one.
+        size_key = resource_id and (operation.path, resource_id)
+        is_expensive = operation.is_expensive or self._queues.is_large(size_key)
         if operation.method != "GET":
-            write = _parse_write(operation, request, await _read_body(request))
+            content = await _read_body(request)
+            write = _parse_write(operation, request, content)
+            is_expensive |= len(content) > LARGE_BODY_BYTES
 
         async def call_handler() -> str:
             # Pinned only after the body arrived, so a slow client cannot delay an activation.
@@ -171,11 +176,13 @@ class Application:
                     _check_gate(operation.gate, state)
                 fields = (state.cap, tenant, is_admin, path, resource_id, query, *write)
                 call = Call(self._database, self._batches, *fields)
-                return await operation.handler(call)
+                body = await operation.handler(call)
+            self._queues.record_size(size_key, len(body))
+            return body
 
         if operation.access == "public":  # A health check reports an outage at once.
             return await call_handler()
-        if operation.is_expensive and not is_admin:
+        if is_expensive and not is_admin:
             async with self._queues.admit_request(tenant):
                 return await self._drain.retry_during_switchover(call_handler)
         return await self._drain.retry_during_switchover(call_handler)

@@ -195,18 +195,20 @@ class Call:
         return await self._resolve_refusal(refusal or await explain_refusal(self))
 
     async def _resolve_refusal(self, refusal: ApiError) -> str:
-        """Return or raise the key's stored outcome, which `refusal` becomes unless retryable."""
+        """Return or raise the key's stored outcome, which `refusal` becomes if it must fence."""
         key = (self.tenant, self.idempotency_key)
         # An API that stores no refusals would replay a row with `request_hash` as a success.
         refusal_hash = hashlib.sha256(b"refused\n" + self.request_hash).digest()
-        if not refusal.is_retryable:
+        # No attempt succeeds with a UUID that is gone, and an older API would misread the row.
+        is_permanent = refusal.code == "not_found" and not isinstance(self.resource_id, str)
+        if not (refusal.is_retryable or is_permanent):
             content = msgspec.json.encode(ErrorDetail(refusal.code, str(refusal))).decode()
             if await self.database.execute_with_barrier(
                 _STORE_REFUSAL_SQL, *key, refusal_hash, content
             ):
                 raise refusal
         if not (rows := await self.database.fetch(_STORED_RESPONSE_SQL, *key)):
-            raise refusal if refusal.is_retryable else build_collision_error()
+            raise refusal if refusal.is_retryable or is_permanent else build_collision_error()
         body: str = rows[0]["body"]
         if rows[0]["request_hash"] == refusal_hash:
             stored = msgspec.json.decode(body, type=ErrorDetail)

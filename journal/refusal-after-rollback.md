@@ -1,0 +1,19 @@
+# The API of 0.2.0 misread a stored refusal (partly open)
+
+**Found by** a model-run test of the record of requests (record/01). A DELETE got 404, the cloud was rolled back to
+0.2.0, and the same request with the same key got 409 `idempotency_key_reused`.
+
+**Cause.** [A refusal is stored](refused-write-runs-later.md) under its key with a derived hash, so that a delayed attempt
+cannot take effect. The older API takes that row for another request's.
+
+**Fix.** A 404 for a UUID is not stored. No attempt can succeed with an ID that is gone, so it needs no fence, and each
+repeat gets 404 from either API. Such a key can now be used for another request, as in 0.2.0.
+
+**Open.** A stored `conflict` still reads as `idempotency_key_reused` there: a 409 without an effect, with the wrong code.
+The older API can only replay a row as a success or refuse it with that code. A row that it does not see would not
+fence its own delayed attempts during an upgrade, which can erase a volume. That is worse, so the row stays.
+
+**Tests.** `test_repeat_of_a_404_gets_it_again_after_a_rollback` in `tests/control/test_delayed_requests.py`, and its
+counterpart for a conflict, which is expected to fail.
+
+**Reruns.** record/01 passed.
