@@ -12,10 +12,23 @@ connection that hitless 0.1.0 admitted outlives its rule. (3) So did one on a po
 its removed TCP rules cover at most 64 ephemeral ports, these count as served. The cost is that a connection which such a guest
 opened from one of them can end with the rule. The first version did so for every guest, which a model-run review caught.
 
-**Open.** Case 1, and case 2 for wider ranges. No fix was built. An idle connection that was opened under an agent that did
-not record it looks exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade.
-A fix needs a record of every outbound connection, with a limit and a timeout, for guests that have only ever run under
-recording agents. In case 1 no connection can be opened, since a SYN without ACK is denied.
+**Fixed for new guests.** Case 1. The set `exceptions_peers_ADDRESS` records each address and port to which a guest has
+sent a SYN, without a timeout. While a marker says that none is missing, other senders' segments are denied. An agent
+sets the marker for a port whose guest has no interface yet. It is removed when the set is full, when a generation
+replaces one that did not record, and by the source's compute agent before a migration copies. So a doubt admits stray
+segments, and never ends a connection. The cost is a fifth set and three rules for each guest, and one lookup for each reply.
 
-**Tests.** In `tests/agents/test_guest_sets.py`: `test_connection_from_a_stateless_filter_ends_with_its_narrow_rule`, and the
-expected failures `test_connection_from_a_stateless_filter_ends_with_its_wide_rule` and `test_segment_of_no_connection_is_denied`.
+**Open.** Case 1 for a guest without the marker, and case 2 for wider ranges.
+
+- For a guest that has run under a filter that recorded nothing, no fix exists on the host. Its idle connection looks
+  exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade. Only the
+  guest's kernel knows, and the host cannot read that of a QEMU guest.
+- Carrying the record through a migration was designed and not built. It adds a round trip and an nftables transaction to
+  every guest's pause, which can wait 0.1 s for the destination agent's own. The source would also drop the first replies
+  from peers that the guest contacts on its destination.
+
+In case 1 no connection can be opened, since a SYN without ACK is denied.
+
+**Tests.** In `tests/agents/test_guest_sets.py`: `test_connection_from_a_stateless_filter_ends_with_its_narrow_rule`,
+`test_new_guest_gets_segments_only_from_its_peers`, `test_connection_to_an_unrecorded_peer_works`, and the expected failures
+`test_connection_from_a_stateless_filter_ends_with_its_wide_rule` and `test_segment_of_no_connection_is_denied`.

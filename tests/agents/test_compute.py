@@ -219,6 +219,15 @@ async def test_guest_that_does_not_start_is_given_back(host, monkeypatch, is_lau
     await wait_until(lambda: host.list_reports()[1:] == [expected])
 
 
+async def test_source_admits_unknown_peers_before_it_copies(host, monkeypatch):
+    monkeypatch.setattr(guest_controller, "admit_unknown_peers", host.requests.append)
+    await host.create_guest()
+
+    host.set_desired("running", "copying")
+
+    await wait_until(lambda: host.requests[2:] == ["10.128.0.2", "AdvanceMigration"])
+
+
 async def test_absence_deletes_nothing(host):
     await host.create_guest()
     host.conductor.update_state(guests=())

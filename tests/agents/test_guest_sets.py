@@ -12,6 +12,7 @@ from hitless_cloud.services.local import LocalClient
 from hitless_cloud.services.messages import GuestReport, ReportPorts
 from hitless_cloud.services.network import replies, udp_flows
 from hitless_cloud.services.network.guest_sets import GuestSets
+from hitless_cloud.services.network.names import TABLE_ID, TCP_PEERS
 from tests.agents.overlay import CLIENT_ADDRESS, is_received
 from tests.agents.test_replies import (
     OTHER_ADDRESS,
@@ -135,14 +136,66 @@ def test_connection_from_a_stateless_filter_ends_with_its_wide_rule(overlay):
         assert not is_delivered(*inbound)
 
 
-@mark_known_issue("stateless-tcp-replies")
-def test_segment_of_no_connection_is_denied(overlay):
+def is_stray_segment_admitted(overlay):
     guest, sender = overlay.guests[0], overlay.client.open_raw_socket("tcp")
     capture = guest.open_raw_socket("tcp")
     segment = struct.pack("!2H2I2B3H", 9000, PORT, 1, 1, 5 << 4, 0x10, 1000, 0, 0)
     sender.sendto(segment, (guest.floating_address, 0))
+    return is_received(capture, 1)
+
+
+@mark_known_issue("stateless-tcp-replies")
+def test_segment_of_no_connection_is_denied(overlay):
+    """This guest is older than its host's agents."""
+    is_admitted = is_stray_segment_admitted(overlay)
     with expect_known_issue():
-        assert not is_received(capture, 5)
+        assert not is_admitted
+
+
+def create_guest_again(overlay):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    first, second = host.conductor.state.ports
+    host.configure(f"link delete {guest.interface}")
+    for port in replace(first, deleted=True), first:
+        host.conductor.update_state(ports=(port, second))
+        overlay.wait_until_applied()
+    guest.attach(host)
+    host.conductor.update_state()
+    overlay.wait_until_applied()
+
+
+@pytest.mark.parametrize("protocols", [[], ["tcp"]])
+def test_new_guest_gets_segments_only_from_its_peers(overlay, protocols):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    create_guest_again(overlay)
+    set_rules(overlay, *protocols, ports=(PORT + 1, PORT + 1))
+    outbound = connect_outbound(overlay, guest.open_socket(socket.SOCK_STREAM))
+    host.switch_agent(host.prepare_agent(2))
+
+    assert not is_stray_segment_admitted(overlay)
+    assert is_delivered(*outbound)
+
+
+@pytest.mark.parametrize("cause", ["overflow", "rollback", "migration", "flush"])
+def test_connection_to_an_unrecorded_peer_works(overlay, cause):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    create_guest_again(overlay)
+    name = TCP_PEERS + guest.address
+    if cause == "overflow":
+        keys = [(struct.pack("!IH2x", 1, port), 0) for port in range(1, 16384)]
+        host.call(host.agent.nftables.netlink.add_keys, TABLE_ID, name, keys)
+    elif cause == "rollback":
+        install_stateless_filter(host)
+    elif cause == "migration":
+        for _ in range(2):
+            host.call(udp_flows.admit_unknown_peers, guest.address)
+    outbound = connect_outbound(overlay, guest.open_socket(socket.SOCK_STREAM))
+    if cause == "flush":
+        host.execute("nft", "flush ruleset")
+    host.switch_agent(host.prepare_agent(2))
+
+    assert is_delivered(*outbound)
+    assert is_stray_segment_admitted(overlay)
 
 
 def test_full_exceptions_lose_no_reply_and_reopen_no_port(overlay):

@@ -30,6 +30,7 @@ from hitless_cloud.services.messages import (
     MigrationSpec,
 )
 from hitless_cloud.services.network.messages import ConnectPort
+from hitless_cloud.services.network.udp_flows import admit_unknown_peers
 
 PREPARATION_TIMEOUT_S = 10.0
 START_TIMEOUT_S = 15.0
@@ -163,6 +164,8 @@ class GuestController:
                 if not await self._prepare_destination(spec, migration):
                     return
             else:
+                if migration.phase == "copying" and not is_destination:
+                    await asyncio.to_thread(admit_unknown_peers, spec.address)
                 await self._host.hypervisor.call(AdvanceMigration(spec))
             self._executed_spec = spec
         if migration.phase in ("completed", "aborted"):

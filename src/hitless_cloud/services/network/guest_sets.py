@@ -55,7 +55,11 @@ class GuestSets:
                 self._saved_flows.save(ports[address])
 
     def apply_changes(
-        self, generation: Generation, previous_ports: Mapping[str, Port], ports: Mapping[str, Port]
+        self,
+        generation: Generation,
+        previous_ports: Mapping[str, Port],
+        ports: Mapping[str, Port],
+        unstarted_addresses: Collection[str],
     ) -> bool:
         """Precedes the rules of `ports`. Return whether it emptied the sets of an address."""
         commands, reassigned = [], set()
@@ -72,6 +76,7 @@ class GuestSets:
         if reassigned:
             self._delete_shared_flows(reassigned)
         inherited = [key for key in reassigned if replies.has_sets(self._netlink, key)]
+        commands += replies.build_complete_commands(unstarted_addresses)
         if commands := replies.build_flush_commands(inherited) + commands:
             installed_sets = self._netlink.list_sets(TABLE_ID)
             generation.commit_beside(replies.build_set_commands(installed_sets, ports) + commands)

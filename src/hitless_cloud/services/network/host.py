@@ -135,6 +135,8 @@ class HostNetworkAgent(NetworkAgent):
         if self._apply_port_changes(generation):
             self._sets.create_sets(generation, self._ports)
         prefixes = generation.list_other_prefixes()
+        if self._ports and not replies.is_filter_recording(self.nftables.netlink, prefixes):
+            generation.commit_beside(replies.build_incomplete_commands(self._ports))
         if self._ports and replies.is_filter_stateless(self.nftables.netlink, prefixes):
             generation.commit_beside(
                 replies.build_reset_commands(self._ports, self._sets.server_addresses)
@@ -242,7 +244,16 @@ class HostNetworkAgent(NetworkAgent):
             previous = load_ports(self._ports_path, self.read_applied_view().revision)
         if previous is None:  # An earlier bundle's agent does not say whose sets they are.
             previous = self._ports
-        is_emptied = self._sets.apply_changes(generation, previous, self._ports)
+        # Without an interface, a guest that is not migrating here has never run.
+        unstarted = [
+            address
+            for address, port in self._ports.items()
+            if generation.active
+            and address not in previous
+            and not port.incoming
+            and read_link(self.netlink, get_interface_name(address)) is None
+        ]
+        is_emptied = self._sets.apply_changes(generation, previous, self._ports, unstarted)
         arrived = [
             address
             for address, port in self._ports.items()

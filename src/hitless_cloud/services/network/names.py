@@ -10,7 +10,9 @@ SHARED_SET, DEPARTED_SET = "udp_flows", "departed_guests"
 UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
 # Its name starts like EXCEPTIONS, so the agents of earlier bundles delete it with the guest.
 EXTRA_EXCEPTIONS = "exceptions_extra_"
+TCP_PEERS = "exceptions_peers_"  # Likewise.
 MAX_EXCEPTION_COUNT = MAX_UDP_FLOW_COUNT = 16384
 HANDSHAKE_TIMEOUT_S = 120  # Of a connection that opens or closes, since its last segment.
 SERVER_MARKER_KEY = bytes(8)  # In SERVED_PORTS.
+COMPLETE_MARKER_KEY = bytes(8)  # In TCP_PEERS.
 UNVERIFIED_TTL = 0  # Marks a packet for a departed guest. No router forwards a packet with it.

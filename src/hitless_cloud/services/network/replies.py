@@ -1,6 +1,6 @@
 """Which packets a host admits without a security rule: those of flows that the guest opened.
 
-The state is in four sets for each guest, so that no guest can fill another's. They are outside the
+The state is in five sets for each guest, so that no guest can fill another's. They are outside the
 generations, so they outlast a switch, and `udp_flows.py` moves them in a migration.
 
     udp_flows     the UDP flows that the guest opened
@@ -9,9 +9,12 @@ generations, so they outlast a switch, and `udp_flows.py` moves them in a migrat
                   UDP flows that a peer opened; the addresses that the guest pings
     exceptions_extra  for a server: the addresses that it pings; which of its `exceptions` are
                   closing; the peers' endpoints of connections for which `exceptions` was full
+    exceptions_peers  each address and port to which the guest has ever sent a SYN, and a marker
+                  for as long as none is missing
 
-Any other TCP segment to an ephemeral port counts as a reply. So an outbound connection needs no
-state: it has no limit or timeout, and survives even if no filter saw its handshake.
+Any other TCP segment to an ephemeral port counts as a reply: with that marker only from those
+peers, and otherwise from anyone. So an outbound connection has no limit or timeout, and survives
+even if no filter saw its handshake.
 
 Only a *server*, a guest that has ever had a rule for an ephemeral port, needs the rules that tell
 the directions apart. A marker in `served_ports` says so to later agents and hosts.
@@ -43,6 +46,7 @@ from hitless_cloud.services.network.names import (
     SERVER_MARKER_KEY,
     SHARED_SET,
     TABLE_ID,
+    TCP_PEERS,
     UDP_FLOWS,
     UNVERIFIED_TTL,
 )
@@ -59,7 +63,10 @@ _GUEST_SETS = {  # Key type, default and longest timeout, size.
     SERVED_PORTS: ("inet_proto . inet_service", "3650d", 65535),
     EXCEPTIONS: (_EXCEPTION_TYPE, "3650d", MAX_EXCEPTION_COUNT),
     EXTRA_EXCEPTIONS: (_EXCEPTION_TYPE, "5d", 65535),
+    TCP_PEERS: ("ipv4_addr . inet_service", "3650d", 16384),
 }
+_RECORDING_CHAIN = "records_peers"  # Empty. It marks the generations that keep TCP_PEERS complete.
+_COMPLETE_MARKER = "ip saddr & 0.0.0.0 . th sport & 0"
 _SERVER_MARKER = "0 . 0"
 # In SERVED_PORTS too: the guest has run under a filter that recorded no connection.
 _STATELESS_MARKER, _STATELESS_MARKER_KEY = "0 . 1", bytes.fromhex("00000000 00010000")
@@ -107,6 +114,25 @@ def is_filter_stateless(netlink: NftablesNetlink, prefixes: Collection[str]) -> 
     """Return whether packets enter one of these generations directly, as with hitless 0.1.0."""
     digests = netlink.list_comments(TABLE_ID, "dispatch")
     return any(compute_digest(f"goto {prefix}{ENTRY_CHAIN}") in digests for prefix in prefixes)
+
+
+def is_filter_recording(netlink: NftablesNetlink, prefixes: Collection[str]) -> bool:
+    """Return whether packets enter one of these generations, and it adds to TCP_PEERS."""
+    digests = netlink.list_comments(TABLE_ID, "dispatch")
+    return any(
+        compute_digest(f"goto {prefix}{HOST_ENTRY_CHAIN}") in digests
+        and netlink.has_chain(TABLE_ID, prefix + _RECORDING_CHAIN)
+        for prefix in prefixes
+    )
+
+
+def build_complete_commands(addresses: Collection[str]) -> list[str]:
+    """For guests that have sent no packet yet."""
+    return [f"add element {TABLE} {TCP_PEERS}{item} {{ 0.0.0.0 . 0 }}" for item in addresses]
+
+
+def build_incomplete_commands(addresses: Collection[str]) -> list[str]:
+    return [f"flush set {TABLE} {TCP_PEERS}{address}" for address in addresses]
 
 
 def build_untracked_commands(addresses: Collection[str]) -> list[str]:
@@ -175,6 +201,7 @@ def build_host_rules(prefix: str) -> Ruleset:
     for name in "outbound", "datagrams", "segments", "unmatched":
         ruleset.add_set(prefix + name, "ipv4_addr : verdict", ())
     ruleset.add_chain(f"{prefix}replies")
+    ruleset.add_chain(prefix + _RECORDING_CHAIN)
     ruleset.add_chain(
         prefix + HOST_ENTRY_CHAIN,
         f"oifname {OVERLAY} ip saddr vmap @{prefix}outbound",
@@ -199,7 +226,7 @@ def build_guest_rules(prefix: str, port: Port, *, is_server: bool) -> Ruleset:
     if any(rule.protocol == "udp" for rule in rules):
         ruleset.add_chain(recorder, *_list_admission_rules(address))
     for name, texts in (
-        ("outbound", outbound),
+        ("outbound", _list_peer_rules(address) + outbound),
         ("datagrams", _list_datagram_rules(address, rules, recorder)),
         *([("segments", _list_known_segment_rules(address))] if is_server else []),
         ("unmatched", unmatched),
@@ -230,6 +257,19 @@ def _build_shared_chains(prefix: str) -> Ruleset:
         f"goto {prefix}departed",
     )
     return ruleset
+
+
+def _list_peer_rules(address: str) -> list[str]:
+    """A peer that does not fit ends the record's use."""
+    peers, peer = f"@{TCP_PEERS}{address}", "ip daddr . th dport"
+    is_opening = (
+        f"tcp flags & (syn | ack) == syn iifname {get_interface_name(address)}"
+        f" {_COMPLETE_MARKER} {peers} {peer} != {peers}"
+    )
+    return [
+        f"{is_opening} add {peers} {{ {peer} }}",
+        f"{is_opening} delete {peers} {{ {_COMPLETE_MARKER} }}",
+    ]
 
 
 def _list_outbound_rules(address: str) -> list[str]:
@@ -303,7 +343,10 @@ def _list_datagram_rules(address: str, rules: Collection[SecurityRule], recorder
 def _list_reply_rules(prefix: str, port: Port) -> list[str]:
     quoted_source = f"@th,160,32 {int(ipaddress.IPv4Address(port.address))}"
     is_requested = f"{_format_echo('saddr')} @{EXCEPTIONS}{port.address} "
+    peers = f"@{TCP_PEERS}{port.address}"
     return [
+        f"{_SEGMENT} ip saddr . th sport != {peers} {_COMPLETE_MARKER} {peers}"
+        f" goto {prefix}departed",
         f"ip protocol icmp {quoted_source} jump {prefix}errors",
         f"{_ECHO_REPLY} {'' if port.incoming else is_requested}accept",
         f"goto {prefix}stateless",

@@ -18,6 +18,7 @@ from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.linux.packets import compute_checksum
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.network.names import (
+    COMPLETE_MARKER_KEY,
     DEPARTED_SET,
     EXCEPTIONS,
     EXTRA_EXCEPTIONS,
@@ -28,6 +29,7 @@ from hitless_cloud.services.network.names import (
     SERVED_PORTS,
     SHARED_SET,
     TABLE_ID,
+    TCP_PEERS,
     UDP_FLOWS,
     UNVERIFIED_TTL,
 )
@@ -115,6 +117,13 @@ def import_flows(address: str, flows: Sequence[tuple[bytes, int]]) -> None:
         keys = [item for item in keys if _is_extra_exception(*item)]
         with contextlib.suppress(FileNotFoundError):  # The network agent is an earlier bundle's.
             netlink.add_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, keys)
+
+
+def admit_unknown_peers(address: str) -> None:
+    """Call before a migration: its source must pass replies to what the guest opens elsewhere."""
+    with _open_netlink() as netlink:
+        if netlink.has_element(TABLE_ID, TCP_PEERS + address, COMPLETE_MARKER_KEY):
+            netlink.delete_keys(TABLE_ID, TCP_PEERS + address, [COMPLETE_MARKER_KEY])
 
 
 def mark_departed(address: str) -> None:
