@@ -271,3 +271,12 @@ async def test_only_requests_for_a_large_server_are_queued(cloud, monkeypatch, r
 
     expected = [200, 200, 202] if rule_count == 1 else [429] * 3
     assert [response.status_code for response in responses] == expected
+
+
+async def test_large_body_is_not_parsed_before_its_turn(cloud, monkeypatch):
+    monkeypatch.setattr(tenant_queues, "MAX_REQUEST_COUNT", 0)
+    monkeypatch.setattr(tenant_queues, "BURST_COUNT", 0)
+
+    response = await cloud.client.post("/v1/servers", content=b"x" * 20_000)
+
+    assert get_error(response) == (429, "rate_limited")

@@ -1,6 +1,7 @@
 """Turns HTTP requests into calls of operations, and failures into the documented errors."""
 
 import collections
+import contextlib
 import hashlib
 import logging
 import os
@@ -31,6 +32,7 @@ MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the sa
 MAX_CONCURRENT_REQUESTS = 1024
 _LOGGED_REFUSALS_PER_S = 5  # An outage refuses thousands.
 _JSON = "application/json"
+_Write = tuple[Any, str, bytes]
 _log = logging.getLogger(__name__)
 
 
@@ -68,10 +70,10 @@ async def _read_body(request: Request) -> bytes:
     return bytes(content)
 
 
-def _parse_write(
-    operation: ApiOperation, request: Request, content: bytes
-) -> tuple[Any, str, bytes]:
+def _parse_write(operation: ApiOperation, request: Request, content: bytes) -> _Write:
     """Return the body, the idempotency key and the hash that identifies the request."""
+    if operation.method == "GET":
+        return None, "", b""
     body = None
     if operation.body_type is not None:
         try:
@@ -160,16 +162,12 @@ class Application:
             resource_id = _convert_input(resource_id, operation.id_type, "not_found", "path")
         parameters = dict(request.query_params) if request.scope["query_string"] else {}
         query = _convert_input(parameters, operation.query_type, "invalid_request", "query")
-        write: tuple[Any, str, bytes] = (None, "", b"")
+        content = b"" if operation.method == "GET" else await _read_body(request)
         # A small response of another route of the resource says nothing about this one.
         size_key = resource_id and (operation.path, resource_id)
-        is_expensive = operation.is_expensive or self._queues.is_large(size_key)
-        if operation.method != "GET":
-            content = await _read_body(request)
-            write = _parse_write(operation, request, content)
-            is_expensive |= len(content) > LARGE_BODY_BYTES
+        is_large = len(content) > LARGE_BODY_BYTES or self._queues.is_large(size_key)
 
-        async def call_handler() -> str:
+        async def call_handler(write: _Write) -> str:
             # Pinned only after the body arrived, so a slow client cannot delay an activation.
             with self._membership.pin_version() as state:
                 if operation.gate is not None:
@@ -181,11 +179,11 @@ class Application:
             return body
 
         if operation.access == "public":  # A health check reports an outage at once.
-            return await call_handler()
-        if is_expensive and not is_admin:
-            async with self._queues.admit_request(tenant):
-                return await self._drain.retry_during_switchover(call_handler)
-        return await self._drain.retry_during_switchover(call_handler)
+            return await call_handler(_parse_write(operation, request, content))
+        is_queued = (operation.is_expensive or is_large) and not is_admin
+        async with self._queues.admit_request(tenant) if is_queued else contextlib.nullcontext():
+            write = _parse_write(operation, request, content)  # A refused body costs no parsing.
+            return await self._drain.retry_during_switchover(lambda: call_handler(write))
 
 
 class _Endpoint:
