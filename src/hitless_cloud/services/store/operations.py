@@ -155,7 +155,7 @@ async def explain_refused_moves(
         if move.destination in unregistered
     ]
     destinations = {move.guest_id: move.destination for move in moves}
-    free_slots = await ledger.count_free_slots(connection, destinations.values())
+    free_slots = await ledger.count_free_slots(connection, (move.destination for move in moves))
     for move in moves:
         free_slots[move.destination] -= 1
         if free_slots[move.destination] < 0:
