@@ -177,6 +177,34 @@ async def test_loopback_connection_whose_client_has_closed_is_not_reset():
         assert await execute(spec, "result = os.write(101, b'x')") == 1
 
 
+SHARE_GROUP_ADDRESS = """
+for target, host in enumerate(("", "{host}", "{host}"), 101):
+    member = socket.socket(type=socket.SOCK_DGRAM)
+    member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    member.bind((host, 9000))
+    request = socket.inet_aton("239.1.1.1") + bytes(4)
+    member.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP, request)
+    move_socket(member, target)
+"""
+SEND_TO_GROUP = """
+sender = socket.socket(type=socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+sender.sendto(bytes({size}), ("{host}", 9000))
+"""
+
+
+@pytest.mark.parametrize("host", ["239.1.1.1", "255.255.255.255"])
+async def test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy(host):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, SHARE_GROUP_ADDRESS.format(host=host)) is None
+        assert await execute(spec, SEND_TO_GROUP.format(host=host, size=1)) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, SEND_TO_GROUP.format(host=host, size=2)) is None
+        assert (
+            await execute(spec, "result = list(map(read_sizes, (101, 102, 103)))") == [[1, 2]] * 3
+        )
+
+
 CLOSE_SENDING_CLIENT = """
 client, server = connect_pair()
 result = client.send(bytes(1 << 22), socket.MSG_DONTWAIT)

@@ -15,6 +15,7 @@ from hitless.linux.namespaces import enter_network_namespace
 
 SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_PEEK_OFF, SO_BUF_LOCK = 32, 33, 42, 72
 _SO_ATTACH_FILTER = _SO_GET_FILTER = 26
+_SO_DETACH_FILTER = 27
 _SO_ATTACH_REUSEPORT_CBPF, _SO_MEMINFO, _SO_DETACH_REUSEPORT_BPF = 51, 55, 68
 _SIOCGSKNS = 0x894C
 _MEMORY_USAGE = struct.Struct("=I4xI12xI")
@@ -55,6 +56,7 @@ def send_local_packet(connection: socket.socket, protocol: int, packet: bytes, h
     with enter_socket_namespace(connection):
         sender = socket.socket(type=socket.SOCK_RAW, proto=protocol)
     with sender:
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
         sender.sendto(packet, (host, 0))
 
 
@@ -99,6 +101,16 @@ def select_group_member(connection: socket.socket, index: int) -> Iterator[None]
         yield
     finally:
         connection.setsockopt(socket.SOL_SOCKET, _SO_DETACH_REUSEPORT_BPF, 0)
+
+
+@contextlib.contextmanager
+def drop_packets(connection: socket.socket) -> Iterator[None]:
+    """Make a socket without a filter receive nothing."""
+    attach_filter(connection, _INSTRUCTION.pack(_RETURN, 0, 0, 0))
+    try:
+        yield
+    finally:
+        connection.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
 
 
 def _attach_program(connection: socket.socket, option: int, code: bytes) -> None:

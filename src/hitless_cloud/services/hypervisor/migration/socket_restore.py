@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import ipaddress
 import select
 import socket
 import struct
@@ -19,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.messages import SocketState
 # The options of a socket without a descriptor cannot be read. It must not keep its listener's port.
 ORPHAN_OPTIONS = dict.fromkeys(("reuse_address", "reuse_port"), struct.pack("i", 1))
 _ANY_HOST = "0.0.0.0"
+_BROADCAST_HOSTS = ("255.255.255.255", "127.255.255.255")
 _Inject = Callable[[bytes], None]
 _Pair = tuple[SocketState, socket.socket]
 
@@ -43,6 +45,10 @@ _EXTENSIONS = {value for name, value in vars(Extension).items() if name.isupper(
 def is_local_host(host: str, guest_address: str) -> bool:
     """Return whether packets between `host` and the guest stay on its loopback interface."""
     return host == guest_address or host.startswith("127.")
+
+
+def _is_group_host(host: str) -> bool:
+    return host in _BROADCAST_HOSTS or ipaddress.IPv4Address(host).is_multicast
 
 
 def inject_local_packet(connection: socket.socket, packet: bytes) -> None:
@@ -94,6 +100,7 @@ class _Restorer:
         self._address = address
         self._inject = inject
         self._group_sizes = collections.Counter[object]()  # Of UDP sockets with SO_REUSEPORT.
+        self._udp_sockets = collections.defaultdict[int, list[socket.socket]](list)  # By port.
 
     def begin_restore(self, connection: socket.socket, state: SocketState) -> None:
         if (
@@ -162,6 +169,11 @@ class _Restorer:
 
     def _queue_datagrams(self, connection: socket.socket, state: SocketState) -> None:
         with contextlib.ExitStack() as stack:
+            host, port = state.local
+            if state.datagrams and _is_group_host(host):  # Each socket of the port would get them.
+                for earlier in self._udp_sockets[port]:
+                    stack.enter_context(socket_control.drop_packets(earlier))
+            self._udp_sockets[port].append(connection)
             if "reuse_port" in state.options:
                 group = (state.local, state.options.get("SO_BINDTODEVICE"))
                 if (index := self._group_sizes[group]) and state.datagrams:
