@@ -274,6 +274,24 @@ def kill_node_agent_and_hypervisor(machines, address):
     assert host.run_script("pgrep -x hitless-guest") == guest_pid
 
 
+def reinstall_storage_node(machines):
+    """It records the volumes that it has lost, and so never creates them again."""
+    storage = machines["storage-0"]
+    tenant_volumes = machines["operator"].run_script(
+        f"{CURL} -H 'X-Tenant: first' https://10.5.0.10/v1/servers"
+    )
+    volume_ids = set(re.findall(r'"volume_id": ?"([^"]+)"', tenant_volumes))
+    assert len(volume_ids) == 2
+    storage.run_script(
+        "systemctl disable --now nbdkit; rm /etc/systemd/system/nbdkit.service\n"
+        "mv /var/lib/volumes /var/lib/backup; rm -r /var/lib/volume-records"
+    )
+    assert install_inventory(machines["operator"], "--limit storage-0") == {"storage-0"}
+    assert set(storage.run_script("ls /var/lib/volume-records").split()) >= volume_ids
+    assert not volume_ids & set(storage.run_script("ls /var/lib/volumes").split())
+    storage.run_script("mv /var/lib/backup/* /var/lib/volumes")
+
+
 def lose_primary(machines):
     """Its agent's replacement causes no failover, and the loss of its link does."""
     primary = find_primary(machines)
@@ -334,4 +352,5 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines, tm
     operator.wait_until_succeeds(f"{CLIENT} node check host-0")
     operator.run_script(f"{CLIENT} host drain host-0; ping -c 1 {address}")
     machines["control-0"].run_script("grep monotonic_time /proc/$(pgrep -nx haproxy)/maps")
+    reinstall_storage_node(machines)
     lose_primary(machines)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import socket
 import subprocess
 import sys
 
@@ -14,7 +15,6 @@ from hitless_cloud.services import nbd_protocol as wire
 from hitless_cloud.services.hypervisor.messages import DeleteGuest
 from hitless_cloud.services.storage.exports import verify_export
 from tests.hypervisor.host import NBD_PORT, build_spec
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 SPEC = build_spec(0)
@@ -26,9 +26,11 @@ server.main(*sys.argv[1:])
 """
 
 
-def restart_storage(host):
+def restart_storage(host, *, is_complete=True):
     host.kill_storage()
     (host.directory / "records").mkdir(exist_ok=True)
+    if is_complete:
+        (host.directory / "records" / nbdkit_start.COMPLETE_MARKER).touch()
     directories = (host.directory / "volumes", host.directory / "records")
     arguments = ("127.0.0.1", str(NBD_PORT), *directories, "size=2G")
     host.storage = subprocess.Popen([sys.executable, "-c", SHORT_TIMEOUT_PROGRAM, *arguments])
@@ -102,7 +104,7 @@ async def test_guest_of_a_lost_export_waits_until_it_is_restored(host, creator):
     assert await read == "data"
 
 
-async def reinstall_storage(host):
+async def reinstall_storage(host, *, is_complete=True):
     """Return a backup of the export."""
     await wait_until((host.directory / "records" / SPEC.volume.export_name).exists)
     host.kill_storage()
@@ -111,7 +113,7 @@ async def reinstall_storage(host):
     backup_path = (host.directory / "volumes" / SPEC.volume.export_name).rename(
         host.directory / "backup"
     )
-    restart_storage(host)
+    restart_storage(host, is_complete=is_complete)
     return backup_path
 
 
@@ -133,17 +135,29 @@ async def test_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     assert not list(host.directory.glob("run/export-size-*"))
 
 
-@mark_known_issue("lost-export")
 async def test_new_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     restart_storage(host)
     await (await host.start_guest(SPEC)).call("write", 0, "data")
     await host.call_hypervisor(DeleteGuest(SPEC.guest_id))
-    await reinstall_storage(host)
+    backup_path = await reinstall_storage(host, is_complete=False)
     guest = await host.start_guest(msgspec.structs.replace(build_spec(1), volume=SPEC.volume))
     read = asyncio.create_task(guest.call("read", 0, 4))
-    await asyncio.wait([read], timeout=30)
-    with expect_known_issue():
-        assert read.cancel(), f"the guest read {read.result()!r}"
+    await asyncio.wait([read], timeout=2)
+    backup_path.rename(host.directory / "volumes" / SPEC.volume.export_name)
+    assert await read == "data"
+
+
+def test_server_repeats_a_dropped_reply_each_second():
+    with (
+        nbdkit_start.create_listener("127.0.0.1", 0) as listener,
+        socket.create_connection(listener.getsockname()),
+        listener.accept()[0] as connection,
+    ):
+        try:
+            limit_ms = connection.getsockopt(socket.SOL_TCP, nbdkit_start._TCP_RTO_MAX_MS)
+        except OSError:
+            pytest.skip("Linux 6.15 added TCP_RTO_MAX_MS")
+    assert limit_ms == 1000
 
 
 async def test_export_without_a_lock_is_refused(host):

@@ -6,17 +6,22 @@ nbdkit locks an export until its connection ends, and has no option that ends th
 client without power. So its sockets inherit timeouts from the listener that this program binds.
 
 It also creates any missing export. RECORD_DIRECTORY has an empty file for each export that has
-existed, so that the guest of a lost one waits, and does not read zeros. If both directories are
-lost, the hypervisor notices: a new export is one byte smaller for each second that has passed.
+existed, so that the guest of a lost one waits, and does not read zeros. Without COMPLETE_MARKER
+there, the records may be lost too, and no export is created: `hitless deploy install` restores them
+from the cloud's database. If the records are outdated, a hypervisor that has used the export still
+notices: a new export is one byte smaller for each second that has passed.
 """
 
+import contextlib
 import os
 import socket
 import sys
 from pathlib import Path
 
 CLIENT_TIMEOUT_S = 20  # A client that outlasts it reconnects, and repeats its requests.
+COMPLETE_MARKER = ".complete"  # nbdkit refuses an export name that starts with a dot.
 _KEEPALIVE_IDLE_S, _KEEPALIVE_INTERVAL_S = 10, 2
+_TCP_RTO_MAX_MS, _MAX_RETRANSMISSION_TIMEOUT_MS = 44, 1000
 _ACTIVATION_DESCRIPTOR = 3
 # nbdkit sets these variables. The rename keeps a power loss from leaving an export of 0 bytes.
 # The sync runs in the background, because nbdkit opens no other export meanwhile.
@@ -24,6 +29,10 @@ _CREATE_COMMAND = """
 record="$records/${disk##*/}"
 if [ -e "$record" ]; then
     echo "$disk is lost: restore it, or delete $record to continue with zeros" >&2
+    exit 1
+fi
+if [ ! -e "$records/.complete" ]; then
+    echo "$disk may be lost, since $records is incomplete: run hitless deploy install" >&2
     exit 1
 fi
 size=$((size - ($(date +%s) - 1700000000)))
@@ -39,6 +48,9 @@ def create_listener(address: str, port: int) -> socket.socket:
     listener.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_S)
     # Unlike a keepalive, this also ends a connection with an unacknowledged reply.
     listener.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, CLIENT_TIMEOUT_S * 1000)
+    # A reply that an outage has dropped would wait about as long again. Linux 6.15 has the option.
+    with contextlib.suppress(OSError):
+        listener.setsockopt(socket.SOL_TCP, _TCP_RTO_MAX_MS, _MAX_RETRANSMISSION_TIMEOUT_MS)
     return listener
 
 

@@ -127,6 +127,7 @@ def configure_node(
     if node.role == "client":
         units = [proxy.configure_balancer(description, node, environment)]
     elif node.role == "storage":
+        storage.initialize_records(node)
         commands.append(storage.BOOT_COMMAND)
         units = storage.configure_nbd_servers(description, node)
     else:

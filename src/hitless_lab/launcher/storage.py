@@ -1,5 +1,6 @@
 """The storage node's NBD servers, which stand in for the customer's SAN."""
 
+import os
 import sys
 
 from hitless_cloud.deployment import nbdkit_start
@@ -14,6 +15,13 @@ _RECORD_DIRECTORY = f"{NODE_MOUNT}/disk/volume-records"
 _EXPORT_SIZE = "16000G"  # Sparse, and below the largest file of ext4.
 
 BOOT_COMMAND = ("mkdir", "-p", _VOLUME_DIRECTORY, _RECORD_DIRECTORY)
+
+
+def initialize_records(node: LabNode) -> None:
+    """Do what a deployment does for a new node. A replaced disk lacks this."""
+    directory = node.disk_directory / os.path.basename(_RECORD_DIRECTORY)
+    directory.mkdir(exist_ok=True)
+    (directory / nbdkit_start.COMPLETE_MARKER).touch()
 
 
 def configure_nbd_servers(description: LabDescription, node: LabNode) -> list[Unit]:

@@ -14,6 +14,10 @@
     hitless_role == 'control' or hitless_machine.missing_packages | length > 0 or
     (hitless_role != 'storage' and not hitless_machine.is_installed)
 
+- name: Tell a storage node which volumes it should have
+  ansible.builtin.include_tasks: volume_records.yml
+  when: hitless_role == 'storage'
+
 - name: Install the configuration, the certificates and the units
   hitless_files:
     source: "{{ hitless_directory }}/nodes/{{ inventory_hostname }}"

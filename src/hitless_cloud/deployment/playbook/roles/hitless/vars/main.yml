@@ -11,4 +11,5 @@ hitless_units:
   storage: [nbdkit]
 # Has a file for each restart that a changed file needs. It outlives a failed run, but no reboot.
 hitless_pending_directory: /run/hitless-deploy
+hitless_record_directory: /var/lib/volume-records
 hitless_database_command: /opt/hitless/current/bin/hitless --config /etc/hitless/database/database.toml database
