@@ -41,7 +41,7 @@ class StaticFleet:
         }
         self.agents = {}
         self.bundles = {}
-        self._database_config = database_config
+        self.database_config = database_config
         self._stopped_names = set()
         self._migrate_count_at_write = None
         keys, authority = create_release_keys(), create_authority()
@@ -101,7 +101,7 @@ class StaticFleet:
 
     async def create_driver(self, epoch):
         nodes, tls = NodeRouter(self.agents, epoch), self.agents[self.node].config.tls
-        context = DriverContext(nodes, self.get_bundle, self._database_config, tls)
+        context = DriverContext(nodes, self.get_bundle, self.database_config, tls)
         return load_driver_factory(self.driver_table)(context)
 
     async def switch_node(self, name, release):

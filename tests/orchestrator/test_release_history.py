@@ -408,7 +408,6 @@ async def test_rollback_after_the_backup_is_recognized_despite_a_stale_cap():
         assert (await restore_backup(cloud, entry_count)).direction == "rollback"
 
 
-@mark_known_issue("restore-after-lost-database")
 @on_virtual_loop
 async def test_restore_keeps_a_second_attempt_that_has_only_expanded_the_schema():
     async with create_cloud() as cloud:
@@ -419,20 +418,22 @@ async def test_restore_keeps_a_second_attempt_that_has_only_expanded_the_schema(
         await cloud.wait_until(lambda: cloud.world.converted_row_counts)
         await pause_upgrade(cloud)
         status = await restore_backup(cloud, entry_count)
-        with expect_known_issue():
-            assert status.state == "paused"
+        assert status.state == "paused"
 
 
-@mark_known_issue("backup-lacks-driver-state")
 @on_virtual_loop
-async def test_stale_driver_state_repeats_no_schema_step(monkeypatch):
+async def test_host_that_fails_its_checks_stays_cordoned_after_a_restore():
     async with Cloud() as cloud:
-        await run_upgrade(cloud, finalize=True)
-        phases = await restore_stale_driver_state(cloud, monkeypatch)
-        await cloud.resume(soak_s=0)
-        await cloud.wait_for_state("ready_to_finalize")
-        with expect_known_issue():
-            assert phases == []
+        await cloud.apply()
+        await cloud.wait_until(lambda: cloud.list_changed_hosts(), interval_s=0.0001)
+        [host] = cloud.list_changed_hosts()
+        cloud.stop_component(host, "compute_agent")
+        status = await restore_backup(cloud, 0)
+        assert cloud.world.ledger.hosts[host].cordons
+        assert f"{host}/compute_agent" in [item.subject for item in status.blockers]
+        cloud.continue_components(host)
+        await run_rollback(cloud)
+        cloud.assert_settled("1")
 
 
 @on_virtual_loop

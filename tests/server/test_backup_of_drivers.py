@@ -19,7 +19,6 @@ from hitless.server import backup
 from hitless_openstack.state import State as OpenStackState
 from tests.server.test_backup import Journal
 from tests.server.test_bundle_store import NEW, OLD
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 TABLE = "static_driver_state"
 MARK = records.ManualCommand(records.RESTORE_DRIVER_STATE, TABLE)
@@ -78,7 +77,6 @@ async def test_new_database_gets_the_drivers_state(create_journal, tmp_path, has
     assert (await list_records(target))[1:] == [records.JournalRestored(), MARK]
 
 
-@mark_known_issue("restore-after-lost-database")
 async def test_newer_backup_replaces_the_state_of_an_older_one(create_journal, tmp_path):
     store = await create_backup(source := await create_journal(), tmp_path / "older")
     await source.append_entries([2])
@@ -89,8 +87,51 @@ async def test_newer_backup_replaces_the_state_of_an_older_one(create_journal, t
     for name in ("older", "newer"):
         await target.run_command("restore", tmp_path / name, "--yes")
         restored = await start_server(target)
-    with expect_known_issue():
-        assert restored.state == store.state
+    assert restored.state == store.state
+
+
+@pytest.mark.parametrize("has_server_started", [False, True])
+async def test_repeated_restore_keeps_the_state_marked(
+    create_journal, tmp_path, has_server_started
+):
+    await create_backup(await create_journal(), tmp_path / "backup")
+    target = await create_journal()
+    await target.run_command("restore", tmp_path / "backup", "--yes")
+    if has_server_started:
+        await start_server(target)
+    await target.run_command("restore", tmp_path / "backup", "--yes")
+    await start_server(target)
+    assert (await list_records(target))[1:] == [records.JournalRestored(), MARK]
+
+
+@pytest.mark.parametrize("has_server_started", [False, True])
+async def test_intact_database_keeps_its_state_through_two_restores(
+    create_journal, tmp_path, has_server_started
+):
+    store = await create_backup(journal := await create_journal(), tmp_path / "older")
+    await journal.append_entries([2])
+    await journal.run_command("backup", tmp_path / "newer")
+    async with store.edit() as state:
+        state.version = create_version("3")
+    await journal.run_command("restore", tmp_path / "older", "--yes")
+    if has_server_started:
+        await start_server(journal)
+    await journal.run_command("restore", tmp_path / "newer", "--yes")
+    assert (await start_server(journal)).state == store.state
+    assert MARK not in await list_records(journal)
+
+
+async def test_older_copy_of_the_database_gets_the_backups_state(create_journal, tmp_path):
+    store = await create_backup(journal := await create_journal(), tmp_path / "older")
+    await journal.append_entries([2])
+    async with store.edit() as state:
+        state.version = create_version("3")
+    await journal.run_command("backup", tmp_path / "newer")
+    await journal.database.execute("DELETE FROM journal WHERE sequence = 2")
+    async with store.edit() as state:
+        state.version = create_version("2")
+    await journal.run_command("restore", tmp_path / "newer", "--yes")
+    assert (await start_server(journal)).state.version == create_version("3")
 
 
 async def test_intact_database_keeps_its_later_state(create_journal, tmp_path):

@@ -90,11 +90,15 @@ def restore_journal(path: Path, yes: bool) -> None:
 
     async def replace_journal(backup: Backup) -> None:
         async with _open_database() as database:
-            lease = await backups.wait_for_idle_lease(JournalStore(database))
+            lease = await backups.wait_for_idle_lease(store := JournalStore(database))
             current = await backups.fetch_backup(database)
-            documents = backup.select_documents(current, _load_server_config().driver)
+            documents = backup.select_documents(
+                current,
+                _load_server_config().driver,
+                is_restore_pending=await store.is_restore_pending(),
+            )
             missing_count = backup.count_missing_entries(current)
-            if missing_count or (documents and current.documents):
+            if missing_count or (current.documents and set(documents) - set(current.documents)):
                 time = datetime.datetime.fromtimestamp(current.time, datetime.UTC)
                 copy_path = path.with_name(f"{path.name}.replaced-{time:%Y%m%dT%H%M%SZ}")
                 backups.write_backup(copy_path, current)

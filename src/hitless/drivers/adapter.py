@@ -19,6 +19,7 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
+    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -58,6 +59,9 @@ class DriverAdapter:
         if self._find_own_problems:
             problems += await self._find_own_problems(bundle)
         return problems
+
+    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
+        return None
 
     async def record_baseline(self, node: str) -> bytes:
         return b""

@@ -11,7 +11,7 @@ from hitless.database.client import Database
 from hitless.protocol.node_api import StaleEpochError
 
 T = TypeVar("T", bound=msgspec.Struct)
-_SCHEMA_SQL = """
+CREATE_TABLE_SQL = """
 CREATE TABLE IF NOT EXISTS {table} (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     epoch bigint NOT NULL,
@@ -37,7 +37,7 @@ class DocumentStore(Generic[T]):
 
     async def fence(self, epoch: int) -> None:
         async with self._lock:
-            await self._database.execute(_SCHEMA_SQL.format(table=self._table))
+            await self._database.execute(CREATE_TABLE_SQL.format(table=self._table))
             sql = _FENCE_SQL.format(table=self._table)
             if not (rows := await self._database.execute(sql, epoch, _encode(self.state))):
                 raise StaleEpochError(f"epoch {epoch} is superseded")

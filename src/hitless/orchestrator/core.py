@@ -91,6 +91,7 @@ class Orchestrator:
             hooks,
             server_checks,
             signals=signals,
+            save_bundles=self._bundles.save_bundles,
         )
         if create_self_environment:
             self.environment = dataclasses.replace(
@@ -193,7 +194,7 @@ class Orchestrator:
             if started and (started.plan.target_release, started.plan.policy) == (release, policy):
                 return
             require_operation(self.state, observed)
-            self._recovery.require_examined()
+            await self._recovery.require_examined()
             operation = self.state.get_unfinished_operation()
             if operation and not operation.is_rollback and operation.newer_release == release:
                 await self._get_upgrade(release)

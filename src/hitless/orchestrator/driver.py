@@ -85,6 +85,13 @@ class SchemaProgress(msgspec.Struct, frozen=True):
     total_row_count: int = 0
 
 
+class RecoveredState(msgspec.Struct, frozen=True):
+    is_complete: bool  # The driver knows the version, and each schema step that has run.
+    started_releases: tuple[str, ...] = ()  # Uncontracted ones whose schema steps have started.
+    has_unfinished_contract: bool = False  # The contracted release has contract steps left.
+    blockers: tuple[Blocker, ...] = ()  # Nodes that may know more, and have not answered.
+
+
 class Move(msgspec.Struct, frozen=True):
     migration_id: str
     guest_id: str
@@ -316,6 +323,13 @@ class Driver(
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         """Return each reason, with its remedy, why the cloud cannot be upgraded to `bundle`."""
+
+    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
+        """Compare the state in the journal's database with the cloud. Without any, return None.
+
+        It is called outside operations, if the journal is restored or has no upgrade. With
+        `is_outdated`, the state may be a backup's, or the initial one of an empty database.
+        """
 
     async def record_baseline(self, node: str) -> bytes:
         """Observe what works before maintenance. The result is opaque, and can be journaled."""

@@ -6,11 +6,13 @@ import re
 from collections.abc import Collection, Sequence
 
 from hitless.orchestrator.driver import CloudVersion
-from hitless.orchestrator.environment import Transition
+from hitless.orchestrator.environment import Environment, NotFoundError, Transition
 from hitless.orchestrator.parts import get_role_name
 from hitless.orchestrator.plan import Plan, PlanStep
-from hitless.orchestrator.state import Operation, Platform
+from hitless.orchestrator.state import JournalState, Operation, Platform
 from hitless.orchestrator.survey import Survey, select_part
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import is_hitless_release
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,6 +44,34 @@ class LostUpgrade:
 def describe_operation(operation: Operation) -> LostUpgrade:
     old, new = operation.older_release, operation.newer_release
     return LostUpgrade(old, new, operation.plan.replaced_releases, operation, operation.is_rollback)
+
+
+def list_unjournaled_releases(
+    state: JournalState, stored: Sequence[Bundle], contracted: str
+) -> list[str]:
+    """`apply` saves its target last, and the end of a rollback saves `contracted` again."""
+    bundles = [item for item in stored if not is_hitless_release(item.manifest.release)]
+    return [
+        bundle.manifest.release
+        for bundle in (bundles if state.is_restored else ())
+        if contracted in bundle.manifest.upgrades_from
+        and (
+            bundle is bundles[-1]
+            or state.bundle_digests.get(bundle.manifest.release) != bundle.digest
+        )
+    ]
+
+
+def infer_contracted_upgrade(environment: Environment, release: str) -> LostUpgrade:
+    """Any source of another format gives a plan with the contract steps of `release`."""
+    manifest, bundles = environment.get_bundle(release).manifest, environment.bundles
+    for source in filter(bundles.__contains__, manifest.upgrades_from):
+        if bundles[source].manifest.get_cloud_format() != manifest.get_cloud_format():
+            return LostUpgrade(source, release, is_decided=True)
+    raise NotFoundError(
+        f"the contract of release {release} is unfinished, and this server has no bundle of its"
+        f" source, one of {list(manifest.upgrades_from)}"
+    )
 
 
 def infer_cloud_upgrade(

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from hitless.orchestrator import lost_upgrade, records
 from hitless.orchestrator.bundles import BundleCatalog, build_local_bundle
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, RecoveredState
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
-from hitless.orchestrator.jobs import runner
 from hitless.orchestrator.jobs.restored_reboots import list_postponed_undos, reconcile_reboots
 from hitless.orchestrator.jobs.rules import find_outdated_releases
+from hitless.orchestrator.lost_cordons import remove_lost_cordons
 from hitless.orchestrator.lost_upgrade import LostUpgrade
 from hitless.orchestrator.maintenance import CORDON_OWNER
 from hitless.orchestrator.plan import Plan, PlanStep
@@ -32,8 +32,8 @@ from hitless.protocol.node_api import StaleEpochError
 
 _RETRY_INTERVAL_S = 5.0
 _STALE_DRIVER_DETAIL = (
-    "; the driver's state is from the backup too, so a schema step that has run since then is"
-    " unknown: `resume` or `finalize` runs it again, and `rollback` does not undo it"
+    "; the driver's state is outdated too, and no node has a copy, so any schema step may have run"
+    " unrecorded: `resume` or `finalize` runs it again, and `rollback` does not undo it"
 )
 _log = logging.getLogger(__name__)
 
@@ -43,6 +43,8 @@ class UpgradeRecovery:
         self, environment: Environment, bundles: BundleCatalog, command_lock: asyncio.Lock
     ) -> None:
         self._blocker: Blocker | None = None  # An unrecorded upgrade that is not adopted yet.
+        self._recovered: RecoveredState | None = None
+        self._has_ended = False
         self._environment = environment
         self._driver = environment.driver
         self._recorder = environment.recorder
@@ -55,13 +57,18 @@ class UpgradeRecovery:
         while not self._state.get_unfinished_operation():
             finding = None
             try:
+                async with self._command_lock:
+                    blockers = await self._recover_driver()
+                if blockers and self._state.is_restored:
+                    raise BlockedError(*blockers)
                 if upgrade := await self._find_upgrade():
                     finding = Blocker("journal_restored", "journal", upgrade.describe())
                     self._blocker = self._blocker or finding
                 async with self._command_lock:
                     if not self._state.get_unfinished_operation():
                         await self._recover(upgrade)
-                break
+                if not blockers:
+                    break
             except StaleEpochError:
                 raise
             except Exception as error:  # It must not end a leader, whose successor would fail too.
@@ -74,10 +81,15 @@ class UpgradeRecovery:
                     detail = f"is restored, and cannot be compared with the cloud yet: {error}"
                     self._blocker = Blocker("journal_restored", "journal", detail)
             await asyncio.sleep(_RETRY_INTERVAL_S)
-        self._blocker = None
+        self._blocker, self._has_ended = None, True
 
-    def require_examined(self) -> None:
-        """A new upgrade would bypass the checks against one that the restore has discarded."""
+    async def require_examined(self) -> None:
+        """A new upgrade would bypass the checks against one that the restore has discarded.
+
+        Call it with the command lock.
+        """
+        if not (self._has_ended or self._state.is_restored):
+            await self._recover_driver()  # A node may have answered since the latest attempt.
         if not self._state.is_restored:
             return
         if self._blocker:
@@ -98,6 +110,25 @@ class UpgradeRecovery:
             next_command="hitless release list",
         )
 
+    async def _recover_driver(self) -> list[Blocker]:
+        """Return a blocker for each node that may know more than the driver."""
+        state = self._state
+        if state.get_unfinished_operation() or (state.cloud_release and not state.is_restored):
+            return []
+        # A journal without any upgrade may be in a database that has replaced a lost one.
+        is_outdated = state.has_stale_driver_state or not state.cloud_release
+        recovered = self._recovered = await self._driver.recover_state(is_outdated=is_outdated)
+        if recovered is None:
+            return []
+        if recovered.is_complete and not state.is_restored:  # The nodes know an upgrade.
+            await self._recorder.record(records.JournalRestored())
+        return [item for item in recovered.blockers if item.subject not in state.deferred_hosts]
+
+    def _is_driver_state_stale(self) -> bool:
+        if self._recovered is None:
+            return self._state.has_stale_driver_state
+        return not self._recovered.is_complete
+
     async def _find_upgrade(self) -> LostUpgrade | None:
         state, discarded = self._state, self._state.discarded_operation
         is_self = discarded is not None and is_hitless_release(discarded.newer_release)
@@ -110,16 +141,14 @@ class UpgradeRecovery:
         if running:
             running -= find_outdated_releases(state, self._bundles, version.contracted)
         stored = self._bundles.list_stored()
-        unjournaled = [
-            bundle.manifest.release
-            for bundle in (stored if state.is_restored else ())
-            if version.contracted in bundle.manifest.upgrades_from
-            and state.bundle_digests.get(bundle.manifest.release) != bundle.digest
-        ]
+        unjournaled = lost_upgrade.list_unjournaled_releases(state, stored, version.contracted)
+        unjournaled += self._recovered.started_releases if self._recovered else ()
         releases = [bundle.manifest.release for bundle in stored]
         upgrade = lost_upgrade.infer_cloud_upgrade(
             version, None if is_self else discarded, running, unjournaled, releases
         )
+        if not upgrade and self._recovered and self._recovered.has_unfinished_contract:
+            upgrade = lost_upgrade.infer_contracted_upgrade(self._environment, version.contracted)
         environment = self._environment.self_environment
         if upgrade or not (state.is_restored and environment):
             return upgrade
@@ -141,7 +170,7 @@ class UpgradeRecovery:
         if upgrade:
             await self._adopt_upgrade(upgrade)
         elif state.is_restored:
-            await self._remove_lost_cordons()
+            await remove_lost_cordons(self._environment)
             await self._driver.stop_evidence()
             survey = await survey_nodes(self._environment, node_retry_s=0)
             digest = lost_upgrade.find_running_digest(survey, contracted) or ""
@@ -157,7 +186,7 @@ class UpgradeRecovery:
         transition = self._find_transition(upgrade, survey)
         hosts = await list_hosts(environment)
         nodes = find_remaining_nodes(transition, survey, {}, hosts, {})
-        is_stale = self._state.has_stale_driver_state and not is_hitless_release(upgrade.new)
+        is_stale = self._is_driver_state_stale() and not is_hitless_release(upgrade.new)
         if is_stale and nodes and all(node.name in survey.unreachable for node in nodes):
             # Only these could show that the contract has not committed.
             raise BlockedError(*(item for node in nodes for item in survey.unreachable[node.name]))
@@ -180,7 +209,7 @@ class UpgradeRecovery:
             if upgrade.is_rollback
             else []
         )
-        await self._remove_lost_cordons(excluded=rebooting)
+        await remove_lost_cordons(self._environment, excluded=rebooting)
         await self._bundles.save_transition(transition)
         self._submit_operation(transition, plan, survey, rebooting)
         detail = upgrade.describe() + (_STALE_DRIVER_DETAIL if is_stale else "")
@@ -193,7 +222,7 @@ class UpgradeRecovery:
                 detail += "; every node runs it, so its contract may have committed"
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
         # The driver applies and undoes each schema step once, unless its state is stale.
-        needs_pause = is_stale or not upgrade.is_decided
+        needs_pause = is_stale or not (upgrade.is_decided and upgrade.operation)
         operation = self._state.operation
         assert operation is not None
         if upgrade.is_rollback and find_rollback_boundary(operation) is None:
@@ -261,12 +290,3 @@ class UpgradeRecovery:
         for step in steps:
             self._recorder.submit(records.StepStarted(step.name))
             self._recorder.submit(records.StepFinished(step.name))
-
-    async def _remove_lost_cordons(self, excluded: Collection[str] = ()) -> None:
-        """Remove those of maintenances that the journal no longer has."""
-        hosts = await list_hosts(self._environment)
-        for node in await self._driver.list_nodes():
-            for owner in (CORDON_OWNER, runner.CORDON_OWNER):
-                may_be_cordoned = node.name not in hosts or owner in hosts[node.name].cordons
-                if may_be_cordoned and node.name not in {*excluded, *self._state.maintenances}:
-                    await self._driver.uncordon(node.name, owner)

@@ -22,7 +22,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
     removed_nodes, state.recently_removed_nodes = state.recently_removed_nodes, set()
     if is_hitless_release(plan.target_release):
         return
-    state.cloud_release = plan.target_release
+    state.cloud_release, state.has_stale_driver_state = plan.target_release, False
     if operation.is_rollback:
         releases = (*plan.replaced_releases, operation.newer_release)
         state.rolled_back_releases.update(releases)
@@ -33,7 +33,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
 
 def end_recovery(state: JournalState, release: str, digest: str) -> None:
     """The cloud is in no operation, and runs that bundle. `digest` is empty if no node answered."""
-    state.is_restored, state.discarded_operation = False, None
+    state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
     if digest:
         state.bundle_digests[release] = digest
     elif release != state.cloud_release:

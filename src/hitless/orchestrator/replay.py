@@ -157,7 +157,7 @@ def _start_operation(
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
             maintenance.succeeded, maintenance.failure, maintenance.harm = set(reboots), (), ()
     state.manually_switched_nodes.clear()
-    state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
+    state.is_restored, state.discarded_operation = False, None
     previous_id = state.operation.operation_id if state.operation else 0
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
     state.operation.previous_operation_id = previous_id

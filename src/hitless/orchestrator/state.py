@@ -171,7 +171,7 @@ class JournalState:
     manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
     is_restored: bool = False  # Until a recovery has compared the cloud with the journal.
     discarded_operation: Operation | None = None  # That was unfinished at the restore's backup.
-    has_stale_driver_state: bool = False
+    has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
 

@@ -106,5 +106,11 @@ class NodeApi(Protocol):
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
         """Tombstone an unknown `step_id`, or wait for a running one. Return its final state."""
 
+    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
+        """Store `content` durably, unless this epoch has stored a later `revision` of `name`."""
+
+    async def load_replica(self, node: str, name: str) -> bytes:
+        """Return no bytes if the node has no replica `name`. An older node agent keeps none."""
+
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         """Ask the serving process of `component` a read-only question."""

@@ -4,6 +4,7 @@ The file is `MAGIC`, a SHA-256 digest, and the `Backup` that it covers, as compr
 """
 
 import asyncio
+import contextlib
 import hashlib
 import itertools
 import time
@@ -16,10 +17,16 @@ import msgspec
 
 from hitless.database.client import Database
 from hitless.linux.files import write_file
+from hitless.orchestrator.records import (
+    RESTORE_DRIVER_STATE,
+    JournalRestored,
+    ManualCommand,
+    Record,
+)
 from hitless.orchestrator.replay import apply_entry
 from hitless.orchestrator.state import JournalError, JournalState
 from hitless.server import driver_documents
-from hitless.server.driver_documents import DocumentRow
+from hitless.server.driver_documents import RESTORED_EPOCH, DocumentRow
 from hitless.server.election import LEASE_S
 from hitless.server.store import JournalStore, Lease, check_format_version, decode_entry
 
@@ -67,19 +74,36 @@ class Backup(msgspec.Struct, frozen=True):
         return len(set(other.entries).difference(self.entries))
 
     def select_documents(
-        self, current: "Backup", driver_table: Mapping[str, Any]
+        self, current: "Backup", driver_table: Mapping[str, Any], *, is_restore_pending: bool
     ) -> list[DocumentRow]:
-        """Return the documents to restore into the database whose content is `current`.
+        """Return the documents that may be outdated after a restore into the database `current`.
 
-        Its own are more recent, unless a server has created them after the journal was lost.
+        The database's own are current unless it was lost, or replaced by an older copy. With
+        `is_restore_pending`, no leader has journaled its previous restore yet.
         """
         documents = self.documents
         if documents is None:
             documents = driver_documents.derive_documents(self.verify_entries(), driver_table)
-        if self.entries and set(self.entries).isdisjoint(current.entries):
-            return documents
-        tables = {table for table, _, _ in current.documents or ()}
-        return [row for row in documents if row[0] not in tables]
+        own = {row[0]: row for row in current.documents or ()}
+        shared_count = len(set(self.entries).intersection(current.entries))
+        later = [_decode_record(row) for row in current.entries[shared_count:]]
+        was_outdated = any(epoch == RESTORED_EPOCH for _, epoch, _ in own.values()) or any(
+            isinstance(item, ManualCommand) and item.command == RESTORE_DRIVER_STATE
+            for item in later
+        )
+        if shared_count < len(self.entries):  # Only a restore removes entries and keeps documents.
+            was_restored = later[0] == JournalRestored() if later else is_restore_pending
+            if was_outdated or not was_restored:
+                return documents
+        missing = [row for row in documents if row[0] not in own]
+        return [*missing, *own.values()] if was_outdated else missing
+
+
+def _decode_record(row: EntryRow) -> Record | None:
+    """A restore also replaces a damaged journal."""
+    with contextlib.suppress(JournalError):
+        return decode_entry(row[0], row[2]).record
+    return None
 
 
 def write_backup(path: Path, backup: Backup) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from hitless.database.client import Connection
+from hitless.drivers.state import CREATE_TABLE_SQL
 from hitless.orchestrator.state import JournalState
 
 DocumentRow = tuple[str, int, str]  # Table, epoch and JSON.
@@ -18,13 +19,6 @@ SELECT relname::text FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid
 WHERE relkind = 'r' AND relnamespace = current_schema()::regnamespace
 AND attname IN ('singleton', 'epoch', 'document')
 GROUP BY relname HAVING count(*) = 3 ORDER BY relname"""
-# The table as it was at the backup. A driver that has changed it since migrates it at its start.
-_CREATE_SQL = """
-CREATE TABLE IF NOT EXISTS {table} (
-    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
-    epoch bigint NOT NULL,
-    document text NOT NULL
-)"""
 _REPLACE_SQL = """
 INSERT INTO {table} VALUES (true, $1, $2)
 ON CONFLICT (singleton) DO UPDATE SET epoch = $1, document = $2"""
@@ -44,7 +38,7 @@ async def fetch_documents(connection: Connection) -> list[DocumentRow]:
 
 async def restore_document(connection: Connection, table: str, document: str) -> None:
     table = _quote_identifier(table)
-    await connection.execute(_CREATE_SQL.format(table=table))
+    await connection.execute(CREATE_TABLE_SQL.format(table=table))
     await connection.execute(_REPLACE_SQL.format(table=table), RESTORED_EPOCH, document)
 
 

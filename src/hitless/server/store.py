@@ -164,9 +164,13 @@ class JournalStore:
                 f"epoch {epoch} no longer holds the lease, or a restore has removed its entries"
             )
 
+    async def is_restore_pending(self) -> bool:
+        """Whether the database is restored, and no leader has journaled that yet."""
+        return bool(await self._database.fetch_value(_IS_RESTORED_SQL))
+
     async def record_restore(self, epoch: int, time: float) -> None:
         """Append JournalRestored, once, if the database has been restored from a dump."""
-        if not await self._database.fetch_value(_IS_RESTORED_SQL):
+        if not await self.is_restore_pending():
             return
         async with self._database.transaction() as connection:
             is_dump = await connection.fetchval(_IS_DUMP_SQL)

@@ -16,6 +16,7 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
+    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -103,6 +104,9 @@ class SimulatedDriver:
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         return []  # A simulated bundle has no code.
+
+    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
+        return None
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release

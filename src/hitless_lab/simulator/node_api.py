@@ -80,6 +80,12 @@ class SimulatedNodeApi:
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
         return await self._command(node, "cancel", lambda target: target.cancel(step_id))
 
+    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
+        raise NodeRefusedError("a simulated node keeps no replica")
+
+    async def load_replica(self, node: str, name: str) -> bytes:
+        return b""
+
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         raise NodeRefusedError(f"the simulated {component} answers no query")
 

@@ -68,6 +68,34 @@ def discard_attempts(state: State, bundle: Bundle) -> None:
     state.schema_attempts = {bundle.manifest.release: own}
 
 
+def list_started_releases(state: State) -> list[str]:
+    releases = state.schema_attempts.keys() - {state.version.contracted, _RETAINED_KEY}
+    return sorted(release for release in releases if _has_current_attempt(state, release))
+
+
+def has_unfinished_contract(state: State, get_bundle: Callable[[str], Bundle]) -> bool:
+    """A patch release has no attempt, and needs none. Raises RefusedError."""
+    if not _has_current_attempt(state, release := state.version.contracted):
+        return False
+    names = {n for n, item in state.schema_attempts[release].items() if item.state == "succeeded"}
+    steps = get_bundle(release).manifest.schema_steps
+    return any(step.phase == "contract" and step.name not in names for step in steps)
+
+
+def invalidate_attempts(state: State) -> None:
+    """An unrecorded rollback may have undone them. Their steps or undos run again."""
+    for release in state.schema_attempts.keys() - {state.version.contracted, _RETAINED_KEY}:
+        state.schema_attempts[release] = {
+            name: msgspec.structs.replace(attempt, state="failed")
+            for name, attempt in state.schema_attempts[release].items()
+        }
+
+
+def _has_current_attempt(state: State, release: str) -> bool:
+    attempts = state.schema_attempts.get(release, {}).values()
+    return any(not item.step_id.startswith(_OLD_STEP_ID_PREFIX) for item in attempts)
+
+
 def list_outdated_steps(state: State, bundle: Bundle) -> list[str]:
     return [
         step.name

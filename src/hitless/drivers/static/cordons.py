@@ -6,16 +6,21 @@ either call completes it.
 
 import asyncio
 import collections
+import contextlib
 
 from hitless.drivers.static.commands import RoleAction, RoleCommands
 from hitless.drivers.static.fleet import Fleet, is_serving
+from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import MAINTENANCE_OWNERS, NodeRecord, State, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.protocol.node_api import NodeStatus
+from hitless.protocol.node_api import NodeRefusedError, NodeStatus, NodeUnreachableError
 
 
 class Cordons:
-    def __init__(self, store: StateStore, fleet: Fleet, commands: RoleCommands) -> None:
+    def __init__(
+        self, store: StateStore, fleet: Fleet, commands: RoleCommands, replicas: Replicas
+    ) -> None:
+        self._replicas = replicas
         self._store = store
         self._fleet = fleet
         self._commands = commands
@@ -31,6 +36,7 @@ class Cordons:
                 if is_needed:
                     _require_other_node(state, node, serving_peers)
                 state.set_cordons(node, _get_owners(state, node) | {owner})
+            await self._replicas.save_cordons(node, _get_owners(state, node))
             release = await self._run_until_success(status, releases, "cordon")
             drains = self._commands.list_releases(status, "drain") if release else []
             await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
@@ -75,8 +81,22 @@ class Cordons:
                 status = await self._fleet.get_status(node)
                 if releases := self._commands.list_releases(status, "uncordon"):
                     await self._commands.change_traffic(status, releases[0], "uncordon")
+                await self._replicas.save_cordons(node, ())
+            else:  # The node stays cordoned, so it need not answer.
+                with contextlib.suppress(NodeUnreachableError, NodeRefusedError):
+                    await self._replicas.save_cordons(node, owners - {owner})
             async with self._store.edit() as state:
                 state.set_cordons(node, owners - {owner})
+
+    async def recover_owners(self, node: str, known_revision: int) -> None:
+        """Take them from the node's replica if that is later. Raises BlockedError."""
+        async with self._locks[node]:
+            replica = await self._replicas.load_cordons(node)
+            if replica is None or replica.revision <= known_revision:
+                return
+            if replica.owners != _get_owners(self._store.state, node):
+                async with self._store.edit() as state:
+                    state.set_cordons(node, set(replica.owners))
 
 
 def _get_owners(state: State, node: str) -> set[str]:

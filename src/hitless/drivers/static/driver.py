@@ -16,6 +16,8 @@ from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
 from hitless.drivers.static.health import HealthProbe, create_health_context
+from hitless.drivers.static.recovery import StateRecovery
+from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.schema import SchemaRunner
 from hitless.drivers.static.state import NodeRecord, RemovedNodes, State, StateStore
 from hitless.orchestrator.driver import (
@@ -59,8 +61,12 @@ class StaticDriver:
             config.inventory, self._store, self._removed_store, context.nodes, context.get_bundle
         )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
-        self._cordons = Cordons(self._store, self._fleet, self._commands)
-        self._schema = SchemaRunner(self._store, self._fleet, context.nodes)
+        self._replicas = Replicas(self._store, context.nodes)
+        self._cordons = Cordons(self._store, self._fleet, self._commands, self._replicas)
+        self._schema = SchemaRunner(self._store, self._fleet, context.nodes, self._replicas)
+        self.recover_state = StateRecovery(
+            self._store, self._fleet, self._cordons, self._replicas, context.get_bundle
+        ).recover_state
         self._probe = HealthProbe(config) if config.health_url else None
         if self._probe:
             self.measure_api_latency = self._probe.measure_latency
@@ -93,6 +99,7 @@ class StaticDriver:
             raise BlockedError(*blockers)
         async with self._store.edit() as state:
             state.version = CloudVersion(release, release, state.version.contracted)
+        await self._replicas.save_schema()
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
@@ -108,6 +115,7 @@ class StaticDriver:
                 raise BlockedError(Blocker("step_failed", names[0], detail))
             discard_attempts(state, bundle)
             state.version = CloudVersion(release, release, release)
+        await self._replicas.save_schema()
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         roles = {node.role for node in await self._fleet.list_nodes()}

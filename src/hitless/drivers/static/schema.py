@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hitless.drivers.static import attempts
 from hitless.drivers.static.commands import describe_failure, get_undo_name, has_command
 from hitless.drivers.static.fleet import Fleet
+from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import SchemaAttempt, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.bundle import Bundle
@@ -20,7 +21,8 @@ _FAILURE_SAVE_DELAY_S = 1.0
 
 
 class SchemaRunner:
-    def __init__(self, store: StateStore, fleet: Fleet, nodes: NodeApi) -> None:
+    def __init__(self, store: StateStore, fleet: Fleet, nodes: NodeApi, replicas: Replicas) -> None:
+        self._replicas = replicas
         self._store = store
         self._fleet = fleet
         self._nodes = nodes
@@ -32,7 +34,9 @@ class SchemaRunner:
             async with self._store.edit() as state:
                 if attempt := attempts.pop_retained_attempt(state, bundle, step):
                     attempts.set_attempt(state, bundle, step, attempt)
-        return await self._run_once(bundle, step, step.name)
+        is_done = await self._run_once(bundle, step, step.name)
+        await self._replicas.save_schema()
+        return is_done
 
     async def undo_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Without STEP.undo an expansion stays, and the same bundle does not repeat it."""
@@ -53,6 +57,7 @@ class SchemaRunner:
             attempts.set_attempt(state, bundle, step, None)
             if retained:
                 attempts.retain_attempt(state, bundle, step, retained)
+        await self._replicas.save_schema()
 
     async def save_failures(self) -> None:
         """Call it periodically. A saved failure lets the next leader repeat the command.
@@ -85,6 +90,7 @@ class SchemaRunner:
             async with self._store.edit() as state:
                 attempts.set_attempt(state, bundle, step, attempt)
         await self._nodes.stage(attempt.node, bundle)
+        await self._replicas.save_schema(required_node=attempt.node)
         outcome = await self._nodes.run_command(attempt.node, attempt.step_id, release, name)
         if outcome.state != "succeeded":
             self._failure_times[attempt.step_id] = time.monotonic()

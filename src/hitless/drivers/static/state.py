@@ -28,7 +28,7 @@ class SchemaAttempt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class State(msgspec.Struct, forbid_unknown_fields=True):
     format_version: Literal[1]
     version: CloudVersion
-    revision: int = 0  # The greatest of any node, also of a removed one.
+    revision: int = 0  # The greatest of any node, also of a removed one, and of any replica.
     nodes: dict[str, NodeRecord] = {}
     schema_attempts: dict[str, dict[str, SchemaAttempt]] = {}  # See `attempts`.
 

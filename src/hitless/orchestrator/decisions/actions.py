@@ -105,6 +105,11 @@ class ClearPreferredHosts(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
+class SaveRestoredBundle(Action[Done]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
 class SurveyPart(Action[PartSurvey]):
     """Find the nodes of `part` that were added or reverted since its backlog was filled."""
 

@@ -90,6 +90,8 @@ class OperationEffects:
                 await steps.prefer_changed_hosts(inventory)
             case actions.ClearPreferredHosts():
                 await call_with_retry(lambda: environment.driver.set_preferred(()))
+            case actions.SaveRestoredBundle():
+                await steps.save_restored_bundle()
             case actions.SurveyPart(_, part, keeps_last_node):
                 return await steps.survey_part(part, keeps_last_node=keeps_last_node)
             case actions.VerifyPlatforms():

@@ -19,6 +19,7 @@ from hitless.orchestrator.survey import (
     stage_bundle,
     survey_nodes,
 )
+from hitless.protocol.installation import LOCAL_DIGEST
 from hitless.protocol.manifest import Role
 
 
@@ -74,6 +75,12 @@ class StepEffects:
         # With every host changed, a preference would only outlive its purpose.
         preferred = sorted(changed) if changed != hosts else []
         await call_with_retry(lambda: self._driver.set_preferred(preferred))
+
+    async def save_restored_bundle(self) -> None:
+        """After a restore, the bundle that was saved last shows whether an upgrade has started."""
+        save_bundles, bundle = self._environment.save_bundles, self.transition.old
+        if save_bundles and bundle.digest != LOCAL_DIGEST:
+            await call_with_retry(lambda: save_bundles([bundle]))
 
     async def survey_part(self, part: str, *, keeps_last_node: bool) -> PartSurvey:
         state, role = self._state, get_role_name(part)

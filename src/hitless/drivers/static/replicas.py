@@ -1,0 +1,99 @@
+"""Copies the state to the nodes, so that a leader can recover it after the loss of its database.
+
+A node gets its copy before it runs a command, so the copies lack no command that has started.
+"""
+
+import contextlib
+from collections.abc import Collection
+from typing import Literal, TypeVar
+
+import msgspec
+
+from hitless.drivers.static.state import SchemaAttempt, State, StateStore
+from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
+from hitless.orchestrator.driver import Blocker, CloudVersion
+from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
+
+_SCHEMA_NAME = "static_schema"
+_CORDONS_NAME = "static_cordons"
+
+
+class SchemaReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Every node has one."""
+
+    format_version: Literal[1]
+    revision: int
+    version: CloudVersion
+    attempts: dict[str, dict[str, SchemaAttempt]]
+
+    def describes_state(self, state: State) -> bool:
+        return (self.version, self.attempts) == (state.version, state.schema_attempts)
+
+
+class CordonReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Of the node that has it."""
+
+    format_version: Literal[1]
+    revision: int
+    owners: frozenset[str]
+
+
+T = TypeVar("T", SchemaReplica, CordonReplica)
+
+
+class Replicas:
+    def __init__(self, store: StateStore, nodes: NodeApi) -> None:
+        self._store = store
+        self._nodes = nodes
+        self._latest: SchemaReplica | None = None
+        self._saved_revisions: dict[str, int] = {}  # Of the schema, by node.
+
+    async def save_schema(self, required_node: str = "") -> None:
+        """Skip each node that fails, except `required_node`."""
+        if not (self._latest and self._latest.describes_state(self._store.state)):
+            async with self._store.edit() as state:
+                state.revision += 1
+            self._latest = SchemaReplica(1, state.revision, state.version, state.schema_attempts)
+        replica = self._latest
+
+        async def save_on_node(node: str) -> None:
+            ignored = () if node == required_node else (NodeUnreachableError, NodeRefusedError)
+            with contextlib.suppress(*ignored):
+                await self._save(node, _SCHEMA_NAME, replica)
+                self._saved_revisions[node] = replica.revision
+
+        saved = self._saved_revisions
+        names = [name for name in self._store.state.nodes if saved.get(name) != replica.revision]
+        await map_concurrently(save_on_node, names)
+
+    async def save_cordons(self, node: str, owners: Collection[str]) -> None:
+        replica = CordonReplica(1, self._store.state.revision, frozenset(owners))
+        await self._save(node, _CORDONS_NAME, replica)
+
+    async def load_schema(self) -> tuple[SchemaReplica | None, list[Blocker]]:
+        """Return the latest replica, and a blocker for each node that does not answer."""
+
+        async def load_from_node(node: str) -> SchemaReplica | None:
+            return await self._load(node, _SCHEMA_NAME, SchemaReplica)
+
+        replicas, blockers = await map_concurrently(load_from_node, list(self._store.state.nodes))
+        latest = max(filter(None, replicas.values()), key=lambda r: r.revision, default=None)
+        return latest, flatten_blockers(blockers)
+
+    async def load_cordons(self, node: str) -> CordonReplica | None:
+        """Raises BlockedError."""
+        return await self._load(node, _CORDONS_NAME, CordonReplica)
+
+    async def _save(self, node: str, name: str, replica: T) -> None:
+        await self._nodes.save_replica(node, name, replica.revision, msgspec.json.encode(replica))
+
+    async def _load(self, node: str, name: str, replica_type: type[T]) -> T | None:
+        async def load_replica() -> T | None:
+            content = await self._nodes.load_replica(node, name)
+            try:
+                return msgspec.json.decode(content, type=replica_type) if content else None
+            except ValueError as error:
+                detail = f"replica-{name} in its state_directory is unreadable ({error}); delete it"
+                raise NodeRefusedError(detail) from None
+
+        return await call_with_retry(load_replica, node, node_retry_s=0)

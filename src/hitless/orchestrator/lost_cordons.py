@@ -1,0 +1,56 @@
+"""Removes the cordons of maintenances that a restored journal no longer has."""
+
+from collections.abc import Collection
+
+from hitless.orchestrator import gates, records
+from hitless.orchestrator.driver import BlockedError, Blocker, Node
+from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.jobs import runner
+from hitless.orchestrator.maintenance import CORDON_OWNER
+from hitless.orchestrator.survey import list_hosts
+
+_OWNERS = (CORDON_OWNER, runner.CORDON_OWNER)
+
+
+async def remove_lost_cordons(environment: Environment, excluded: Collection[str] = ()) -> None:
+    """A host may have failed its gate, or not have reached it, so it has to pass the checks."""
+    driver, state = environment.driver, environment.recorder.state
+    hosts = await list_hosts(environment)
+    for node in await driver.list_nodes():
+        if node.name in excluded or node.name in state.maintenances:
+            continue
+        host = hosts.get(node.name)
+        owners = [owner for owner in _OWNERS if host is None or owner in host.cordons]
+        if host and owners and (blockers := await _check_host(environment, node.name)):
+            await _record_failure(environment, node, blockers)
+        for owner in owners:
+            await driver.uncordon(node.name, owner)
+
+
+async def _check_host(environment: Environment, name: str) -> tuple[Blocker, ...]:
+    driver = environment.driver
+
+    async def check_node() -> list[Blocker]:
+        return await driver.check_node(name, await driver.record_baseline(name))
+
+    checks = [lambda: gates.check_members(environment, name), check_node]
+    try:
+        return tuple(await gates.run_gate(environment, name, checks))
+    except BlockedError as error:
+        return error.blockers
+
+
+async def _record_failure(
+    environment: Environment, node: Node, blockers: tuple[Blocker, ...]
+) -> None:
+    """As after a failed update: the host is reported, and cordoned until it passes a gate."""
+    driver, submit = environment.driver, environment.recorder.submit
+    await driver.cordon(node.name, runner.FAILURE_CORDON_OWNER)
+    floor = (await driver.get_version()).floor
+    submit(
+        records.JobStarted(
+            node.name, node.role, "switch", runs_guests=True, kind="update", release=floor
+        )
+    )
+    submit(records.NodeFailed(node.name, blockers))
+    await environment.recorder.record(records.MaintenanceEnded(node.name, "abandoned"))

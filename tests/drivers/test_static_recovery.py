@@ -1,0 +1,215 @@
+"""The static driver's database is lost, and the nodes' replicas tell what followed the backup."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+
+from hitless.database.client import Database
+from hitless.drivers.adapter import DriverAdapter
+from hitless.orchestrator.clock import SystemClock
+from hitless.orchestrator.core import Orchestrator
+from hitless.orchestrator.drain.planner import create_planner
+from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.manual import ManualOperations
+from hitless.orchestrator.policy import Policy
+from hitless.server import backup as backups
+from hitless.server.election import Candidate
+from hitless.server.store import JournalStore, PostgresJournal
+from tests.drivers.static_fleet import NodeRouter
+from tests.drivers.test_static import POLICY
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.timeout(120)
+STEPS = {"expand": "expand", "migrate": "migrate", "drop": "contract", "rename": "contract"}
+
+
+class Server:
+    def __init__(self, fleet, postgres_server):
+        self._fleet = fleet
+        self._postgres_server = postgres_server
+        self.stack = contextlib.AsyncExitStack()
+
+    async def open_database(self):
+        self.database = Database(self._fleet.database_config)
+        self.stack.push_async_callback(self.database.close)
+        self.store = JournalStore(self.database)
+        await self.store.create_tables()
+
+    async def start(self):
+        epoch = await Candidate(self.database, "server").win_election()
+        await self.store.record_restore(epoch, 0)
+        driver = DriverAdapter(await self._fleet.create_driver(epoch))
+        self.stack.push_async_callback(driver.close)
+        self.leader = Orchestrator(
+            clock=SystemClock(),
+            journal=PostgresJournal(self.store, epoch),
+            driver=driver,
+            nodes=NodeRouter(self._fleet.agents, epoch),
+            bundles=self._fleet.bundles,
+            create_drain_planner=create_planner,
+        )
+        task = asyncio.create_task(self.leader.run())
+        self.stack.push_async_callback(asyncio.wait, [task])
+        self.stack.callback(task.cancel)
+        self.manual = ManualOperations(self.leader)
+        await self.leader.wait_until_ready()
+
+    async def create_backup(self):
+        return await backups.fetch_backup(self.database)
+
+    async def lose_database(self, backup):
+        """Start again on a new database, which stays empty without a `backup`."""
+        await self.stack.aclose()
+        self._fleet.database_config = self._postgres_server.create_database()
+        await self.open_database()
+        if backup:
+            lease = await self.store.get_lease()
+            await backups.restore_backup(self.database, backup, lease, backup.documents)
+        await self.start()
+
+    async def wait_for_recovery(self):
+        state = self.leader.state
+        await wait_until(lambda: state.cloud_release and not state.is_restored, timeout_s=60)
+
+    async def wait_for_state(self, state):
+        await wait_until(lambda: self.leader.get_status().state == state, timeout_s=60)
+
+    async def apply(self, state, *, finalize=False):
+        await self.leader.apply("2", Policy(soak_s=0, finalize=finalize), actor="test")
+        await self.wait_for_state(state)
+
+    async def roll_back(self):
+        await self.leader.roll_back(POLICY, actor="test")
+        await self.wait_for_state("rolled_back")
+
+    async def get_cordons(self):
+        return {host.name: host.cordons for host in await self.manual.list_hosts()}
+
+
+@pytest.fixture
+async def server(fleet, postgres_server):
+    def build_step(name, phase):
+        script = f"cd {fleet.directory}; echo {name} >>{{node}}/events; [ ! -e failing-{name} ]"
+        return {"name": name, "phase": phase, "role": "host", "command": ["sh", "-c", script]}
+
+    steps = [build_step(*item) for item in STEPS.items()]
+    fleet.add_bundle("2", upgrades_from=["1"], schema_steps=steps)
+    async with (server := Server(fleet, postgres_server)).stack:
+        await server.open_database()
+        await server.start()
+        await server.leader.stage("2", actor="test")
+        yield server
+
+
+def count_step_runs(fleet):
+    return [fleet.count_runs(name) for name in STEPS]
+
+
+@pytest.mark.parametrize("backup_time", ["start", "hold", None])
+async def test_finalized_upgrade_is_neither_repeated_nor_rolled_back(fleet, server, backup_time):
+    backups = {"start": await server.create_backup()}
+    await server.apply("ready_to_finalize")
+    backups["hold"] = await server.create_backup()
+    await server.leader.finalize(actor="test")
+    await server.wait_for_state("finalized")
+    await server.lose_database(backups.get(backup_time))
+    await server.wait_for_recovery()
+    await server.wait_for_state("finalized" if backup_time == "hold" else "idle")
+    assert (await server.leader.environment.driver.get_version()).contracted == "2"
+    with pytest.raises(RefusedError, match="cannot roll back"):
+        await server.roll_back()
+    assert count_step_runs(fleet) == [1, 1, 1, 1]
+
+
+async def test_unfinished_contract_goes_on_with_its_failed_step(fleet, server):
+    backup = await server.create_backup()
+    (fleet.directory / "failing-rename").touch()
+    await server.apply("paused", finalize=True)
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert (server.leader.get_status().state, count_step_runs(fleet)) == ("paused", [1, 1, 1, 1])
+    (fleet.directory / "failing-rename").unlink()
+
+    async def resume_until_finalized():
+        """The replica may predate the failure, which the first attempt then only reports."""
+        with contextlib.suppress(RefusedError):
+            await server.leader.resume(actor="test")
+        return server.leader.get_status().state == "finalized"
+
+    await wait_until(resume_until_finalized, timeout_s=60)
+    assert count_step_runs(fleet) == [1, 1, 1, 2]
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_expansion_that_no_node_shows_is_undone_once(fleet, server, is_rolled_back):
+    backup = await server.create_backup()
+    (fleet.directory / "failing-expand").touch()
+    await server.apply("paused")
+    if is_rolled_back:
+        backup = await server.create_backup()
+        await server.roll_back()
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert server.leader.get_status().state == "paused"
+    await server.roll_back()
+    assert (fleet.count_runs("expand"), fleet.count_runs("expand.undo")) == (1, 1)
+
+
+async def test_hold_can_still_be_rolled_back_with_its_undo(fleet, server):
+    backup = await server.create_backup()
+    await server.apply("ready_to_finalize")
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    await server.roll_back()
+    assert (await fleet.list_releases(), await fleet.count_expansions()) == (["1", "1"], 0)
+
+
+async def test_without_replicas_the_pause_says_that_the_steps_are_unknown(fleet, server):
+    await server.apply("finalized", finalize=True)
+    for agent in fleet.agents.values():
+        for path in Path(agent.config.state_directory).glob("replica-*"):
+            path.unlink()
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    status = server.leader.get_status()
+    assert (status.needs_resume, status.can_roll_back) == (True, False)
+    assert "any schema step may have run" in status.blockers[0].detail
+
+
+async def test_node_with_an_empty_disk_reopens_no_rollback(fleet, server):
+    backup = await server.create_backup()
+    await server.apply("finalized", finalize=True)
+    await server.stack.aclose()
+    (agent := fleet.agents["node-0"]).power_off()
+    shutil.rmtree(agent.config.state_directory)
+    await agent.start()
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert (server.leader.get_status().state, count_step_runs(fleet)) == ("idle", [1, 1, 1, 1])
+
+
+async def test_cordons_are_recovered_once_every_node_answers(fleet, server):
+    await server.manual.cordon_host("node-0", actor="test")
+    backup = await server.create_backup()
+    await server.manual.uncordon_host("node-0", actor="test")
+    await server.manual.cordon_host("node-1", actor="test")
+    fleet.agents["node-1"].kill_agent()
+    await server.lose_database(backup)
+    await server.wait_for_state("paused")
+    with pytest.raises(BlockedError, match="node-1"):
+        await server.leader.apply("2", POLICY, actor="test")
+    await fleet.agents["node-1"].start()
+    await server.wait_for_recovery()
+    assert await server.get_cordons() == {"node-0": (), "node-1": ("operator",)}
+
+
+async def test_node_of_a_lost_maintenance_is_checked_and_uncordoned(fleet, server):
+    backup = await server.create_backup()
+    await server.leader.environment.driver.cordon("node-0", "upgrade")
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert fleet.list_events("node-0")[-2:] == ["1 host.check", "1 host.uncordon"]
