@@ -1,16 +1,13 @@
 """Schema steps of the static driver across corrected releases, rollbacks and late nodes."""
 
 import asyncio
-import dataclasses
 
 import pytest
 
 from hitless.drivers.static.state import SchemaAttempt
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.replacement import describe_step
 from tests.drivers.test_static import POLICY, wait_for_state
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(120)
@@ -152,11 +149,3 @@ async def test_next_leader_repeats_a_failed_step_only_after_its_pause(
             await asyncio.sleep(pause_s)
             await driver.list_members()
     assert fleet.count_runs("expand") == expected_count
-
-
-@mark_known_issue("corrected-release-with-other-files")
-async def test_corrected_release_is_refused_if_a_started_step_may_read_other_files(fleet):
-    step = fleet.bundle.manifest.schema_steps[0]
-    corrected = dataclasses.replace(fleet.bundle, files=fleet.bundle.files | {"sql/2.sql": b"new"})
-    with expect_known_issue():
-        assert describe_step(corrected, step) != describe_step(fleet.bundle, step)

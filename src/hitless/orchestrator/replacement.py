@@ -3,12 +3,15 @@
 import re
 from collections.abc import Iterable, Iterator
 
+import msgspec
+
 from hitless.orchestrator.environment import Transition
 from hitless.orchestrator.state import JournalState
-from hitless.protocol.bundle import Bundle
+from hitless.protocol.bundle import MANIFEST_PATH, Bundle
 from hitless.protocol.manifest import SchemaStep
 
 _BUNDLE_PATH = re.compile(r"\{bundle\}/([^\s\"';:|&*?)]+)")
+_MAX_PATH_COUNT = 5  # In one message.
 
 
 def has_same_platform(bundle: Bundle, other: Bundle) -> bool:
@@ -48,13 +51,39 @@ def _find_schema_problems(state: JournalState, replaced: Bundle, new: Bundle) ->
     """A driver applies a step once under its name, and a rollback undoes only those of `new`."""
     definitions = {step.name: describe_step(new, step) for step in new.manifest.schema_steps}
     for step in replaced.manifest.schema_steps:
-        is_started = f"{step.phase}:{step.name}" in state.attempted_steps
-        if is_started and definitions.get(step.name) != describe_step(replaced, step):
+        if f"{step.phase}:{step.name}" not in state.attempted_steps:
+            continue
+        if definitions.get(step.name) != describe_step(replaced, step):
             verb = "changes" if step.name in definitions else "omits"
             yield (
                 f"it {verb} the schema step {step.name}, which has started"
                 " (keep that step, and add one that corrects it)"
             )
+        elif paths := _list_unattributed_changes(replaced, new, step):
+            yield (
+                f"it changes {', '.join(paths[:_MAX_PATH_COUNT])}, which the started schema step"
+                f" {step.name} may read and would not apply (name each file or its directory as"
+                " {bundle}/PATH in a new step, or in the command or environment that uses it)"
+            )
+
+
+def _list_unattributed_changes(replaced: Bundle, new: Bundle, step: SchemaStep) -> list[str]:
+    """A command that is given a path into the bundle can read any file that nothing else names."""
+    if not any("{bundle}" in argument for argument in step.command):
+        return []
+    own_paths = _list_named_paths(step.command)
+    manifests = msgspec.json.encode((replaced.manifest, new.manifest)).decode()
+    # A directory with the step's own program may also have the files that it reads.
+    prefixes = tuple(
+        path
+        for path in _list_named_paths([manifests.replace("\\", " ")])
+        if not any(own.startswith(path) for own in own_paths)
+    )
+    return sorted(
+        path
+        for path in (replaced.files.keys() | new.files.keys()) - {MANIFEST_PATH}
+        if replaced.files.get(path) != new.files.get(path) and not path.startswith(prefixes)
+    )
 
 
 def describe_step(bundle: Bundle, step: SchemaStep) -> object:
@@ -70,5 +99,9 @@ def _describe_platform(bundle: Bundle) -> object:
 
 
 def _select_named_files(bundle: Bundle, arguments: Iterable[str]) -> dict[str, bytes]:
-    prefixes = tuple(path for argument in arguments for path in _BUNDLE_PATH.findall(argument))
+    prefixes = _list_named_paths(arguments)
     return {path: content for path, content in bundle.files.items() if path.startswith(prefixes)}
+
+
+def _list_named_paths(arguments: Iterable[str]) -> tuple[str, ...]:
+    return tuple(path for argument in arguments for path in _BUNDLE_PATH.findall(argument))
