@@ -13,7 +13,6 @@ from tests.orchestrator.test_canaries import list_touched_nodes, set_loss
 from tests.orchestrator.test_remedies import get_manual, revert_node
 from tests.orchestrator.test_replacement import FIX, change_bundle, create_cloud
 from tests.orchestrator.test_signals import install_signal
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 
 def list_reasons(cloud):
@@ -102,9 +101,9 @@ async def test_locked_contract_does_not_commit_after_the_window():
         await cloud.wait_for_state("finalized")
 
 
-@mark_known_issue("contract-after-window")
+@pytest.mark.parametrize("reason", ["operator_hold", "window_closing"])
 @on_virtual_loop
-async def test_attempt_that_waits_for_its_lock_does_not_commit_after_a_pause(monkeypatch):
+async def test_attempt_that_waits_for_its_lock_does_not_commit_after_a_pause(monkeypatch, reason):
     commit_contract, is_waiting = SimulatedDriver.commit_contract, asyncio.Event()
 
     async def commit_after_lock_wait(driver, bundle):
@@ -119,11 +118,29 @@ async def test_attempt_that_waits_for_its_lock_does_not_commit_after_a_pause(mon
         await cloud.wait_for_state("ready_to_finalize")
         await cloud.finalize()
         await asyncio.wait_for(is_waiting.wait(), 60)
-        await cloud.orchestrator.pause(actor=ACTOR)
+        if reason == "operator_hold":
+            await cloud.orchestrator.pause(actor=ACTOR)
+        else:
+            await cloud.orchestrator.change_policy({"window_s": 8.9}, actor=ACTOR)
         assert cloud.world.version.contracted == "1"
         await asyncio.sleep(30)
-        with expect_known_issue():
-            assert cloud.world.version.contracted == "1"
+        assert (cloud.world.version.contracted, list_reasons(cloud)) == ("1", [reason])
+        await cloud.resume()
+        await cloud.wait_for_state("finalized")
+
+
+@on_virtual_loop
+async def test_finalize_waits_for_a_service_whose_heartbeat_is_still_valid():
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        cloud.world.nodes["host-3"].stopped_components.append("compute_agent")
+        await cloud.finalize()
+        [blocker] = (await cloud.wait_for_state("paused", 5)).blockers
+        assert (blocker.reason, blocker.subject) == ("member_unreachable", "host-3/compute_agent")
+        assert cloud.world.version.contracted == "1"
+        cloud.continue_components("host-3")
+        await cloud.wait_for_state("finalized", 30)
 
 
 @on_virtual_loop
@@ -198,17 +215,21 @@ async def test_pause_names_the_cordon_of_a_chosen_canary():
         assert "it is cordoned by operator" in blocker.detail
 
 
+@pytest.mark.parametrize("is_finished", [False, True])
 @on_virtual_loop
-async def test_pause_during_the_last_step_holds_the_operation():
+async def test_pause_during_the_last_step_holds_the_operation(is_finished):
     async with Cloud() as cloud:
         await cloud.apply(finalize=True)
         operation = cloud.orchestrator.state.operation
         last_step = operation.plan.steps[-1].name
         action = actions.AdvanceStep(last_step, operation.plan.steps[-1])
+        if is_finished:
+            action = actions.ClearPreferredHosts("operation")
         running = cloud.orchestrator.executor.observed.current_pass.running
         await cloud.wait_until(lambda: action in running, interval_s=0.001)
         await cloud.orchestrator.pause(actor=ACTOR)
         await asyncio.sleep(60)
-        assert (cloud.get_status().state, last_step in operation.finished_steps) == ("paused", True)
+        assert cloud.get_status().state == "paused"
+        assert (last_step in operation.finished_steps) == is_finished
         await cloud.resume()
         await cloud.wait_for_state("finalized", timeout_s=60)

@@ -26,6 +26,7 @@ ALLOWED_WHILE_BLOCKED = (
     actions.CollectEvidence,
     actions.FollowMigrations,
     actions.JobAction,
+    actions.SaveRestoredBundle,
     actions.SelectDrain,
     actions.StopEvidence,
     actions.SurveyPart,

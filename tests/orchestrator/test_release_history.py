@@ -13,6 +13,7 @@ from hitless.orchestrator.driver import BlockedError, CloudVersion
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.policy import Policy
 from hitless.protocol.manifest import Role, SchemaStep
+from hitless.protocol.node_api import NodeRefusedError
 from hitless_lab.simulator import leaders
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
@@ -25,7 +26,6 @@ from tests.orchestrator.test_replacement import (
     pause_upgrade,
     upgrade_some_hosts,
 )
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 FLEET = {"reboot_required_ranges": [[0, 1]], "reboot_duration_s": 10}
 
@@ -178,22 +178,37 @@ async def return_with_rejected_bundle(cloud, host):
     await asyncio.sleep(30)
 
 
-@mark_known_issue("reused-bundle-name")
 @on_virtual_loop
 async def test_old_disk_with_a_rejected_bundle_of_the_current_name_is_updated():
     async with Cloud() as cloud:
         await return_with_rejected_bundle(cloud, "host-2")
-        with expect_known_issue():
-            assert cloud.world.nodes["host-2"].staged["2"] == "rebuilt"
+        assert cloud.world.nodes["host-2"].staged["2"] == "rebuilt"
+        assert cloud.get_status().blockers == ()
+        cloud.assert_settled("2")
 
 
 @on_virtual_loop
-async def test_old_disk_with_a_rejected_bundle_of_the_current_name_is_reported():
+async def test_old_disk_with_a_rejected_bundle_gets_the_corrected_platform():
+    async with Cloud(fleet=FLEET) as cloud:
+        await return_with_rejected_bundle(cloud, "host-2")
+        install_old_disk(cloud, "host-0", "2")
+        cloud.world.nodes["host-0"].booted_release = "rejected"
+        await asyncio.sleep(300)
+        cloud.assert_settled("2")
+
+
+@on_virtual_loop
+async def test_rejected_bundle_that_an_older_node_agent_keeps_is_reported():
+    async def refuse_replacement(step_id, digest):
+        raise NodeRefusedError("unknown method 'replace_bundle'")
+
     async with Cloud() as cloud:
+        cloud.world.nodes["host-2"].replace_bundle = refuse_replacement
         await return_with_rejected_bundle(cloud, "host-2")
         [blocker] = cloud.get_status().blockers
-        assert (blocker.reason, blocker.subject) == ("member_version_mismatch", "host-2")
-        with pytest.raises(BlockedError, match="digest digest-2, expected rebuilt"):
+        assert (blocker.reason, blocker.subject) == ("step_failed", "host-2")
+        assert cloud.world.ledger.hosts["host-2"].cordons
+        with pytest.raises(BlockedError, match="unknown method"):
             await get_manual(cloud).update_node("host-2", actor=ACTOR)
 
 

@@ -9,8 +9,10 @@ from hitless.orchestrator import records
 from hitless.orchestrator.calls import call_with_retry
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.environment import Environment, Transition
+from hitless.orchestrator.jobs.rules import runs_other_bundle
 from hitless.orchestrator.parts import list_excluded_components
 from hitless.orchestrator.preflight import check_nodes
+from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeRefusedError, StepOutcome
 
 T = TypeVar("T")
@@ -82,6 +84,16 @@ class NodeActions:
                 break
         return outcome
 
+    async def find_replacing_bundle(self) -> Bundle | None:
+        """Return the target of an update if the node runs a rejected bundle of the same name."""
+        job, state = self._maintenance.job, self._recorder.state
+        if not (job and job.kind == "update" and job.release in state.reused_releases):
+            return None
+        status = await self.call(lambda: self._nodes.get_status(self._node))
+        bundle = self._transition.old  # A job's `new` is the bundle with its reboot commands.
+        is_expected = bundle.digest == state.bundle_digests.get(job.release)
+        return bundle if is_expected and runs_other_bundle(status, bundle) else None
+
     async def has_any_started(self) -> bool:
         """An intent alone does not show that the node received it."""
         intent = self._maintenance.pending
@@ -139,6 +151,8 @@ class NodeActions:
         replaced = [bundle.manifest for bundle in self._transition.replaced]
         if any(item.release == intent.release and item.requires_reboot(node) for item in replaced):
             new_release = intent.release  # Only its own commands install and undo its platform.
+        if action == "switch" and (bundle := await self.find_replacing_bundle()):
+            return await self.call(lambda: nodes.replace_bundle(node, intent.step_id, bundle))
         if action == "switch" or action == "restore":
             return await self.call(
                 lambda: nodes.switch(node, intent.step_id, intent.release, self.excluded_components)

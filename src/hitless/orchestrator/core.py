@@ -268,6 +268,7 @@ class Orchestrator:
             blocker = Blocker("operator_hold", actor, comment or "paused by the operator")
             if pause := merge_failures(self._get_operation("pause"), [Failure((blocker,))]):
                 self._recorder.submit(pause, actor)
+            await self.executor.interrupt_schema_steps()
 
     async def resume(
         self,

@@ -91,6 +91,13 @@ class Executor:
         finally:
             self._count_suspension(-1)
 
+    async def interrupt_schema_steps(self) -> None:
+        """Return once no attempt that is waiting for a lock can commit."""
+        running = self.observed.current_pass.running if self.observed.current_pass else ()
+        if any(isinstance(item, actions.AdvanceStep) and item.is_interruptible for item in running):
+            async with self.suspend_passes():
+                pass
+
     def _count_suspension(self, change: int) -> None:
         self._suspension_count += change
         self.observed.is_suspended = self._suspension_count > 0

@@ -20,6 +20,7 @@ from hitless.orchestrator.survey import Survey, is_on_release, is_reboot_postpon
 from hitless.protocol.bundle import Bundle, verify_signature
 from hitless.protocol.node_api import NodeApi
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle
+from hitless.protocol.usage import ping_services
 
 
 async def find_unmet_preconditions(
@@ -93,6 +94,21 @@ async def check_nodes(
             raise BlockedError(Blocker("precondition_failed", node, "; ".join(problems)))
 
     return flatten_blockers((await map_concurrently(check_node, sorted(names)))[1])
+
+
+async def require_responsive_services(environment: Environment) -> None:
+    """A member counts as reachable for some seconds after its process has stopped."""
+    state, nodes = environment.recorder.state, environment.nodes
+
+    async def check_node(node: str) -> None:
+        causes = await call_with_retry(lambda: ping_services(nodes, node), node)
+        if blockers := [Blocker("member_unreachable", f"{node}/{n}", causes[n]) for n in causes]:
+            raise BlockedError(*blockers)
+
+    names = {node.name for node in await call_with_retry(environment.driver.list_nodes)}
+    names -= state.deferred_hosts | state.maintenances.keys()
+    if blockers := flatten_blockers((await map_concurrently(check_node, sorted(names)))[1]):
+        raise BlockedError(*blockers)
 
 
 async def verify_platforms(environment: Environment, transition: Transition) -> None:

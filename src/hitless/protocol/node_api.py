@@ -84,6 +84,9 @@ class NodeApi(Protocol):
         regains its previous release.
         """
 
+    async def replace_bundle(self, node: str, step_id: str, bundle: Bundle) -> StepOutcome:
+        """Like `switch`, from another bundle of the same release. Only success stages `bundle`."""
+
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction
     ) -> StepOutcome:

@@ -101,6 +101,8 @@ class SimulatedNode:
 
     async def stage(self, release: str, digest: str) -> None:
         if self.staged.get(release) != digest:
+            if release == self.release and release in self.staged:
+                raise NodeRefusedError(f"release {release} is in use with another digest")
             await asyncio.sleep(timings.STAGE_S)
             self.staged[release] = digest
 
@@ -149,6 +151,11 @@ class SimulatedNode:
             return SUCCEEDED
 
         return await self._run_step(step_id, restart)
+
+    async def replace_bundle(self, step_id: str, digest: str) -> StepOutcome:
+        if (outcome := await self.restart_services(step_id)).state == "succeeded":
+            self.staged[self.release] = digest
+        return outcome
 
     async def run_action(self, step_id: str, release: str, action: RebootAction) -> StepOutcome:
         is_undo = action in ("undo", "verify_undo")

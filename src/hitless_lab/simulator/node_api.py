@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+import msgspec
+
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import (
     NodeRefusedError,
@@ -14,6 +16,7 @@ from hitless.protocol.node_api import (
     StepOutcome,
 )
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
+from hitless.protocol.usage import NODE_AGENT, PING_QUERY
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.journal import SimulatedJournal
 from hitless_lab.simulator.node import SimulatedNode
@@ -55,6 +58,11 @@ class SimulatedNodeApi:
             raise NodeRefusedError(f"a simulated node cannot switch without {list(excluded)}")
         return await self._command(node, "switch", lambda target: target.switch(step_id, release))
 
+    async def replace_bundle(self, node: str, step_id: str, bundle: Bundle) -> StepOutcome:
+        return await self._command(
+            node, "replace_bundle", lambda target: target.replace_bundle(step_id, bundle.digest)
+        )
+
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction
     ) -> StepOutcome:
@@ -87,6 +95,10 @@ class SimulatedNodeApi:
         return b""
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
+        if (component, name) == (NODE_AGENT, PING_QUERY):
+            await self.get_status(node)
+            stopped = self._session.world.nodes[node].stopped_components
+            return msgspec.msgpack.encode(dict.fromkeys(stopped, "it does not answer"))
         raise NodeRefusedError(f"the simulated {component} answers no query")
 
     async def _command(

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from hitless.orchestrator import driver, records
+from hitless.orchestrator.drain.refusals import RESERVATION_RETRY_DELAY_S
 from hitless_lab.scenario import load_scenario
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.lab import SCENARIO_DIRECTORY
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation
 
@@ -104,25 +104,28 @@ async def test_pauses_with_the_cause_while_every_destination_refuses(monkeypatch
         [blocker] = (await cloud.wait_for_state("paused", 30)).blockers
         assert blocker.reason == "insufficient_capacity"
         assert cause in blocker.detail
+        entry_count, move_count = len(cloud.world.journal), len(refused_moves)
         refused_moves.clear()
-        await asyncio.sleep(200)
-        assert (refused_moves, cloud.get_status().state) == ([], "paused")
+        await asyncio.sleep(1000)
+        assert (len(cloud.world.journal), cloud.get_status().state) == (entry_count, "paused")
+        assert len(refused_moves) <= move_count * 1000 / RESERVATION_RETRY_DELAY_S
         refused_hosts.clear()
         await cloud.wait_for_state("ready_to_finalize", 300)
 
 
-@mark_known_issue("refused-destination-retry")
+@pytest.mark.parametrize("pause_s", [0, 17, 400])
 @on_virtual_loop
-async def test_goes_on_within_30_s_once_a_destination_accepts(monkeypatch):
+async def test_goes_on_within_30_s_once_a_destination_accepts(monkeypatch, pause_s):
     refused_hosts = {f"host-{index}" for index in range(1, 8)}
     refuse_destinations(monkeypatch, refused_hosts, has_cause=True)
     async with Cloud(fleet=FIRST_HOST_REBOOTS) as cloud:
         await cloud.apply()
         await cloud.wait_for_state("paused", 30)
-        refused_hosts.clear()
+        await asyncio.sleep(pause_s)
+        refused_hosts.remove("host-5")
         await asyncio.sleep(30)
-        with expect_known_issue():
-            assert cloud.get_status().state != "paused"
+        assert cloud.get_status().state != "paused"
+        await cloud.wait_for_state("ready_to_finalize", 300)
 
 
 @on_virtual_loop

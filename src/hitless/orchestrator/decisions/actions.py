@@ -119,7 +119,7 @@ class SurveyPart(Action[PartSurvey]):
 
 @dataclasses.dataclass(frozen=True)
 class VerifyPlatforms(Action[Done]):
-    pass
+    """Run `reboot.verify` on the nodes again, and ping their services."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -138,6 +138,11 @@ class AdvanceStep(Action[StepResult]):
     """Do a bounded part of a step that changes the cloud's schema or version."""
 
     step: PlanStep = dataclasses.field(compare=False)
+
+    @property
+    def is_interruptible(self) -> bool:
+        """Whether `pause` and the window's end cancel it. A backfill or a cap has short parts."""
+        return self.step.kind in ("expand", "commit_contract", "contract", "undo_schema")
 
 
 @dataclasses.dataclass(frozen=True)

@@ -199,6 +199,12 @@ def _advance_hold(draft: Draft, step: PlanStep) -> _Progress:
 def _advance_cloud(draft: Draft, step: PlanStep) -> _Progress:
     """Repeat the step's action until the driver reports that it is done."""
     action = actions.AdvanceStep(step.name, step)
+    if action.is_interruptible and draft.is_running(action):
+        # It may be waiting for a lock. The next pass finds out whether it has committed.
+        draft.is_due(
+            draft.now.monotonic_s + max(draft.operation.window_end - draft.now.unix_s, 1e-3)
+        )
+        draft.ends_pass |= not _fits_window(draft, step)
     if (result := draft.require(action)) is None:
         return None
     if result.is_done:

@@ -54,6 +54,7 @@ class Planner:
         self._refresh_lock = asyncio.Lock()
         self._unreachable_members: list[Member] = []
         self._stall_time: float | None = None  # Since when only busy guests are left to move.
+        self._needs_trial = False  # Refused reservations have expired in a pause.
         self._refusal_counts: dict[str, collections.Counter[tuple[str, ...]]] = {}  # By host, plan.
 
     async def run(self) -> None:
@@ -68,6 +69,30 @@ class Planner:
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def select_host(
+        self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
+    ) -> str | None:
+        while (host := await self._find_host(candidates, full_racks)) and self._needs_trial:
+            # The pause would end, and recur, if the cloud still refused the destinations.
+            self._needs_trial = await self._is_trial_refused(host, candidates[host])
+        return host
+
+    async def _is_trial_refused(self, host: str, scope: DrainScope) -> bool:
+        """Reserve the first moves of a drain, and release them."""
+        source = self._fleet.hosts[host]
+        guests, backlog_mib = list_guests(source, scope), self._migrations.compute_backlog_mib()
+        plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
+        if plan.evictions or not plan.is_feasible:
+            plan = search_drain(self._fleet, source, guests, scope, plan)
+        moves = plan.evictions[:1] or plan.moves
+        for _ in range(_MAX_UNEXPLAINED_REFUSAL_COUNT if moves and plan.is_feasible else 0):
+            if await self._reserve_moves(host, moves):
+                await self._migrations.cancel(self._migrations.list_transfers(host))
+                break
+            if any(map(self._is_excluded, moves)):
+                return True
+        return False
+
+    async def _find_host(
         self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
     ) -> str | None:
         is_idle = not self._context.has_active_maintenance
@@ -88,7 +113,7 @@ class Planner:
         if self._fleet.refusals.drop_preferences():
             return None
         now = asyncio.get_running_loop().time()
-        self._fleet.refusals.expire_in_pause(now)
+        self._needs_trial |= self._fleet.refusals.expire_in_pause(now)
         self._stall_time = now if self._stall_time is None else self._stall_time
         # After a database failover, hosts are unreachable for some seconds.
         absent_members = [
@@ -285,8 +310,11 @@ class Planner:
         host = self._fleet.hosts.get(assignment.destination)
         return host is not None and self._fleet.refusals.excludes(assignment.guest, host)
 
-    def _exclude_hosts(self, guest_id: str, names: Iterable[str], cause: str) -> None:
-        self._fleet.refusals.add(guest_id, filter(None, map(self._fleet.hosts.get, names)), cause)
+    def _exclude_hosts(
+        self, guest_id: str, names: Iterable[str], cause: str, *, is_reservation: bool = True
+    ) -> None:
+        hosts = filter(None, map(self._fleet.hosts.get, names))
+        self._fleet.refusals.add(guest_id, hosts, cause, is_reservation=is_reservation)
 
     async def _reserve_moves(
         self, host: str, assignments: Sequence[Assignment], cordon: str | None = None
@@ -343,7 +371,9 @@ class Planner:
             await self._synchronize()
             for failure in drain.failures:
                 cause = f"its migration failed: {failure.detail or 'timeout'}"
-                self._exclude_hosts(failure.move.guest_id, [failure.move.destination], cause)
+                self._exclude_hosts(
+                    failure.move.guest_id, [failure.move.destination], cause, is_reservation=False
+                )
             if drain.completed_count < len(batch):
                 return
 

@@ -5,13 +5,17 @@ from typing import NamedTuple
 
 from hitless.placement.model import Guest, Host
 
-RETRY_DELAY_S = 300.0  # From a pause to the next attempt at the refused destinations.
+# From a pause to the next attempt at the refused destinations. A failed migration costs its guest
+# more than a reservation does.
+RETRY_DELAY_S = 300.0
+RESERVATION_RETRY_DELAY_S = 15.0
 MAX_CAUSE_LENGTH = 1024  # Of the text that a host or the cloud supplies.
 
 
 class _Refusal(NamedTuple):
     claimed_mib: int
     cause: str
+    is_reservation: bool
 
 
 class Refusals:
@@ -25,13 +29,19 @@ class Refusals:
         self._latest_by_pool: dict[str, str] = {}
         self._avoided_hosts: dict[str, set[str]] = {}  # By guest ID; only preferences.
         self._retry_time: float | None = None
+        self._reservation_retry_time: float | None = None
 
-    def add(self, guest_id: str, hosts: Iterable[Host], cause: str) -> None:
+    def add(
+        self, guest_id: str, hosts: Iterable[Host], cause: str, *, is_reservation: bool
+    ) -> None:
         cause = cause[:MAX_CAUSE_LENGTH]
         for host in hosts:
-            self._by_guest.setdefault(guest_id, {})[host.name] = _Refusal(host.claimed_mib, cause)
+            refusal = _Refusal(host.claimed_mib, cause, is_reservation)
+            self._by_guest.setdefault(guest_id, {})[host.name] = refusal
             self._latest_by_pool[host.pool] = guest_id
-        self._retry_time = None
+        self._reservation_retry_time = None
+        if not is_reservation:
+            self._retry_time = None
 
     def add_preference(self, guest_id: str, avoided_hosts: Iterable[str]) -> None:
         self._avoided_hosts.setdefault(guest_id, set()).update(avoided_hosts)
@@ -58,9 +68,28 @@ class Refusals:
         hosts = f"{name} and {len(others)} more" if others else name
         return f"{hosts} refused guest {guest_id}: {refusal.cause}"
 
-    def expire_in_pause(self, now: float) -> None:
-        """Call whenever no host can be drained. The cloud's rules may have changed meanwhile."""
-        if self._retry_time is None:
-            self._retry_time = now + RETRY_DELAY_S
-        elif now >= self._retry_time:
-            self._by_guest, self._latest_by_pool, self._retry_time = {}, {}, None
+    def expire_in_pause(self, now: float) -> bool:
+        """Call whenever no host can be drained. The cloud's rules may have changed meanwhile.
+
+        Return whether a refused reservation has expired.
+        """
+        self._retry_time = self._retry_time or now + RETRY_DELAY_S
+        self._reservation_retry_time = (
+            self._reservation_retry_time or now + RESERVATION_RETRY_DELAY_S
+        )
+        if now < self._reservation_retry_time:
+            return False
+        keeps_failures, has_expired = now < self._retry_time, False
+        for guest_id, refusals in list(self._by_guest.items()):
+            has_expired |= any(item.is_reservation for item in refusals.values())
+            kept = {name: item for name, item in refusals.items() if not item.is_reservation}
+            if kept and keeps_failures:
+                self._by_guest[guest_id] = kept
+            else:
+                del self._by_guest[guest_id]
+        latest = self._latest_by_pool.items()
+        self._latest_by_pool = {pool: key for pool, key in latest if key in self._by_guest}
+        self._reservation_retry_time = None
+        if not keeps_failures:
+            self._retry_time = None
+        return has_expired

@@ -17,7 +17,11 @@ from hitless.orchestrator.effects.signals import check_signals
 from hitless.orchestrator.effects.steps import StepEffects
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.maintenance import CORDON_OWNER, NodeMaintenance, Reporter
-from hitless.orchestrator.preflight import find_unmet_preconditions, verify_platforms
+from hitless.orchestrator.preflight import (
+    find_unmet_preconditions,
+    require_responsive_services,
+    verify_platforms,
+)
 from hitless.orchestrator.state import Operation
 from hitless.orchestrator.survey import list_hosts
 
@@ -96,6 +100,7 @@ class OperationEffects:
                 return await steps.survey_part(part, keeps_last_node=keeps_last_node)
             case actions.VerifyPlatforms():
                 await verify_platforms(environment, steps.transition)
+                await require_responsive_services(environment)
             case actions.CountRemainingNodes():
                 return len((await steps.find_remaining_nodes())[1])
             case actions.AdvanceStep(step=step):

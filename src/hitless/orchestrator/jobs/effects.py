@@ -89,13 +89,17 @@ async def _plan_update(
     floor = (await driver.get_version()).floor
     status = await get_node_status(environment, node.name)
     releases = set(status.selected.values())
-    if rules.needs_update(state, bundles, floor, status, is_registered=is_registered):
+    mismatch = rules.find_digest_mismatch(state, status)
+    is_replaced = bool(mismatch) and releases == {floor}
+    if is_replaced or rules.needs_update(
+        state, bundles, floor, status, is_registered=is_registered
+    ):
         guests = await list_guests(environment, node.name)
         if blockers := rules.find_handoff_blockers(node.name, guests):
             raise BlockedError(*blockers)  # Here, so that a scan journals nothing.
         return await _plan_switch(environment, node, "update", floor, status)
-    if blocker := rules.find_digest_mismatch(state, status):
-        raise BlockedError(blocker)
+    if mismatch:
+        raise BlockedError(mismatch)
     if is_manual and rules.can_rejoin(bundles, status, await driver.list_members()):
         return await _build_job(environment, node, "rejoin", releases.pop(), None)
     if is_manual and node.name in state.job_failures and len(releases) == 1:
@@ -109,6 +113,8 @@ async def _plan_switch(
     state, reboot = environment.recorder.state, None
     if release == (await environment.driver.get_version()).floor:
         reboot = rules.find_missed_reboot(state, environment.bundles, release, status)
+        if reboot is None and rules.find_digest_mismatch(state, status):
+            reboot = rules.find_corrected_reboot(state, environment.get_bundle(release), node.name)
     return await _build_job(environment, node, kind, release, reboot)
 
 

@@ -62,12 +62,15 @@ def find_digest_mismatch(state: JournalState, status: NodeStatus) -> Blocker | N
     for release in sorted(state.reused_releases.intersection(status.selected.values())):
         expected, digest = state.bundle_digests.get(release), status.staged.get(release, "")
         if expected and digest != expected:
-            detail = (
-                f"runs release {release} with digest {digest[:12]}, expected {expected[:12]};"
-                " no switch changes only the digest, so drain the node and deploy it anew"
-            )
+            detail = f"runs release {release} with digest {digest[:12]}, expected {expected[:12]}"
             return Blocker("member_version_mismatch", status.name, detail)
     return None
+
+
+def runs_other_bundle(status: NodeStatus, bundle: Bundle) -> bool:
+    """Such a node refuses to stage `bundle`, and a switch would leave its processes alone."""
+    release = bundle.manifest.release
+    return release in status.selected.values() and status.staged.get(release) != bundle.digest
 
 
 def can_rejoin(
@@ -105,6 +108,13 @@ def find_missed_reboot(
         if release in bundles and bundles[release].manifest.requires_reboot(node):
             return RebootPending(node, release, is_undo=True, is_automatic=True)
     return None
+
+
+def find_corrected_reboot(state: JournalState, bundle: Bundle, node: str) -> RebootPending | None:
+    """The rejected bundle of that name may have installed another platform."""
+    if node in state.pending_reboots or not bundle.manifest.requires_reboot(node):
+        return None
+    return RebootPending(node, bundle.manifest.release, is_automatic=True)
 
 
 def supersede_reboot(

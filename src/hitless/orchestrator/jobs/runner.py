@@ -74,7 +74,8 @@ class JobRunner:
             if job.kind == "reboot" and await self._has_platform():
                 return
             await self._prepare()
-        await self._stage(self._target)
+        if not await self._actions.find_replacing_bundle():
+            await self._stage(self._target)
         if job.kind == "reboot":
             await self._reboot()
         await (self._apply("rejoin") if job.kind == "rejoin" else self._switch())
