@@ -1,7 +1,9 @@
 """The dialogs do what they say, and the figures agree with the journal."""
 
 import asyncio
+import time
 
+import msgspec
 import pytest
 from playwright.async_api import expect
 
@@ -116,3 +118,49 @@ async def test_each_period_of_the_charts_has_its_own_upgrades(start_servers, api
         await expect(handoffs).to_contain_text("2 handoffs")
         await expect(probes.locator(".error")).to_be_visible()
         hold_path.unlink()
+
+
+async def test_expected_finish_moves_on_while_work_remains(start_servers, hold_path):
+    servers = await start_servers(1, is_soaking=True)
+    client = servers.client
+
+    async def get_expected_finish():
+        return (await client.get_status()).expected_finish
+
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["operator"])
+        hold_path.touch()
+        await page.click("#rollback")
+        await page.click("#confirm")
+        await wait_for_state(client, "rolling_back")
+        first_estimate = await wait_until(get_expected_finish, 60)
+        await wait_until(lambda: time.time() > first_estimate + 1, 60)
+        await wait_for_refreshes(page, 2)
+        # One read, since a retry would wait for the next estimate.
+        assert "Expected finishin " in await page.locator("#summary").text_content()
+        hold_path.unlink()
+
+
+async def test_pause_during_the_last_contract_step_holds(start_servers, fleet, tmp_path):
+    started_path, gate_path = tmp_path / "started", tmp_path / "gate"
+    script = f"echo >>{started_path}; until [ -e {gate_path} ]; do sleep 0.05; done"
+    step = {"name": "drop", "phase": "contract", "role": "host", "command": ["sh", "-c", script]}
+    components = msgspec.to_builtins(fleet.bundles["2"].manifest.components)
+    fleet.add_bundle(
+        "2", upgrades_from=["1"], components=components, schema_steps=[step], commands=[]
+    )
+    servers = await start_servers(1)
+    await servers.client.apply(ApplyRequest("2", Policy(soak_s=0, finalize=True)))
+    await wait_until(started_path.exists, 60)
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#pause")
+        await page.click("#confirm")
+        await wait_for_state(servers.client, "paused")
+        gate_path.touch()
+        await wait_for_refreshes(page, 3)
+        assert (await servers.client.get_status()).state == "paused"
+        await page.click("#resume")
+        await page.click("#confirm")
+        await wait_for_state(servers.client, "finalized")
+    assert started_path.read_text() == "\n"

@@ -71,7 +71,7 @@ class StaticDriver:
 
     def __getattr__(self, method):
         async def return_nothing(*arguments, **options):
-            return {} if method == "list_hosts" else []
+            return {"list_hosts": {}, "recover_state": None}.get(method, [])
 
         return return_nothing
 

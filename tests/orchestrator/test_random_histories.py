@@ -1,4 +1,8 @@
-"""After any sequence of upgrades, restores and old disks, every node ends on the right release."""
+"""Any sequence of upgrades, restores and old disks keeps three invariants, and can be finished.
+
+No wrong release or kernel stays unreported, no step runs twice or is skipped, and no host is
+uncordoned without its gate.
+"""
 
 import asyncio
 import contextlib
@@ -6,8 +10,10 @@ import random
 
 import pytest
 
+from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.environment import RefusedError
+from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, on_virtual_loop
 from tests.orchestrator.test_random_commands import POLICY, SAFETY_VIOLATIONS, run_command
 from tests.orchestrator.test_recovery import restore_journal
@@ -28,6 +34,79 @@ COMMANDS = (
     "reboot",
 )
 EVENTS = ("apply", "apply", "correct", "backup", "restore", "save disk", "old disk", "kill")
+# Of the simulator's checker: a repeated effect on a node, and a skipped or early schema step.
+STEP_VIOLATIONS = ("second ", " before ")
+
+
+def watch_repetitions(cloud):
+    """An effect on a node may recur only in another operation or job, or if it was reverted or lost."""
+
+    def handle_event(event):
+        match getattr(event, "record", None):
+            case records.OperationStarted():
+                cloud.world.order_checker.allow_repetition()
+            case records.ActionStarted(node, "install", _, release):
+                kernel = cloud.world.scenario.upgrade.get_kernel(release)
+                cloud.world.order_checker._effects.discard((node, "undo", kernel))
+            case (
+                records.JobStarted(node)
+                | records.NodeFailed(node)
+                | records.ManualCommand("host remove", node)
+            ):
+                cloud.world.order_checker.allow_repetition(node)
+
+    cloud.world.event_listeners.append(handle_event)
+
+
+def watch_gates(cloud, monkeypatch):
+    """Return a list that receives each host which leaves a maintenance changed and unchecked."""
+    world, checker, ungated_hosts = cloud.world, cloud.world.order_checker, []
+    check_node, observe_cordon = SimulatedDriver.check_node, checker.observe_cordon
+    observe_uncordon, checked_start_counts = checker.observe_uncordon, {}
+
+    async def record_check(driver, node, baseline):
+        start_count = world.nodes[node].start_count
+        if not (blockers := await check_node(driver, node, baseline)):
+            checked_start_counts[node] = start_count
+        return blockers
+
+    def record_cordon(node, rack, owner):
+        if node in cloud.hosts and not world.capacity_checker.cordons[node]:
+            checked_start_counts[node] = world.nodes[node].start_count
+        observe_cordon(node, rack, owner)
+
+    def record_uncordon(node, owner):
+        is_last = owner in ("upgrade", "job") and world.capacity_checker.cordons[node] == {owner}
+        is_registered = node in cloud.hosts and node not in world.removed_nodes
+        if (
+            is_last
+            and is_registered
+            and checked_start_counts[node] != world.nodes[node].start_count
+        ):
+            ungated_hosts.append(f"{node} at {asyncio.get_running_loop().time():.2f}")
+        observe_uncordon(node, owner)
+
+    monkeypatch.setattr(SimulatedDriver, "check_node", record_check)
+    checker.observe_cordon, checker.observe_uncordon = record_cordon, record_uncordon
+    return ungated_hosts
+
+
+def list_unreported_nodes(cloud):
+    """Return the nodes with a wrong release or kernel that the status does not account for."""
+    status, world = cloud.get_status(), cloud.world
+    if status.state in ("running", "rolling_back", "paused"):
+        return []
+    release = status.target_release if status.state == "ready_to_finalize" else world.version.floor
+    reported = {item.subject.partition("/")[0] for item in status.blockers}
+    reported.update(status.deferred_hosts, world.removed_nodes)
+    kernel = world.scenario.upgrade.get_kernel(release)
+    booted_nodes = world.reboot_nodes.difference(status.pending_reboots)
+    return [
+        name
+        for name, node in world.nodes.items()
+        if name not in reported
+        and (node.release != release or (name in booted_nodes and node.booted_release != kernel))
+    ]
 
 
 async def apply_release(cloud, release):
@@ -40,6 +119,7 @@ def install_disk(cloud, host, disk):
     node, world = cloud.world.nodes[host], cloud.world
     if host not in cloud.orchestrator.state.maintenances and host not in world.removed_nodes:
         world.order_checker.remove_node(host)
+        world.order_checker.allow_repetition(host)
         node.release, node.staged, node.successor_release = disk[0], dict(disk[1]), ""
         node.start_count += 1
         world.update_members(node)
@@ -74,13 +154,18 @@ async def disturb_cloud(cloud, generator):
 
 
 # Seeds 0, 8, 15, 37 and 50 once left a host on the wrong kernel, or with a reboot that never ended.
+# Seeds 1, 27 and 50 once uncordoned a host without its gate, and 15 repeated an undo.
 @pytest.mark.parametrize("kernels", [[2], [2, FIX]], ids=["one kernel", "two kernels"])
-@pytest.mark.parametrize("seed", [*range(16), 37, 50])
+@pytest.mark.parametrize("seed", [*range(16), 27, 37, 50])
 @on_virtual_loop
-async def test_remedies_bring_every_node_to_the_clouds_release(seed, kernels):
+async def test_remedies_bring_every_node_to_the_clouds_release(seed, kernels, monkeypatch):
     async with create_cloud(kernels) as cloud:
+        watch_repetitions(cloud)
+        ungated_hosts = watch_gates(cloud, monkeypatch)
         await cloud.apply()
         await asyncio.wait_for(disturb_cloud(cloud, random.Random(seed)), 20000)
+        await asyncio.sleep(700)
+        assert list_unreported_nodes(cloud) == []
         for _ in range(3):
             for name in ("undefer", "uncordon", "reboot"):
                 for host in cloud.hosts:
@@ -99,5 +184,7 @@ async def test_remedies_bring_every_node_to_the_clouds_release(seed, kernels):
         kernel = world.scenario.upgrade.get_kernel(release)
         assert {world.nodes[name].booted_release for name in world.reboot_nodes} <= {kernel}
         assert not any(host.cordons for host in world.ledger.hosts.values())
-        violations = world.findings.violations
-        violations[:] = [v for v in violations if any(s in v.detail for s in SAFETY_VIOLATIONS)]
+        assert ungated_hosts == []
+        world.order_checker.check_end(release, (), is_final=True)
+        violations, patterns = world.findings.violations, SAFETY_VIOLATIONS + STEP_VIOLATIONS
+        violations[:] = [v for v in violations if any(s in v.detail for s in patterns)]

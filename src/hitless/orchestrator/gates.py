@@ -184,3 +184,17 @@ async def run_gate(
         await asyncio.sleep(interval_s)
         interval_s = min(interval_s * 2, 0.5)
     return blockers
+
+
+async def check_unknown_host(environment: Environment, node: str) -> tuple[Blocker, ...]:
+    """The gate of a host whose baseline and actions a restore of the journal has lost."""
+    driver = environment.driver
+
+    async def check_node() -> list[Blocker]:
+        return await driver.check_node(node, await driver.record_baseline(node))
+
+    checks = [lambda: check_members(environment, node), check_node]
+    try:
+        return tuple(await run_gate(environment, node, checks))
+    except BlockedError as error:
+        return error.blockers

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from hitless.orchestrator import gates, records
-from hitless.orchestrator.driver import BlockedError, Blocker, Node
+from hitless.orchestrator.driver import Blocker, Node
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.jobs import runner
 from hitless.orchestrator.maintenance import CORDON_OWNER
@@ -21,23 +21,10 @@ async def remove_lost_cordons(environment: Environment, excluded: Collection[str
             continue
         host = hosts.get(node.name)
         owners = [owner for owner in _OWNERS if host is None or owner in host.cordons]
-        if host and owners and (blockers := await _check_host(environment, node.name)):
+        if host and owners and (blockers := await gates.check_unknown_host(environment, node.name)):
             await _record_failure(environment, node, blockers)
         for owner in owners:
             await driver.uncordon(node.name, owner)
-
-
-async def _check_host(environment: Environment, name: str) -> tuple[Blocker, ...]:
-    driver = environment.driver
-
-    async def check_node() -> list[Blocker]:
-        return await driver.check_node(name, await driver.record_baseline(name))
-
-    checks = [lambda: gates.check_members(environment, name), check_node]
-    try:
-        return tuple(await gates.run_gate(environment, name, checks))
-    except BlockedError as error:
-        return error.blockers
 
 
 async def _record_failure(

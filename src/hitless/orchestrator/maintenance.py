@@ -93,6 +93,10 @@ class NodeMaintenance:
             return await self._end("abandoned")
         self._may_have_run_hooks = is_adopted
         if self._is_withdrawn() and not maintenance.has_actions:
+            if await self._may_have_rebooted() and (
+                blockers := await gates.check_unknown_host(self._environment, self._node)
+            ):
+                raise BlockedError(*blockers)
             return await self._end("abandoned")
         if self._is_superseded():
             return await self._take_over()
@@ -409,7 +413,9 @@ class NodeMaintenance:
         recorder = self._recorder
         await self.actions.cancel_pending()
         if not self._maintenance.has_actions:
-            return await self._end("abandoned")
+            if not await self._may_have_rebooted():
+                return await self._end("abandoned")
+            await self._drains.wait_until_running()
         if self._start.runs_guests and not await self._find_restore_target():
             # The host may have failed its gate, so it stays cordoned until the floor is lowered.
             while "deactivate" not in self._operation.finished_steps:
@@ -419,6 +425,14 @@ class NodeMaintenance:
         if not self._has_begun_restore(old):
             await self._record_known_failures()
         return await self._restore(old, is_adopted=True)
+
+    async def _may_have_rebooted(self) -> bool:
+        """Whether the host is drained, and a restored journal may lack its actions."""
+        platform = self._recorder.state.platforms.get(self._node)
+        if (self._start.strategy, platform) != ("reboot", "changing"):
+            return False
+        host = await self.actions.call(lambda: self._driver.get_host(self._node))
+        return host is not None and not host.guests
 
     async def _record_known_failures(self) -> None:
         """As for any node of a rollback, a check that fails before its restore is excused."""
@@ -462,6 +476,7 @@ class NodeMaintenance:
             await self._drain_again(self._scope)
             booted_new = ("reboot", self._transition.new.manifest.release)
             needs_reboot = booted_new in maintenance.succeeded or maintenance.is_reversed
+            needs_reboot |= not maintenance.has_actions  # A restore of the journal has lost them.
             await self._install(old, needs_reboot=needs_reboot)
         else:
             if maintenance.harm:

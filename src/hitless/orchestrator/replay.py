@@ -328,6 +328,8 @@ def _apply_to_maintenance(
             if maintenance.pending:
                 raise JournalError(f"entry {entry.sequence}: {maintenance.pending} is unfinished")
             maintenance.pending, maintenance.pending_since = record, entry.time
+            if action == "undo" and not (maintenance.has_actions or maintenance.job):
+                maintenance.is_reversed = True  # Its install is earlier, and may have booted.
             if not (maintenance.job and action == "verify"):  # Which a job may run beforehand.
                 maintenance.has_actions = True
             if action in ("install", "undo"):
@@ -374,12 +376,16 @@ def _apply_to_maintenance(
 def _record_attempt(
     state: JournalState, maintenance: Maintenance, intent: records.ActionStarted
 ) -> None:
+    operation = state.operation
     if intent.action == "install":
-        state.installed_releases.setdefault(intent.node, []).append(intent.release)
+        installed = state.installed_releases.setdefault(intent.node, [])
+        is_restore = operation and intent.release in operation.plan.replaced_releases
+        if operation and is_restore and not maintenance.job:  # It follows the undo of the target.
+            installed[:] = [release for release in installed if release != operation.newer_release]
+        installed.append(intent.release)
         earlier = state.earlier_reboots.get(intent.node)
         if earlier and earlier.is_undo and earlier.release == intent.release:
             del state.earlier_reboots[intent.node]  # Nobody has postponed the undo of this install.
-    operation = state.operation
     if maintenance.is_reversed and operation and intent.release == operation.newer_release:
         # An action of the previous operation can end after the takeover. `intent` reverts it.
         maintenance.succeeded = {

@@ -31,7 +31,7 @@ class Maintenance:
     failure: tuple[Blocker, ...] = ()
     harm: tuple[Blocker, ...] = ()  # It only restores the node, because of these.
     is_removed: bool = False  # By `host remove`, since it started.
-    is_reversed: bool = False  # An upgrade took it over from a rollback or from another upgrade.
+    is_reversed: bool = False  # It reverts the work of another operation or maintenance.
     # A replaced upgrade left it. It holds its slot, and is admitted again in plan order.
     is_suspended: bool = False
 
