@@ -41,6 +41,7 @@ class StaticFleet:
         }
         self.agents = {}
         self.bundles = {}
+        self.operation_releases = ("1", "2")
         self.database_config = database_config
         self._stopped_names = set()
         self._migrate_count_at_write = None
@@ -101,7 +102,9 @@ class StaticFleet:
 
     async def create_driver(self, epoch):
         nodes, tls = NodeRouter(self.agents, epoch), self.agents[self.node].config.tls
-        context = DriverContext(nodes, self.get_bundle, self.database_config, tls)
+        context = DriverContext(
+            nodes, self.get_bundle, self.database_config, tls, lambda: self.operation_releases
+        )
         return load_driver_factory(self.driver_table)(context)
 
     async def switch_node(self, name, release):

@@ -149,3 +149,19 @@ async def test_next_leader_repeats_a_failed_step_only_after_its_pause(
             await asyncio.sleep(pause_s)
             await driver.list_members()
     assert fleet.count_runs("expand") == expected_count
+
+
+async def test_expansion_is_not_retained_past_the_undo_of_another_bundle(fleet, elect_leader):
+    driver, first = await elect_leader(), fleet.create_bundle_without_undo()
+    for bundle in (first, fleet.add_bundle("2.1"), first):
+        await advance_step(driver, bundle, "expand")
+        await driver.undo_schema_step(bundle, bundle.manifest.schema_steps[0])
+    assert fleet.count_runs("expand") == 3
+
+
+@pytest.mark.parametrize("first_manifest_keys", [{"format_version": 2, "cloud_format_version": 1}])
+async def test_patch_release_needs_no_node_for_its_steps(fleet, elect_leader, first_manifest_keys):
+    roles = [{"name": "host", "runs_guests": True}, {"name": "database"}]
+    steps = [{"name": "drop", "phase": "contract", "role": "database", "command": ["true"]}]
+    keys = {"roles": roles, "commands": [], "schema_steps": steps} | first_manifest_keys
+    assert await (await elect_leader()).find_release_problems(fleet.add_bundle("1.1", **keys)) == []

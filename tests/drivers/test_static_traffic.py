@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+import signal
 
 import pytest
 
@@ -9,6 +11,7 @@ from hitless.drivers.static import health
 from hitless.orchestrator.driver import BlockedError
 from tests.drivers.static_fleet import NAMES
 from tests.drivers.test_static import POLICY, wait_for_state
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -39,6 +42,40 @@ async def test_drain_of_another_release_runs_if_the_own_has_none(fleet, elect_le
     await stage_release(fleet, fleet.bundle)
     await (await elect_leader()).cordon(fleet.node, "upgrade")
     assert fleet.list_events(fleet.node) == ["1 host.cordon", "2 host.drain"]
+
+
+async def test_drain_of_a_release_outside_the_operation_does_not_run(fleet, elect_leader):
+    fleet.add_bundle("1", omitted=["host.drain"])
+    fleet.operation_releases = ("1", "3")
+    await stage_release(fleet, fleet.bundle)
+    await (await elect_leader()).cordon(fleet.node, "upgrade")
+    assert fleet.list_events(fleet.node) == ["1 host.cordon"]
+
+
+SERVICE = {
+    "name": "service",
+    "roles": ["host"],
+    "command": ["sleep", "600"],
+    "readiness_command": ["true"],
+}
+EXPORTER = SERVICE | {"name": "exporter", "readiness_command": ["test", "!", "-e", "{marker}"]}
+
+
+@pytest.mark.parametrize("first_manifest_keys", [{"components": [SERVICE, EXPORTER]}])
+async def test_node_with_a_dead_component_still_counts_as_the_last(fleet, elect_leader):
+    driver = await elect_leader()
+    for agent in fleet.agents.values():
+        pid = (await agent.wait_until_settled())["exporter"].pid
+        (agent.directory / "marker").touch()
+        os.kill(pid, signal.SIGKILL)
+
+    async def have_exporters_failed():
+        return len(await driver.list_members(unreachable_only=True)) == len(NAMES)
+
+    await wait_until(have_exporters_failed)
+    await driver.cordon("node-1", "operator")
+    with pytest.raises(BlockedError, match="last node of role host that serves"):
+        await driver.cordon("node-0", "operator")
 
 
 async def test_release_without_a_drain_does_not_excuse_a_failed_one(fleet, elect_leader):

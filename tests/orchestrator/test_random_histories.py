@@ -39,7 +39,7 @@ STEP_VIOLATIONS = ("second ", " before ")
 
 
 def watch_repetitions(cloud):
-    """An effect on a node may recur only in another operation or job, or if it was reverted or lost."""
+    """An effect may recur only in another operation or job, or if it was reverted or lost."""
 
     def handle_event(event):
         match getattr(event, "record", None):

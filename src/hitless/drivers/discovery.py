@@ -1,7 +1,7 @@
 """Finds the driver that `[server.driver]` selects, among the entry points `hitless.drivers`."""
 
 import dataclasses
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from importlib.metadata import entry_points
 from typing import Any, TypeVar
 
@@ -25,6 +25,7 @@ class DriverContext:
     get_bundle: Callable[[str], Bundle]  # By release. Raises RefusedError.
     journal: DatabaseConfig  # A driver may keep a table of its own there.
     tls: TlsConfig
+    list_operation_releases: Callable[[], Collection[str]] = tuple  # Empty without an operation.
 
 
 DriverTable = Mapping[str, Any]

@@ -61,7 +61,9 @@ class Term:
         journal = self._journal = PostgresJournal(leadership.store)
         tls_context = create_context(config.tls, server_side=False)
         self.nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
-        context = DriverContext(self.nodes, self._get_bundle, config.journal, config.tls)
+        context = DriverContext(
+            self.nodes, self._get_bundle, config.journal, config.tls, self._list_operation_releases
+        )
         self.driver: ClosableDriver = DriverAdapter(leadership.create_driver(context))
         self.orchestrator = Orchestrator(
             clock=SystemClock(),
@@ -122,6 +124,10 @@ class Term:
 
     def _get_bundle(self, release: str) -> Bundle:
         return self.orchestrator.environment.get_bundle(release)
+
+    def _list_operation_releases(self) -> tuple[str, ...]:
+        operation = self.orchestrator.state.get_unfinished_operation()
+        return operation.plan.list_releases() if operation else ()
 
     async def _hold_lease(self) -> NoReturn:
         self._journal.epoch = await self._leadership.candidate.win_election()

@@ -61,6 +61,16 @@ def pop_retained_attempt(state: State, bundle: Bundle, step: SchemaStep) -> Sche
     return retained.pop(_compute_retained_key(bundle, step), None)
 
 
+def discard_retained_attempts(state: State, bundle: Bundle, undone_step: SchemaStep) -> None:
+    """An undo may remove the effect of any other step, except the earlier ones of its bundle."""
+    steps = bundle.manifest.schema_steps
+    keys = {_compute_retained_key(bundle, step) for step in steps[: steps.index(undone_step)]}
+    if retained := state.schema_attempts.get(_RETAINED_KEY):
+        state.schema_attempts[_RETAINED_KEY] = {
+            key: retained[key] for key in keys & retained.keys()
+        }
+
+
 def discard_attempts(state: State, bundle: Bundle) -> None:
     """Call it before the contract of `bundle` commits. A later step may reuse any name."""
     steps = bundle.manifest.schema_steps

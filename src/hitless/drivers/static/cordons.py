@@ -7,9 +7,10 @@ either call completes it.
 import asyncio
 import collections
 import contextlib
+from collections.abc import Callable, Collection
 
 from hitless.drivers.static.commands import RoleAction, RoleCommands
-from hitless.drivers.static.fleet import Fleet, is_serving
+from hitless.drivers.static.fleet import Fleet, list_serving_components
 from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import MAINTENANCE_OWNERS, NodeRecord, State, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
@@ -18,9 +19,15 @@ from hitless.protocol.node_api import NodeRefusedError, NodeStatus, NodeUnreacha
 
 class Cordons:
     def __init__(
-        self, store: StateStore, fleet: Fleet, commands: RoleCommands, replicas: Replicas
+        self,
+        store: StateStore,
+        fleet: Fleet,
+        commands: RoleCommands,
+        replicas: Replicas,
+        list_operation_releases: Callable[[], Collection[str]],
     ) -> None:
         self._replicas = replicas
+        self._list_operation_releases = list_operation_releases
         self._store = store
         self._fleet = fleet
         self._commands = commands
@@ -30,8 +37,8 @@ class Cordons:
         async with self._locks[node]:
             status = await self._fleet.get_status(node)
             releases = self._commands.list_releases(status, "cordon")
-            is_needed = bool(releases) and is_serving(status)
-            serving_peers = await self._list_serving_peers(node) if is_needed else set()
+            is_needed = bool(releases and list_serving_components(status))
+            serving_peers = await self._list_serving_peers(status) if is_needed else set()
             async with self._store.edit() as state:
                 if is_needed:
                     _require_other_node(state, node, serving_peers)
@@ -39,7 +46,9 @@ class Cordons:
             await self._replicas.save_cordons(node, _get_owners(state, node))
             release = await self._run_until_success(status, releases, "cordon")
             drains = self._commands.list_releases(status, "drain") if release else []
-            await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
+            # Any other staged release may be obsolete or rejected, and is only a substitute.
+            if {release, *status.selected.values(), *self._list_operation_releases()} & set(drains):
+                await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
 
     async def _run_until_success(
         self, status: NodeStatus, releases: list[str], action: RoleAction
@@ -59,10 +68,19 @@ class Cordons:
             raise BlockedError(*blockers)
         return ""
 
-    async def _list_serving_peers(self, node: str) -> set[str]:
-        peers = _list_peers(self._store.state, node)
+    async def _list_serving_peers(self, status: NodeStatus) -> set[str]:
+        """A peer may lack a component that is dead on this node too."""
+        peers, components = (
+            _list_peers(self._store.state, status.name),
+            list_serving_components(status),
+        )
         statuses = await self._fleet.request_statuses([item.node.name for item in peers])
-        return {name for name, status in statuses.items() if is_serving(status)}
+        return {
+            name
+            for name, peer in statuses.items()
+            if list_serving_components(peer) >= components
+            or list_serving_components(peer) == peer.selected.keys()
+        }
 
     def is_interrupting_role(self) -> bool:
         """Whether a maintenance has cordoned the only node of a role."""

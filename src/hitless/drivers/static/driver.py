@@ -52,6 +52,7 @@ class StaticDriver:
     def __init__(self, config: StaticConfig, context: DriverContext) -> None:
         release = config.initial_release
         initial_state = State(1, CloudVersion(release, release, release))
+        self._get_bundle = context.get_bundle
         self._database = Database(context.journal)
         self._store = StateStore(self._database, "static_driver_state", initial_state)
         self._removed_store = DocumentStore(
@@ -62,7 +63,13 @@ class StaticDriver:
         )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
         self._replicas = Replicas(self._store, context.nodes)
-        self._cordons = Cordons(self._store, self._fleet, self._commands, self._replicas)
+        self._cordons = Cordons(
+            self._store,
+            self._fleet,
+            self._commands,
+            self._replicas,
+            context.list_operation_releases,
+        )
         self._schema = SchemaRunner(self._store, self._fleet, context.nodes, self._replicas)
         self.recover_state = StateRecovery(
             self._store, self._fleet, self._cordons, self._replicas, context.get_bundle
@@ -122,6 +129,9 @@ class StaticDriver:
         problems = list(find_command_problems(bundle.manifest))
         if roles - {role.name for role in bundle.manifest.roles}:
             return problems  # The plan's blockers name those nodes, which are the likelier cause.
+        current = self._get_bundle(self._store.state.version.contracted).manifest
+        if current.get_cloud_format() == bundle.manifest.get_cloud_format():
+            return problems  # A patch release runs no schema step.
         return problems + [
             f"its schema step {step.name} needs a node of role {step.role}, and there is none"
             for step in bundle.manifest.schema_steps

@@ -167,5 +167,5 @@ def describe_members(status: NodeStatus) -> list[Member]:
     ]
 
 
-def is_serving(status: NodeStatus) -> bool:
-    return all(member.reachable for member in describe_members(status))
+def list_serving_components(status: NodeStatus) -> set[str]:
+    return {member.component for member in describe_members(status) if member.reachable}

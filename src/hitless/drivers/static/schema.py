@@ -44,10 +44,8 @@ class SchemaRunner:
             return
         retained = None
         if has_command(bundle.manifest, name := get_undo_name(step.name)):
-            steps = bundle.manifest.schema_steps
-            async with self._store.edit() as state:  # The undo may remove what they have built on.
-                for later_step in steps[steps.index(step) + 1 :]:
-                    attempts.pop_retained_attempt(state, bundle, later_step)
+            async with self._store.edit() as state:
+                attempts.discard_retained_attempts(state, bundle, step)
             await self._run_once(bundle, step, name)
         elif attempt := await self._get_attempt(bundle, step):
             has_succeeded = await self._cancel(attempt)
