@@ -4,19 +4,19 @@
 - **Symptom:** After the loss of the journal's database and a restore, the static driver was back on
   `initial_release`. `resume` repeated the expand step, and `rollback` put release 1 on a contracted schema.
 - **Cause:** The backup copied three tables, and the drivers keep their versions, cordons and schema attempts in a
-  fourth.
-- **Fix:** The backup has an optional field with every driver document; older readers ignore it. A database keeps
-  its own document if its journal shares an entry with the backup. Otherwise a server has created it after the loss,
-  and the backup's replaces it. An older backup gets a document that is derived from its journal. A restored
-  document is journaled as such. Recovery then skips the expand steps that a switched node proves, and refuses a
-  rollback if every node runs the new release.
-- **Cost:** That refusal also hits a backup from the hold, since nothing shows whether `finalize` followed it.
-- **Tests:** `tests/server/test_backup_of_drivers.py`, and `test_stale_driver_state_*` in
-  `tests/orchestrator/test_release_history.py`.
+  fourth. Any backup also lacks what has run since, and the only record of that was in the lost database.
+- **Fix:** The backup has an optional field with every driver document; an older one gets a document that is derived
+  from its journal. The static driver also copies its version and schema attempts to every node, and a node's cordons
+  to that node, before each command. After a restore or on an empty database, `recover_state` takes the latest copy.
+  An attempt that was sent is joined under its step ID, so its node reports the outcome.
+- **Cost:** Two synced writes on every node for each schema step, and one on a node for each cordon and uncordon.
+  Recovery waits for every node that is not deferred. The node API has two more methods, which an older agent refuses.
+- **Limit:** An upgrade that hitless 0.2.0 ran has left no copy, so its steps cannot be known. Recovery then infers the
+  expansions from switched nodes, refuses a rollback if every node runs the new release, and says so in its pause.
+  It cannot see an upgrade of 0.2.0 that had only expanded the schema.
+- **Tests:** `tests/drivers/test_static_recovery.py`, `tests/node/test_replicas.py`,
+  `tests/server/test_backup_of_drivers.py`, and `test_stale_driver_state_*` in `tests/orchestrator/test_release_history.py`.
 - **Reruns:** connectors/08 passes.
-
-**Still open:** with a lost database and an outdated backup, `resume` and `finalize` repeat the `migrate` and
-`contract` steps that ran since, and a rollback skips their undo. The pause says so. The only record of those runs
-was in the lost database. Marking them as done was rejected: a contract after a skipped `migrate` loses data.
-Repairing the version through `set_cap` and `commit_contract` was rejected too, because the static driver refuses a
-cap that the nodes have passed.
+- **Rejected:** Marking unknown steps as done: a contract after a skipped `migrate` loses data. Tombstones in the nodes'
+  step logs as markers: they need no new method, but carry no data, and the log keeps only 1,000 steps. Comparing a
+  replica's revision with an outdated document's: registering the inventory raises the latter.

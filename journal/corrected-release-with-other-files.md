@@ -1,14 +1,19 @@
-# Open: a corrected release can skip SQL that its step does not name
+# A corrected release could skip SQL that its step did not name
 
-**Found by.** a model-run review of the fixes to schema steps
+**Found by** a model-run review of the fixes to schema steps.
 
-**How it showed.** If a started step's command reads bundle files that it does not name, a corrected release with
-other such files is accepted, and the step does not run again.
+**Symptom.** If a started step's command read bundle files that it did not name, a corrected release with other such
+files was accepted, and the step did not run again.
 
-**Cause.** `describe_step` compares only the command and the files that it names.
+**Cause.** Only the command and the files that it names were compared.
 
-**Fix.** None yet. Comparing whole bundles would refuse every correction, and running the step again is the bug of
+**Fix.** If the command has a path in the bundle, the correction is refused for each changed file that the manifest does
+not name elsewhere. A directory that also holds the step's program does not count as named.
+
+**Cost.** Such a correction must name its changed code, for example in a component's `environment`. A program outside the
+bundle cannot be compared, and neither can a file that both the step and a component read.
+
+**Test.** `tests/orchestrator/test_replacement_files.py`.
+
+**Rejected.** Comparing whole bundles would refuse every correction, and running the step again is the bug of
 [schema-attempts-by-upgrade.md](schema-attempts-by-upgrade.md).
-
-**Test.** `test_corrected_release_is_refused_if_a_started_step_may_read_other_files` in
-`tests/drivers/test_static_schema.py`, expected to fail.

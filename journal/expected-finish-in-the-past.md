@@ -5,5 +5,5 @@
 - **Cause:** The estimate is cached for 15 s, and was returned as it was.
 - **Fix:** It is at least the later of now and the soak's end, plus the fixed steps.
 - **Cost:** None.
-- **Tests:** `tests/server/test_forecasts.py`.
+- **Tests:** `tests/server/test_forecasts.py`, and in a browser `test_expected_finish_moves_on_while_work_remains`.
 - **Reruns:** The find has no script.

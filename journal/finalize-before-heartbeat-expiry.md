@@ -1,13 +1,18 @@
-# `finalize` does not notice an agent that has just stopped (open)
+# `finalize` did not notice an agent that had just stopped
 
 **Found by** the first version of `hold-finalize.toml`, which was then made to wait 7 s (K37; C4 in
 [fault-runs.md](fault-runs.md)).
 
-**Symptom.** `finalize`, 0.2 s after a compute agent is stopped, commits the contract without a pause. The agent already runs
-the new release, so it gets nothing that it cannot read, but rollback ends while the fleet is not healthy.
+**Symptom.** `finalize`, 0.2 s after a compute agent was stopped, committed the contract without a pause.
 
-**Cause.** The preflight takes a member as reachable for 5 s after its last heartbeat. Waiting for a newer heartbeat was not
-tried; it would narrow the interval and not close it.
+**Cause.** A member counts as reachable for 5 s after its last heartbeat.
 
-**Test.** `tests/lab/test_open_bugs.py`, with `hold-finalize-early.toml`, the first version. In one run of that scenario the pause never
-occurred, and nothing else was violated; the overloaded machine also missed probes.
+**Fix.** Before the step that ends rollback, each node agent pings its supervised processes.
+
+**Cost.** One query for each node. A systemd unit, and any service under a node agent of 0.2.0, has no ping, and is still
+judged by the driver's members.
+
+**Tests.** `test_finalize_waits_for_a_service_whose_heartbeat_is_still_valid`, on the simulator, and
+`hold-finalize-early.toml` in `tests/lab/test_open_bugs.py`.
+
+**Rejected.** Waiting for a newer heartbeat: heartbeats are written in batches, so one from before the stop can look new.

@@ -6,8 +6,8 @@
 
 **Cause.** The end of the operation was the only decision that ignored the pause.
 
-**Fix.** It waits while an operator holds the operation. The running step still completes.
+**Fix.** It waits while an operator holds the operation. A running step is [cancelled if it can be](contract-after-window.md).
 
 **Cost.** None.
 
-**Test.** `tests/orchestrator/test_current_evidence.py`.
+**Test.** `tests/orchestrator/test_current_evidence.py`, and in a browser `test_pause_during_the_last_contract_step_holds`.

@@ -1,11 +1,18 @@
-# A drain goes on up to 5 minutes after its destinations accept again (open)
+# A drain went on up to 5 minutes after its destinations accepted again
 
 **Found by** a model's comparison of the documents (K38): O4 promises 30 s, and `docs/drains.md` said 5 minutes.
 
-**Symptom.** If the cloud refuses every destination by a rule that hitless does not know, the upgrade pauses with
-`insufficient_capacity`. It stays paused for up to 300 s after that rule changes. A destination that has lost guests is tried at once.
+**Symptom.** If the cloud refused every destination by a rule that hitless does not know, the pause lasted up to 300 s after
+that rule had changed.
 
-**Cause.** The only way to learn of the change is another attempt, and `RETRY_DELAY_S` spaces those. A shorter delay repeats
-reservations or failed migrations for as long as the pause lasts; it was not tried.
+**Cause.** The only way to learn of the change was to end the pause and start the drain again.
 
-**Test.** `tests/orchestrator/drain/test_search.py`, `test_goes_on_within_30_s_once_a_destination_accepts`, on the simulator.
+**Fix.** Refused reservations expire after 15 s of a pause. The planner then reserves the moves of a drain without a cordon,
+and releases them. The pause ends only if that succeeds.
+
+**Cost.** The refused reservations are repeated every 15 s. A destination to which a migration has failed still waits 300 s,
+because only another migration could test it.
+
+**Test.** `tests/orchestrator/drain/test_search.py`, on the simulator.
+
+**Rejected.** Only a shorter delay: each attempt would end the pause, and the eighth would need a `resume`.

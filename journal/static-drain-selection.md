@@ -7,7 +7,8 @@ drain had failed.
 
 **Cause.** One loop chose the release for both commands, and ended at the first whose cordon succeeded.
 
-**Fix.** The cordon and the drain are chosen separately. If any staged release declares a drain, one must succeed.
+**Fix.** The cordon and the drain are chosen separately. If [a release in use](drain-of-obsolete-release.md) declares a
+drain, one must succeed.
 
 **Cost.** A defective drain blocks its rollback if no other staged release has one. Staging a corrected release ends
 that.
