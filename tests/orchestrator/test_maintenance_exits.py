@@ -126,6 +126,20 @@ async def test_hooks_surround_the_restore_of_a_harmed_canary():
         assert hooks.list_changes("host-0")[2:] == [("before_host", "1"), ("after_host", "1")]
 
 
+@pytest.mark.parametrize("needs_reboot", [False, True])
+@on_virtual_loop
+async def test_failed_hook_delays_only_a_restore_that_reboots(needs_reboot):
+    async with Cloud(fleet=REBOOTING_FLEET if needs_reboot else None) as cloud:
+        ScriptedHooks(cloud).failing_calls.update(("before_host", h, "1") for h in cloud.hosts)
+        set_loss(cloud, 0.02, "host")
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_state("paused")
+        await asyncio.sleep(60)
+        status = cloud.get_status()
+        assert any("before_host" in item.detail for item in status.blockers)
+        assert (len(cloud.list_changed_hosts()), len(status.in_maintenance)) == (needs_reboot,) * 2
+
+
 @on_virtual_loop
 async def test_after_host_follows_a_job_that_cannot_drain():
     async with Cloud(fleet=REBOOTING_FLEET) as cloud:

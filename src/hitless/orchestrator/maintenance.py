@@ -457,7 +457,10 @@ class NodeMaintenance:
             # The host may be in service: it is a harmed one, or its `after_host` hooks have run.
             needs_hooks = is_adopted and not self._has_begun_restore(old)
             if needs_hooks and (blockers := await self._run_hooks("before_host", old)):
-                raise BlockedError(*blockers)
+                # The harm itself may fail the hook, and must not keep guests on its release.
+                if not self._maintenance.harm or self._start.strategy == "reboot":
+                    raise BlockedError(*blockers)
+                self._reporter.report_failure(Failure(tuple(blockers)))
             await self.actions.call(lambda: self._nodes.stage(self._node, old))
             await self._restore_release(old)
             await self._pass_gate(old, is_superseded=self._is_superseded())
