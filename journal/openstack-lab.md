@@ -69,3 +69,15 @@ that poll off. A link change still takes the lock, and three consecutive passes 
 From another chassis, each VM gets 50 pings, two disk writes and one new connection a
 second, and keeps two TCP connections. Clients without retries read from all six APIs, and follow tokens,
 traits, images, volumes, ports and servers through their life cycles.
+
+## Runs after the fixes of 0.2.1
+All ran on a shared machine, at load averages of 35 to 140. The lab gained cinder-backup, backups by its clients, and
+`ssh` between the first and the second group.
+
+| Run | Result |
+|---|---|
+| The scripts of openstack/02 to /06, /10 and /11, before the holds in HAProxy | Passed |
+| openstack/07, in the same lab | **No verdict**: [the cold move set the server to ERROR](openstack-task-fails-drain.md) |
+| `make test-openstack` 1: `test_messaging` | Passed |
+| Its `test_rollback` | **Failed**: 30 backups, since the lab lacked a keyring for os-brick. None failed once that was added and the quota freed, before the rollback began. 0 of 121,457 pings lost |
+| Its `test_upgrade` | Passed: 0 of 390,610 pings lost, 0 of 15,167 requests failed, 90 backups |

@@ -1,32 +1,33 @@
-# A planned restart of nova-compute destroyed an accepted rebuild
+# A planned restart of nova-compute destroyed an accepted action
 
 **Found by** a model-run test of the OpenStack driver (openstack/08).
 
-**Symptom.** A rebuild that got HTTP 202 just after the cordon ended in ERROR, with no fault.
+**Symptom.** A rebuild that got HTTP 202 just after the cordon ended in ERROR, with no fault. After a first fix, a
+snapshot, a tenant's lock and an administrator's action could still be lost.
 
-**Cause.** The cordon waited for tasks once, and a disabled service still gets the actions on its servers.
+**Cause.** The cordon waited for tasks once, and a disabled service still gets the actions on its servers. Nova's
+`_init_instance` takes every task for an interrupted one, also one whose request is still in the queue.
 
-**Fix.** The orchestrator calls the new `prepare_switch` and `finish_switch` around a host's switch, and the unpin does
-the same. The driver locks the host's servers, then waits for their tasks and migrations. It records the IDs first, in a table of its own,
-so the driver's state keeps its format. `uncordon` removes any lock that a crash has left.
-
-**A failed attempt.** The first version knew its locks only by their `locked_reason`. On the real lab the rebuild
-survived, but its save of the server erased that reason, and the server stayed locked.
+**Fix.** No such request reaches Nova during the restart. Around a host's switch and its unpin, the driver has every
+HAProxy delay the writes to `/servers/ID` of that host (`deploy/openstack/hold-requests.lua`). It then waits for the
+requests that HAProxy had forwarded already, and for the servers' tasks and migrations. The delayed requests go on
+when the restart ends. `uncordon` ends any hold that a crash has left, and `check` probes for the rule.
 
 | Option | Verdict |
 |---|---|
-| A pre-stop command that waits for tasks | Rejected: `_init_instance` sets every `rebuilding` server to ERROR, also one whose request arrived while the service was down. The window is the whole restart |
+| A pre-stop command that waits for tasks | Rejected: the window is the whole restart |
 | A longer `graceful_shutdown_timeout` alone | Rejected: a stopping service gets no `network-vif-plugged` event, so the rebuild fails later |
-| Locks from the cordon on | Rejected: hooks and partial drains would extend them to many minutes |
+| Nova's lock of each server | The first fix, now removed. `check_instance_lock` exempts administrators, a snapshot lacks it, and `lock` ignores an owner's lock of a locked server. A task's save also erased `locked_reason`, which left a server locked on the real lab |
+| A task state, written into Nova's database | Rejected: it writes behind Nova's back, and does nothing for Cinder |
+| A refusal by an HAProxy rule, without Lua | Rejected: tenants would see errors in every host's switch |
+| Holds in an HAProxy map | Built and replaced: a reload emptied the map. The script keeps its state in `/run` |
 
-**Cost.** Tenants' actions on a host's servers get HTTP 409 during its switch and its unpin. Each server's action log
-gains `lock` and `unlock`.
+**Cost.** HAProxy needs Lua and two more settings, and the hitless servers must reach its runtime API. A host is not
+switched while one HAProxy is unreachable. An action waits for the rest of the restart, and gets HTTP 503 after 100 s.
+A client that bypasses HAProxy has no protection, nor does one whose HAProxy's machine reboots within a hold.
 
-**Still open.** The lock is Nova's only refusal for one server. `check_instance_lock` exempts administrators, and
-snapshots do not have it. Those are waited for until the switch begins, and can be lost during it. Nova also ignores
-a tenant's own lock of a locked server, so that lock is gone afterwards.
+**Tests.** `tests/drivers/test_openstack_restarts.py` has a real HAProxy in front of the mock.
+`tests/orchestrator/test_switch_preparation.py` checks the calls, and `tests/openstack/test_driver.py` restarts a real
+nova-compute under a snapshot and a lock.
 
-**Tests.** `tests/drivers/test_openstack_restarts.py`, `tests/orchestrator/test_switch_preparation.py`, and for the
-open part `tests/drivers/test_openstack_known_issues.py`.
-
-**Reruns.** The script passed once on the real lab, with the first version. The recorded IDs have run only on the mock.
+**Reruns.** See [the lab's runs](openstack-lab.md#runs-after-the-fixes-of-021).

@@ -14,4 +14,7 @@ Reporting the server as not running was rejected: that blocks after 20 s, and a 
 
 **Test.** `tests/drivers/test_openstack_current_state.py`.
 
-**Reruns.** None on the real lab.
+**Reruns.** In the first one on the real lab, the drain waited for the stop, and then set the server to ERROR: Nova's cold
+move runs `ssh`, which the lab lacked, and Nova restores a server only after an `ssh` that exists and fails. `check` now
+requires the program (`tests/drivers/test_openstack_node.py`). The lab has it, and `tests/openstack/test_driver.py`
+moves a server cold. See [the lab's runs](openstack-lab.md#runs-after-the-fixes-of-021).

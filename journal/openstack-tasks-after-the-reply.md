@@ -17,12 +17,19 @@ pause. The APIs were rejected because a service user need not be an administrato
 cinder-volume that is never idle pauses the upgrade, and a rollback queues behind a wait. A stuck row blocks for a day, unless it is reset. The pre-stop
 command is that of the running release, so it protects only a bundle that this version has generated.
 
-**Still open.** cinder-backup resets each `creating` backup of its host at its start, also one that was assigned while
-it was down. Disabling the service meanwhile would fail the backup where it is the only one. This is read from
-Cinder's source. No test shows it, since neither the mock nor the real lab has a cinder-backup.
+**Backups.** That wait left a window. cinder-backup resets each `creating` backup of its host at its start, also one
+that was assigned while it was down. Cinder's source shows two more: a scheduler that has just started knows no backup
+service, and a backup service's first report can say that it does not work yet. The scheduler then fails the backup.
+Disabling the service was rejected, since the scheduler's `_list_backup_services` ignores that. So around each
+restart of either service, HAProxy [delays](openstack-restart-and-accepted-actions.md) the writes to `/backups`. The
+hold begins once the service is idle, and ends after it has reported its capabilities again.
 
-**Tests.** `tests/drivers/test_openstack_tasks.py` runs the SQL on SQLite, and `test_openstack_release.py` checks the
-manifest. The real lab has no cinder-backup.
+That delays the whole cloud's backups for each restart. If the node fails meanwhile, they get HTTP 503 until the hold
+expires (23 minutes by default). A backup backend whose check at the start takes over 5 s is reported a minute late.
 
-**Reruns.** The script ends its download only after the switch, which now waits for it, so it was interrupted. A copy
-that ends the download 75 s after the drain passed once on the real lab. Cinder's wait ran there only while idle.
+**Tests.** `tests/drivers/test_openstack_tasks.py` runs the SQL on SQLite, `test_openstack_backups.py` adds a real
+HAProxy, and `test_openstack_release.py` checks the manifest. The real lab now has cinder-backup, and its clients
+create backups throughout the rollback and the upgrade.
+
+**Reruns.** The script ends its download only after the switch, which now waits for it. A copy ends the download 75 s
+after the drain. See [the lab's runs](openstack-lab.md#runs-after-the-fixes-of-021).

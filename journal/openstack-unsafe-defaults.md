@@ -12,7 +12,8 @@
 Passing the host limit to the driver was rejected: the step's forecast is in the manifest, which does not know the limit.
 
 **Still open.** The losses of 515 and 422 pings in [earlier runs](openstack-lab.md) have only inferred causes, and
-`test_upgrade` drains without a reboot. No test shows the losses: they occurred only on the real datapath of an
-overloaded machine, and no trigger is known.
+`test_upgrade` drains without a reboot. In both runs, an ovs-vswitchd had stalled for over 1 s on an overloaded machine.
+The userspace datapath forwards in that process, so no order of restarts can prevent the loss.
+`tests/openstack/test_known_issues.py` shows it with a stall of the same length.
 
 **Tests.** `tests/drivers/test_openstack_current_state.py`, `tests/drivers/test_openstack_node.py`.

@@ -14,9 +14,9 @@ data_plane_packages=(
 )
 node_packages=(
     busybox-static ceph-common ceph-mgr ceph-mon ceph-osd cpio curl dbus dosfstools ethtool haproxy
-    iputils-ping kmod linux-image-cloud-amd64 mariadb-server memcached mtools postgresql-15 procps
-    python3-libvirt python3-rados python3-rbd rabbitmq-server sudo syslinux systemd uwsgi-core
-    uwsgi-plugin-python3
+    iputils-ping kmod linux-image-cloud-amd64 mariadb-server memcached mtools openssh-server
+    postgresql-15 procps python3-libvirt python3-rados python3-rbd rabbitmq-server sudo syslinux
+    systemd uwsgi-core uwsgi-plugin-python3
 )
 
 install_debian() {

@@ -13,6 +13,7 @@ import openstack.exceptions
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.configuration import ConfigurationError
+from hitless_openstack.node.holds import EPOCH_HEADER
 
 _MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
 _REQUEST_TIMEOUT_S = 30
@@ -37,6 +38,12 @@ class Client:
             raise ConfigurationError(f"clouds_file={clouds_file!r}: {error}") from None
         self._connection = openstack.connection.Connection(config=region)
         self._executor = concurrent.futures.ThreadPoolExecutor(_MAX_CONCURRENT_REQUEST_COUNT)
+        self._epoch_headers: dict[str, str] = {}
+        self._fencing: asyncio.Task[None] | None = None
+
+    def set_epoch(self, epoch: int, fencing: asyncio.Task[None]) -> None:
+        """Later requests name `epoch`, and wait until `fencing` has ended."""
+        self._epoch_headers, self._fencing = {EPOCH_HEADER: str(epoch)}, fencing
 
     async def has_service(self, service: str) -> bool:
         def search_catalog() -> bool:
@@ -64,6 +71,9 @@ class Client:
 
     async def request(self, service: str, method: str, path: str, **options: Any) -> Any:
         options.setdefault("microversion", _MICROVERSIONS.get(service))
+        options["headers"] = dict(self._epoch_headers)
+        if self._fencing and not self._fencing.done():
+            await asyncio.wait([self._fencing])
         response = await self._call(
             f"{method} {path}",
             lambda: getattr(self._connection, service).request(path, method, **options),

@@ -8,6 +8,7 @@ from hitless.protocol.configuration import Strict
 
 COMPUTE_ROLE = "compute"
 UNPIN_COMMAND = "unpin"
+ProxySocket = Annotated[str, Meta(pattern=r"^(/.+|.+:[0-9]+)$")]
 
 
 def get_preflight_command(role: str) -> str:
@@ -48,6 +49,9 @@ class OpenStackConfig(Strict, frozen=True):
     canary: CanaryConfig | None = None
     # Computes that are disabled and restarted together to lift the pin. Their guests keep running.
     max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
+    # The runtime API of every HAProxy, which delays actions while their nova-compute restarts.
+    proxy_sockets: tuple[ProxySocket, ...] = ()
+    nova_api_backend: str = "nova-api"
 
     def get_unpin_limit(self) -> int:
         """The default is within every host limit, which the driver does not know."""

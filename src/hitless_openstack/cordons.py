@@ -11,7 +11,7 @@ from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
 from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies
-from hitless_openstack.server_locks import ServerLocks
+from hitless_openstack.server_holds import ServerHolds
 from hitless_openstack.state import StateStore
 
 DISABLED_REASON = "cordoned by hitless"
@@ -39,12 +39,12 @@ def _can_receive_servers(service: Service) -> bool:
 
 class Cordons:
     def __init__(
-        self, nova: Nova, store: StateStore, occupancies: Occupancies, locks: ServerLocks
+        self, nova: Nova, store: StateStore, occupancies: Occupancies, holds: ServerHolds
     ) -> None:
         self._nova = nova
         self._store = store
         self._occupancies = occupancies
-        self._locks = locks
+        self._holds = holds
         self._host_mutexes: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._scheduling_deadlines: dict[str, float] = {}  # By the ID of a build with no host.
 
@@ -98,14 +98,15 @@ class Cordons:
             await self.finish_restart(host)
 
     async def prepare_restart(self, host: str) -> None:
-        """Refuse new actions on the servers of `host`, and wait for every task and migration."""
-        locked_ids: set[str] = set()
+        """Delay new actions on the servers of `host`, and wait for every task and migration."""
+        held_ids: set[str] = set()
 
         async def list_tasks() -> list[str]:
             occupancy = await self._occupancies.load_occupancy(host)
-            while server_ids := {server.id for server in occupancy.resident} - locked_ids:
-                await self._locks.lock_servers(host, server_ids)
-                locked_ids.update(server_ids)
+            while server_ids := {server.id for server in occupancy.resident} - held_ids:
+                held_ids.update(server_ids)
+                await self._holds.hold_servers(host, server_ids)
+                await self._wait_for_forwarded_requests(host)
                 occupancy = await self._occupancies.load_occupancy(host)
             if not any(s.state == "up" for s in await self._nova.list_compute_services(host)):
                 return []  # Only the restart can end the tasks of a service that is down.
@@ -122,8 +123,17 @@ class Cordons:
             raise
 
     async def finish_restart(self, host: str) -> None:
-        await self._nova.list_services(host)  # Fails with a cell, which the locks' listing omits.
-        await self._locks.unlock_servers(host)
+        await self._holds.release_servers(host)
+
+    async def _wait_for_forwarded_requests(self, host: str) -> None:
+        """A request that has preceded the hold may not have set its server's task state yet."""
+        requests = await self._holds.list_forwarded_requests()
+
+        async def list_requests() -> list[str]:
+            requests.intersection_update(await self._holds.list_forwarded_requests())
+            return [f"nova-api has not answered {len(requests)} earlier requests"] * bool(requests)
+
+        await _wait_until_empty(host, list_requests)
 
     async def _wait_for_tasks(self, host: str) -> None:
         # The scheduler may have chosen this host for a build that has no allocation yet.

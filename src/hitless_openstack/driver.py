@@ -42,13 +42,14 @@ from hitless_openstack.guest_checks import GuestChecks
 from hitless_openstack.hosts import Hosts
 from hitless_openstack.membership import Membership
 from hitless_openstack.migrations import Migrations
-from hitless_openstack.nova import Nova, Service
+from hitless_openstack.nova import COMPUTE_BINARY, CONDUCTOR_BINARY, Nova, Service
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.preflight import find_setting_problems
 from hitless_openstack.providers import Providers
+from hitless_openstack.proxy_fence import fence_proxies
 from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.reservations import Reservations
-from hitless_openstack.server_locks import ServerLocks
+from hitless_openstack.server_holds import ServerHolds
 from hitless_openstack.state import State, StateStore
 
 _UNPIN_OWNER = "unpin"
@@ -75,8 +76,8 @@ class OpenStackDriver:
         self._membership = Membership(config, self._nova, Agents(self._client), self._store)
         providers = Providers(self._nova)
         self._occupancies = Occupancies(self._nova, self._store, providers)
-        self._locks = ServerLocks(self._nova, self._database)
-        self._cordons = Cordons(self._nova, self._store, self._occupancies, self._locks)
+        self._holds = ServerHolds(config, self._client, self._store)
+        self._cordons = Cordons(self._nova, self._store, self._occupancies, self._holds)
         self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
         self._hosts = Hosts(
             config, self._nova, self._store, self._occupancies, self._cordons, self._migrations
@@ -98,8 +99,9 @@ class OpenStackDriver:
 
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
-        await self._locks.fence(epoch)
         await self._tasks.cancel()
+        fencing = self._tasks.spawn_isolated(fence_proxies(self._config, epoch))
+        self._client.set_epoch(epoch, fencing)
         self._tasks.spawn_isolated(self._cordons.watch_cordons())
 
     async def list_nodes(self) -> list[Node]:
@@ -120,7 +122,7 @@ class OpenStackDriver:
         Those of Cinder and Neutron are members while they are enabled and down.
         """
         exempt_nodes = set(self._unpinning_nodes)
-        services = await self._nova.list_services()
+        services = await self._membership.list_services()
         services += map(_convert_agent, await self._membership.list_failed_agents())
         if unreachable_only:
             exempt_nodes |= self._unpinning_nodes
@@ -141,6 +143,7 @@ class OpenStackDriver:
         if version.cap != release:
             if blockers := _find_pin_holders(await self.list_members(), release):
                 raise BlockedError(*blockers)
+            await self._membership.delete_retained_services()
             async with self._store.edit() as state:
                 state.version = CloudVersion(release, release, version.contracted)
         names = [node.name for node in await self.list_nodes()]
@@ -154,7 +157,11 @@ class OpenStackDriver:
         return len(group) == len(pinned)
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
-        return await find_setting_problems(self._nodes, await self.list_nodes(), bundle)
+        problems = await find_setting_problems(self._nodes, await self.list_nodes(), bundle)
+        names = {component.name for component in bundle.manifest.components}
+        return problems + (
+            await self._holds.find_problems(names) if COMPUTE_BINARY in names else []
+        )
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
@@ -247,7 +254,7 @@ class OpenStackDriver:
     async def check_cloud(self) -> list[Blocker]:
         try:
             await self._nova.probe_api()
-            services = await self._nova.list_services()
+            services = await self._membership.list_services()
         except (ConnectionError, BlockedError) as error:
             return [Blocker("api_unhealthy", "nova-api", str(error))]
         try:
@@ -324,6 +331,11 @@ class OpenStackDriver:
         if component in COMPONENT_TYPES and not component.startswith("nova-"):
             detail = "is not Nova's: disable or delete it in Cinder or Neutron"
             raise BlockedError(Blocker("step_failed", f"{node}/{component}", detail))
+        if component == CONDUCTOR_BINARY and await self._has_last_old_conductor(node):
+            detail = (
+                "is the last old conductor, which a rollback needs: repair it or remove its node"
+            )
+            raise BlockedError(Blocker("step_failed", f"{node}/{component}", detail))
         for service in await self._nova.list_services(node):
             if service.binary == component:
                 await self._nova.delete_service(service)
@@ -334,8 +346,16 @@ class OpenStackDriver:
         if has_service and (servers := (await self._occupancies.load_occupancy(host)).resident):
             detail = f"evacuate or delete its servers first: {', '.join(s.id for s in servers)}"
             raise BlockedError(Blocker("step_failed", host, detail))
-        await self._membership.remove_node(host)
+        retains_conductor = await self._has_last_old_conductor(host)
+        await self._membership.remove_node(host, retains_conductor=retains_conductor)
         return []
+
+    async def _has_last_old_conductor(self, node: str) -> bool:
+        """Nova starts no conductor that is older than the records of all conductors."""
+        services = [s for s in await self._nova.list_services() if s.binary == CONDUCTOR_BINARY]
+        members = await asyncio.gather(*map(self._describe_member, services))
+        old_nodes = {m.node for m in members if m.release == self._store.state.version.floor}
+        return len(members) > 1 and old_nodes == {node}
 
     async def _describe_member(self, service: Service) -> Member:
         """Nova's API hides service versions. Without its node agent's word, a service is old."""

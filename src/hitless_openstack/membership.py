@@ -8,7 +8,7 @@ import time
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless_openstack.agents import Agent, Agents
 from hitless_openstack.config import COMPUTE_ROLE, OpenStackConfig
-from hitless_openstack.nova import Nova
+from hitless_openstack.nova import CONDUCTOR_BINARY, Nova, Service
 from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.state import StateStore
 
@@ -47,13 +47,33 @@ class Membership:
             return sorted({a for a in agents if not a.is_up and self.is_managed(a.host)})
         return []
 
-    async def remove_node(self, node: str) -> None:
+    async def list_services(self) -> list[Service]:
+        """Return Nova's services, without those that `remove_node` has retained."""
+        return [item for item in await self._nova.list_services() if not self._is_retained(item)]
+
+    async def delete_retained_services(self) -> None:
+        for service in filter(self._is_retained, await self._nova.list_services()):
+            await self._nova.delete_service(service)
+
+    def _is_retained(self, service: Service) -> bool:
+        is_down_conductor = service.binary == CONDUCTOR_BINARY and service.state != "up"
+        return is_down_conductor and service.host in self._store.state.removed
+
+    async def remove_node(self, node: str, *, retains_conductor: bool) -> None:
         """Afterwards no service of `node` is up, so one that is shows a new deployment."""
         if node in await self._list_hosts_with_agents({node}):
             detail = "still has a service of Cinder or Neutron that is up: stop or disable it first"
             raise BlockedError(Blocker("step_failed", node, detail))
-        for service in await self._nova.list_services(node):
-            await self._nova.delete_service(service)
+        services = await self._nova.list_services(node)
+        retained = [s for s in services if retains_conductor and s.binary == CONDUCTOR_BINARY]
+        if any(service.state == "up" for service in retained):
+            detail = (
+                "has the last old conductor, whose record a rollback needs: wait until it is down"
+            )
+            raise BlockedError(Blocker("step_failed", node, detail))
+        for service in services:
+            if service not in retained:
+                await self._nova.delete_service(service)
         async with self._store.edit() as state:
             state.removed.add(node)
             state.unpinned.pop(node, None)

@@ -12,12 +12,11 @@ from hitless_openstack.client import Client, RequestRefusedError
 
 T = TypeVar("T")
 Resources = dict[str, int]  # Amounts, by Placement's resource class.
-COMPUTE_BINARY = "nova-compute"
+COMPUTE_BINARY, CONDUCTOR_BINARY = "nova-compute", "nova-conductor"
 RUNNING_POWER_STATE, PAUSED_POWER_STATE = 1, 3
 # From 2.69 on, the list of services marks the hosts of a failing cell. But a request for a server
 # there then succeeds with a partial record, so other requests keep 2.68.
 _SERVICES_MICROVERSION = "2.69"
-_LOCKS_MICROVERSION = "2.73"
 _EVENT_DETAILS_MICROVERSION = "2.84"
 _MOVABLE_STATUSES = (
     "ACTIVE",
@@ -70,11 +69,6 @@ class Server(msgspec.Struct):
     def is_deleted(self) -> bool:
         """True from the tenant's request on, while its host may still be deleting it."""
         return self.status == "DELETED" or self.task_state == "deleting"
-
-
-class _ServerLock(msgspec.Struct):
-    id: str
-    locked_reason: str | None = None
 
 
 class ServerGroup(msgspec.Struct):
@@ -164,22 +158,6 @@ class Nova:
     async def find_server(self, server_id: str) -> Server | None:
         document = await self._find(f"/servers/{server_id}")
         return msgspec.convert(document["server"], Server) if document else None
-
-    async def list_lock_reasons(self, **filters: str) -> dict[str, str | None]:
-        """Return the reason of each locked server, by its ID."""
-        parameters = {"all_tenants": "1", "locked": "true"} | filters
-        locks = await self._list(
-            "/servers/detail", "servers", _ServerLock, parameters, microversion=_LOCKS_MICROVERSION
-        )
-        return {lock.id: lock.locked_reason for lock in locks}
-
-    async def lock_server(self, server_id: str, reason: str) -> None:
-        """Does nothing for a deleted server, like `unlock_server`."""
-        options = {"json": {"lock": {"locked_reason": reason}}, "microversion": _LOCKS_MICROVERSION}
-        await self._find(f"/servers/{server_id}/action", "POST", **options)
-
-    async def unlock_server(self, server_id: str) -> None:
-        await self._find(f"/servers/{server_id}/action", "POST", json={"unlock": None})
 
     async def is_guest_running(self, server_id: str) -> bool:
         """Ask the hypervisor, through the server's compute service."""
@@ -289,11 +267,11 @@ class Nova:
         await self._request("compute", "GET", "/flavors", params={"limit": "1"})
 
     async def _list(
-        self, path: str, key: str, item_type: type[T], parameters: dict[str, str], **options: str
+        self, path: str, key: str, item_type: type[T], parameters: dict[str, str]
     ) -> list[T]:
         items: list[T] = []
         while True:
-            page = await self._request("compute", "GET", path, params=parameters, **options)
+            page = await self._request("compute", "GET", path, params=parameters)
             items += (msgspec.convert(item, item_type) for item in page[key])
             if not page.get(f"{key}_links"):
                 return items

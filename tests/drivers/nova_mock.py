@@ -43,7 +43,6 @@ class Server:
     actions: list = dataclasses.field(default_factory=list)  # The newest first.
     extra_specs: dict = dataclasses.field(default_factory=dict)
     locked: bool = False
-    locked_reason: str | None = None
 
     def __setattr__(self, name, value):
         time = datetime.datetime.fromtimestamp(60 * next(_MINUTES), datetime.UTC)
@@ -55,15 +54,10 @@ class Server:
             "status": self.status,
             "flavor": {"ram": self.resources["MEMORY_MB"], "extra_specs": self.extra_specs},
             "updated": self.updated,
-            "locked_reason": self.locked_reason,
             "OS-EXT-SRV-ATTR:host": self.host,
             "OS-EXT-STS:task_state": self.task_state,
             "OS-EXT-STS:power_state": self.power_state,
         }
-
-    def accepts_action(self, name, *, is_admin):
-        """As `check_instance_lock` of `nova/compute/api.py`, which a snapshot lacks."""
-        return not self.locked or is_admin or name == "createImage"
 
     def add_action(self, name, user_id, error=None):
         action = {"action": name, "user_id": user_id, "request_id": f"req-{len(self.actions)}"}
@@ -228,13 +222,13 @@ class NovaMock:
                 self.clean_up_source(server)
                 return {}
             case "POST", "action" if "lock" in body:
-                server.locked, server.locked_reason = True, body["lock"]["locked_reason"]
+                server.locked = True
                 return {}
             case "POST", "action" if "pause" in body:
                 server.status = "PAUSED"
                 return {}
-            case "POST", "action" if "unlock" in body:
-                server.locked, server.locked_reason = False, None
+            case "POST", "action" if "createImage" in body:
+                server.task_state = "image_snapshot_pending"
                 return {}
             case "POST", "action" if "migrate" in body:
                 self.start_move(server, body["migrate"]["host"], "VERIFY_RESIZE", None)
@@ -263,7 +257,6 @@ class NovaMock:
             if server.status != "SOFT_DELETED"
             and query.get("host", server.host) == server.host
             and query.get("status", server.status) == server.status
-            and (server.locked or "locked" not in query)
             and query.get("uuid", server.id) == server.id
             and query.get("changes-since", "") <= server.updated
         ]

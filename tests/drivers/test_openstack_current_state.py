@@ -334,3 +334,28 @@ async def test_soft_anti_affinity_yields_if_the_planner_cannot_use_the_alternati
     planner._context.deferred_hosts = {"c", "d"}
     assert await planner.reserve("a", "all_guests")
     assert await list_destinations(driver) == {servers[0].id: "b"}
+
+
+async def test_removal_retains_the_conductor_record_that_a_rollback_needs(
+    nova, agents, create_driver, monkeypatch
+):
+    async def get_status(node):
+        release = "32" if node == "old" else "33"
+        return types.SimpleNamespace(selected={"nova-compute": release, "nova-conductor": release})
+
+    monkeypatch.setattr(agents, "get_status", get_status)
+    for name in ("old", "new"):
+        nova.add_host(name)
+        nova.services[name]["binary"] = "nova-conductor"
+    roles = dict.fromkeys(HOSTS, "compute") | dict.fromkeys(("old", "new"), "control")
+    driver = await create_driver(roles)
+    with pytest.raises(BlockedError, match="a rollback needs"):
+        await driver.remove_member("old", "nova-conductor")
+    with pytest.raises(BlockedError, match="wait until it is down"):
+        await driver.remove_host("old", powered_off=True)
+    nova.services["old"]["state"] = "down"
+    await driver.remove_host("old", powered_off=True)
+    assert "old" in nova.services
+    assert await driver.list_members(unreachable_only=True) == await driver.check_cloud() == []
+    await driver.set_cap("33")
+    assert "old" not in nova.services

@@ -2,11 +2,15 @@
 
 # ruff: noqa: F811
 
-import pytest
-
-from hitless.orchestrator.planner import build_upgrade_steps
+from benchmarks.openstack.scale import DRAIN_LIMIT, LINK_MIB_PER_S, build_transition
+from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.plan import NodePlan
+from hitless.orchestrator.planner import build_plan, build_upgrade_steps
+from hitless.orchestrator.policy import Policy
+from hitless.placement.model import Guest, Host
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
+from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from tests.drivers import test_openstack_release
 from tests.drivers.test_openstack import (  # noqa: F401
@@ -17,18 +21,12 @@ from tests.drivers.test_openstack import (  # noqa: F401
     pytestmark,
     start_migration,
 )
-from tests.drivers.test_openstack_current_state import create_driver  # noqa: F401
+from tests.drivers.test_openstack_fencing import cordon_after_takeover
+from tests.drivers.test_openstack_restarts import (  # noqa: F401
+    create_leader,
+    haproxy,
+)
 from tests.support.known_issues import expect_known_issue, mark_known_issue
-
-
-@mark_known_issue("openstack-restart-and-accepted-actions")
-@pytest.mark.parametrize(("action", "is_admin"), [("createImage", False), ("rebuild", True)])
-async def test_every_action_is_refused_during_a_restart(nova, driver, action, is_admin):
-    server = nova.add_server("a")
-    await driver.prepare_switch("a")
-    assert not server.accepts_action("rebuild", is_admin=False)
-    with expect_known_issue():
-        assert not server.accepts_action(action, is_admin=is_admin)
 
 
 @mark_known_issue("openstack-api-limits")
@@ -45,15 +43,11 @@ async def test_destination_is_reserved_until_nova_claims_it(nova, driver):
 
 
 @mark_known_issue("openstack-api-limits")
-async def test_late_request_of_a_superseded_leader_has_no_effect(nova, create_driver, monkeypatch):
-    async def send_after_takeover(*arguments):
-        await (await create_driver()).uncordon("a", "operator")
-        await update_service(*arguments)
-
-    previous = await create_driver()
-    update_service = previous._nova.update_service
-    monkeypatch.setattr(previous._nova, "update_service", send_after_takeover)
-    await previous.cordon("a", "operator")
+async def test_late_request_is_refused_by_a_proxy_that_missed_the_takeover(
+    nova, create_leader, tmp_path
+):
+    sockets = (str(tmp_path / "unreachable"),)
+    await cordon_after_takeover(await create_leader(), lambda: create_leader(sockets))
     with expect_known_issue():
         assert nova.services["a"]["status"] == "enabled"
 
@@ -68,3 +62,33 @@ def test_hosts_change_before_rollback_ends(nova, tmp_path):
     host_index, hold_index = names.index("role:compute"), names.index("hold")
     with expect_known_issue():
         assert host_index < hold_index
+
+
+@mark_known_issue("openstack-api-limits")
+def test_reboots_of_400_hosts_are_forecast_within_8_hours():
+    """Each host has 22 servers of 16 GiB, which fill 83% of it."""
+    names = [f"compute-{index}" for index in range(400)]
+    nodes = tuple(OpenStackNode(name, "compute", "") for name in names)
+    config = OpenStackConfig("openstack", "", "", "2025.2", nodes)
+    hosts = {
+        name: Host(
+            name,
+            "",
+            "general",
+            434_000,
+            22 * 16384,
+            migration_mib_per_s=LINK_MIB_PER_S,
+            guests=tuple(Guest(f"{name}/{index}", 16384) for index in range(22)),
+        )
+        for name in names
+    }
+    plan = build_plan(
+        build_transition(config, ("systemctl", "reboot")),
+        [NodePlan(name, "compute", "reboot", True) for name in names],
+        Policy(max_hosts_in_maintenance=DRAIN_LIMIT),
+        OpenStackDriver.guarantees,
+    )
+    forecast = compute_forecast(plan, hosts)
+    assert all(blocker.reason != "insufficient_capacity" for blocker in forecast.blockers)
+    with expect_known_issue():
+        assert forecast.duration_s <= 8 * 3600

@@ -134,6 +134,8 @@ def test_replica_stays_in_an_operators_maintenance(lab, tmp_path):
         ("api_workers = 8", "", "api_workers"),
         ("strategy =", "strategy = rarp", "live_migration_activation_strategy"),
         ("[ovn]", "[upgrade_levels]\ncompute = auto\n[ovn]", "[upgrade_levels]"),
+        ("[ovn]", "[libvirt]\nlive_migration_downtime = 501\n[ovn]", "downtime <= 500"),
+        ("[ovn]", "[libvirt]\nlive_migration_timeout_action = force_complete\n[ovn]", "= abort"),
         ("password = secret", "", "[keystone_authtoken] password"),
         ("password = secret", "secret", "is not an INI file"),
         ("=loaded", "=not-found", "does not exist"),
@@ -148,6 +150,7 @@ def test_replica_stays_in_an_operators_maintenance(lab, tmp_path):
         ("sleep", "/usr/bin/python3.11 -s /opt/bin/nova-serialproxy", "other.service is no"),
         ("sleep", "(wsgi:nova-api) -k start", "other.service is no component"),
         ("sleep", "uwsgi --module nova.wsgi.metadata:application", "other.service is no"),
+        ("OpenSSH", "", "needs the program ssh"),
         ("repair runs", "", "needs keep-taps-up.service"),
         ("86400000", "5000", "stats-update-interval=86400000"),
         ("hook exists", "", "executable /etc/libvirt/hooks/qemu.d/release-ports"),
@@ -168,6 +171,7 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
             "datapath_type=netdev": "br-int",
             "dpdk_initialized": "false",
             "other_config:flow-limit": '"0"',
+            "ssh": "OpenSSH",
             "-x": "hook exists",
             "is-active": "repair runs",
             "other_config:stats-update-interval": '"86400000"',
@@ -175,7 +179,7 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
         }
         [verb] = outputs.keys() & arguments
         output = outputs[verb].replace(*replacement)
-        if verb in ("-x", "is-active") and not output:
+        if verb in ("-x", "is-active", "ssh") and not output:
             raise CommandError("test exited with 1")
         return output
 
@@ -186,8 +190,8 @@ def test_preflight_names_each_dangerous_setting(monkeypatch, tmp_path, old, new,
     for module in (preflight, ovn):
         monkeypatch.setattr(module, "run_program", run_program)
     common = {"backend": "", "is_rpc_server": True, "has_warm_up": True, "config_files": [path]}
-    common["stop_timeout_s"] = 600
-    names = ("nova-conductor", "neutron-api", "libvirtd", "ovn-controller")
+    common |= {"stop_timeout_s": 600, "holds_backups": False}
+    names = ("nova-conductor", "nova-compute", "neutron-api", "libvirtd", "ovn-controller")
     facts = {
         "node": "a",
         "unit_directory": "/units",

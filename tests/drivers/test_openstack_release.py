@@ -52,6 +52,7 @@ def manifest(nova, tmp_path):
 def test_inventory_is_a_driver_configuration(manifest, tmp_path):
     table = tomllib.loads((tmp_path / "driver.toml").read_text())["server"]["driver"]
     create_factory(table)
+    assert table["proxy_sockets"] == tomllib.loads(SITE)["proxy_sockets"]
     assert [(node["role"], node["agent_address"]) for node in table["nodes"]] == [
         ("compute", "10.1.2.10:7000"),
         ("compute", "compute-1:7000"),
@@ -117,13 +118,14 @@ def test_bad_site_file_names_the_cause(nova, tmp_path, old, new, expected_messag
 
 
 def test_services_finish_their_tasks_before_they_stop(nova, tmp_path):
-    names = ["cinder-volume", "cinder-backup"]
+    names = ["cinder-volume", "cinder-backup", "cinder-scheduler"]
     site = f"{SITE}\n[nodes.storage-0]\ncomponents = {names}\n"
     assert generate_files(nova, tmp_path, site).exit_code == 0
     manifest = load_toml(tmp_path / "2025.2/manifest.toml", Manifest)
     components = {item.name: item for item in manifest.components}
     functions = [components[name].pre_stop_command[3] for name in ("glance-api", *names)]
-    assert functions == ["drain_image_api", "wait_for_volume_tasks", "wait_for_backup_tasks"]
+    assert functions == ["drain_image_api", "wait_for_volume_tasks", *["hold_backups"] * 2]
+    assert [components[name].readiness_command[3] for name in names[1:]] == ["release_backups"] * 2
     for name in ("nova-conductor", "nova-compute", *names):
         assert components[name].environment["OS_DEFAULT__GRACEFUL_SHUTDOWN_TIMEOUT"] == "600"
 

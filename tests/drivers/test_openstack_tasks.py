@@ -119,20 +119,10 @@ def test_volume_service_waits_for_a_snapshot(project_database, cinder_files):
         tasks.wait_for_volume_tasks("a", cinder_files, 0)
 
 
-@pytest.mark.parametrize(("status", "host"), [("creating", None), ("restoring", "a")])
-def test_backup_service_waits_for_its_own_tasks(project_database, cinder_files, status, host):
-    project_database.insert_row("backups", "foreign", "creating", host="b")
-    project_database.insert_row("backups", "finished", "available", host="a")
-    tasks.wait_for_backup_tasks("a", cinder_files, 0)
-    project_database.insert_row("backups", "busy", status, host=host)
-    with pytest.raises(CommandError, match=f"backup busy is still {status}"):
-        tasks.wait_for_backup_tasks("a", cinder_files, 0)
-
-
 def test_unreadable_database_is_not_taken_for_an_idle_service(project_database, cinder_files):
-    project_database.execute("DROP TABLE backups")
+    project_database.execute("DROP TABLE volumes")
     with pytest.raises(CommandError, match=r"(?s)cannot list the tasks.*no such table"):
-        tasks.wait_for_backup_tasks("a", cinder_files, 0)
+        tasks.wait_for_volume_tasks("a", cinder_files, 0)
 
 
 def test_configuration_directories_override_the_files(tmp_path):

@@ -87,7 +87,8 @@ class Cloud:
         entity["key"] = self.infra.run_script("ceph-authtool --gen-print-key")
         keyring = dict.fromkeys(("mon.", "mgr.a", "osd.0", "client.admin"), entity)
         for node in self.nodes.values():
-            node.write_file("/etc/ceph/keyring", format_ini(keyring))
+            for name in ("keyring", "ceph.client.admin.keyring"):  # os-brick reads the second.
+                node.write_file(f"/etc/ceph/{name}", format_ini(keyring))
         map_concurrently(lambda node: self._configure_node(node, fernet_key), self.nodes.values())
         self._start_backing_services()
         run_concurrently(
@@ -134,6 +135,7 @@ class Cloud:
         elif node in self.computes:
             self._configure_project(node, "nova")
             self._configure_libvirt(node)
+            self._configure_ssh(node)
 
     def _configure_project(self, node, project):
         node.run_script(f"""
@@ -174,8 +176,24 @@ class Cloud:
             install -D {REPOSITORY}/deploy/openstack/release-ports {RELEASE_PORTS_HOOK}
         """)
 
+    def _configure_ssh(self, node):
+        """A cold move copies the server's directory with it. All nodes have one host key."""
+        command = "/usr/sbin/sshd -D -e -o UsePAM=no"
+        unit = {"Service": {"ExecStart": command, "RuntimeDirectory": "sshd"}}
+        node.write_file(f"{UNIT_DIRECTORY}/sshd.service", format_ini(unit))
+        node.run_script("""
+            usermod --password '*' nova
+            install -d -o nova -m 700 ~nova/.ssh
+            install -o nova -m 600 /etc/ssh/ssh_host_ed25519_key ~nova/.ssh/id_ed25519
+            cp /etc/ssh/ssh_host_ed25519_key.pub ~nova/.ssh/authorized_keys
+            echo "* $(cat /etc/ssh/ssh_host_ed25519_key.pub)" >/etc/ssh/ssh_known_hosts
+            systemctl daemon-reload
+        """)
+        enable_units(node, "sshd")
+
     def _start_backing_services(self):
         self.infra.write_file("/etc/haproxy/haproxy.cfg", settings.format_haproxy())
+        self.infra.run_script(f"cp {REPOSITORY}/deploy/openstack/hold-requests.lua /etc/haproxy")
         self.infra.write_file("/etc/rabbitmq/rabbitmq.conf", "loopback_users = none\n")
         enable_units(self.infra, "mariadb", "rabbitmq", "memcached", "haproxy")
         self.infra.wait_until_succeeds("mariadb-admin status")

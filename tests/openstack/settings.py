@@ -82,11 +82,14 @@ def format_ini(sections):
 
 def format_haproxy():
     lines = ["global", "nbthread 1", "maxconn 1000", "user haproxy"]
+    lines += ["lua-load /etc/haproxy/hold-requests.lua"]
     lines += [f"stats socket {INFRA_ADDRESS}:9999 level admin"]
     lines += ["defaults", "mode http", "retries 0", "option http-server-close"]
     lines += ["timeout connect 5s", "timeout client 1h", "timeout server 120s"]
     for component, port in API_PORTS.items():
         lines += [f"listen {component}", f"bind {INFRA_ADDRESS}:{port}"]
+        if component in ("cinder-api", "nova-api", "placement-api"):
+            lines += ["http-request lua.hitless_hold if !METH_GET"]
         lines += [f"server {name} {ADDRESSES[name]}:{port} check" for name in CONTROL_NODES]
     return "\n".join([*lines, ""])
 
@@ -150,7 +153,13 @@ def _build_glance(node_name):
 
 def _build_cinder(node_name):
     return {
-        "DEFAULT": {"enabled_backends": "ceph", "cluster": "lab", "quota_volumes": -1},
+        "DEFAULT": {
+            "enabled_backends": "ceph",
+            "cluster": "lab",
+            "quota_volumes": -1,
+            "backup_driver": "cinder.backup.drivers.ceph.CephBackupDriver",
+            "backup_ceph_user": "admin",
+        },
         "coordination": {"backend_url": f"mysql://root@{INFRA_ADDRESS}/cinder"},
         "nova": _AUTHENTICATION,
         "ceph": {

@@ -26,7 +26,7 @@ _READ_PATHS = {
 class Tenants(Workers):
     def __init__(self, cloud):
         cycles = [self._cycle_token, self._cycle_trait, self._cycle_image, self._cycle_volume]
-        cycles += [self._cycle_port, self._cycle_server]
+        cycles += [self._cycle_backup, self._cycle_port, self._cycle_server]
         super().__init__(
             "API",
             *map(self._build_loop, cycles),
@@ -123,6 +123,15 @@ class Tenants(Workers):
 
     def _cycle_volume(self):
         self._delete("block-storage", f"/volumes/{self._create_volume()}")
+
+    def _cycle_backup(self):
+        volume_id = self._create_volume()
+        body = {"backup": {"name": "tenant", "volume_id": volume_id}}
+        backup_id = self._send("block-storage", "POST", "/backups", body).json()["backup"]["id"]
+        for path in (f"/backups/{backup_id}", f"/volumes/{volume_id}"):
+            self._wait_for_status("block-storage", path, "available")
+        for path in (f"/backups/{backup_id}", f"/volumes/{volume_id}"):
+            self._delete("block-storage", path)
 
     def _cycle_server(self):
         server = {

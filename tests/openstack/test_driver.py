@@ -12,7 +12,7 @@ from hitless.database.config import DatabaseConfig
 from hitless.orchestrator.driver import Move, ReservationRefusedError
 from hitless_openstack.config import OpenStackConfig
 from hitless_openstack.driver import OpenStackDriver
-from tests.openstack.guests import is_listening, read_guests
+from tests.openstack.guests import RESOURCE_NAME, is_listening, read_guests
 from tests.openstack.nodes import IN_PLACE_NODES
 from tests.openstack.waiting import wait_until
 
@@ -89,6 +89,32 @@ async def test_gate_fails_for_a_dead_guest_that_nova_still_reports_active(cloud,
     wait_until(lambda: is_listening(address), 120)
 
 
+async def test_snapshot_and_lock_outlast_a_restart_of_nova_compute(cloud, driver, server_id):
+    connection, node = cloud.connect(), cloud.nodes[SOURCE]
+
+    def send_action(body):
+        path = f"/servers/{server_id}/action"
+        return connection.compute.post(path, json=body, microversion="2.79", raise_exc=True)
+
+    def is_compute_serving():
+        path = f"/servers/{server_id}/diagnostics"
+        return connection.compute.get(path).ok
+
+    await driver.prepare_switch(SOURCE)
+    node.run_script("systemctl stop nova-compute")
+    bodies = ({"createImage": {"name": "snapshot"}}, {"lock": None})
+    replies = asyncio.gather(*(asyncio.to_thread(send_action, body) for body in bodies))
+    await asyncio.wait([replies], timeout=5)
+    node.run_script("systemctl start nova-compute")
+    wait_until(is_compute_serving, 120)
+    await driver.finish_switch(SOURCE)
+    image_id = (await replies)[0].json()["image_id"]
+    wait_until(lambda: connection.image.get_image(image_id).status == "active", 180)
+    wait_until(lambda: connection.compute.get_server(server_id).task_state is None, 60)
+    assert connection.compute.get_server(server_id).is_locked
+    send_action({"unlock": None})
+
+
 async def test_reservation_names_the_host_without_free_vcpus(cloud, driver, server_id):
     sql = (
         "UPDATE placement.inventories SET reserved = {} WHERE resource_class_id = 0 AND"
@@ -122,3 +148,29 @@ async def test_cancelled_migration_leaves_the_server_on_its_source(cloud, driver
     server = cloud.connect().compute.get_server(server_id)
     assert (server.status, server.compute_host) == ("ACTIVE", SOURCE)
     wait_until(lambda: sorted(cloud.query_database(sql)) == allocations, 60)
+
+
+async def test_stopped_server_moves_cold_and_starts_again(cloud, driver):
+    connection = cloud.connect()
+    compute = connection.compute
+    server = compute.create_server(
+        name="stopped",
+        image_id=connection.image.find_image(RESOURCE_NAME).id,
+        flavor_id=compute.find_flavor(RESOURCE_NAME).id,
+        networks="none",
+        host=SOURCE,
+    )
+    server = compute.wait_for_server(server, interval=1, wait=180)
+    cloud.nodes[SOURCE].run_script(f"virsh destroy {server.id}")
+    server = compute.wait_for_server(server, "SHUTOFF", interval=1, wait=180)
+    move = Move("cold", server.id, SOURCE, DESTINATION)
+    assert await driver.reserve([move], cordon=None, owner="test")
+    await driver.start_migration(move.migration_id, 1100, 0)
+    migration = await wait_for_migration(driver, move, lambda item: item.state != "running")
+    assert migration.state == "completed", migration
+    server = compute.get_server(server.id)
+    assert (server.status, server.compute_host) == ("SHUTOFF", DESTINATION)
+    compute.start_server(server)
+    compute.wait_for_server(server, interval=1, wait=120)
+    compute.delete_server(server)
+    compute.wait_for_delete(server, interval=1)

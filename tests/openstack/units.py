@@ -76,8 +76,10 @@ def _build_control_units(node):
         if name == "nova-api":
             variables.append("OS_NOVA_DISABLE_EVENTLET_PATCHING=true")
         units |= _build_component(name, command, name.split("-")[0], variables)
-    for name in ("cinder-scheduler", "cinder-volume", "nova-conductor", "nova-scheduler"):
-        units |= _build_component(name, name, name.split("-")[0])
+    for name in ("cinder-scheduler", "cinder-volume", "cinder-backup"):
+        units |= _build_component(name, name, "cinder")
+    for name in ("nova-conductor", "nova-scheduler"):
+        units |= _build_component(name, name, "nova")
     for name in ("neutron-periodic-workers", "neutron-ovn-maintenance-worker"):
         units |= _build_component(name, f"{name} {NEUTRON_OPTIONS}", "neutron")
     return units

@@ -17,7 +17,8 @@ _FUNCTIONS: list[Callable[..., None]] = [
     proxy.drain_replica,
     proxy.enable_replica,
     tasks.drain_image_api,
-    tasks.wait_for_backup_tasks,
+    tasks.hold_backups,
+    tasks.release_backups,
     tasks.wait_for_volume_tasks,
 ]
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypedDict
 
-from hitless_openstack.node import proxy
+from hitless_openstack.node import holds, proxy
 from hitless_openstack.node.options import Options, is_enabled, load_options
 from hitless_openstack.node.ovn import get_external_id, get_switch_column, list_userspace_bridges
 from hitless_openstack.node.platform import Prefixes
@@ -18,6 +18,7 @@ RELEASE_PORTS_HOOK = "/etc/libvirt/hooks/qemu.d/release-ports"  # From deploy/op
 TAP_REPAIR_UNIT = "keep-taps-up.service"  # From deploy/openstack.
 NO_REPLICA_PROBLEM = "has no other server that is UP"
 _MIN_STATISTICS_INTERVAL_MS = 86400000
+_MAX_DOWNTIME_MS = 500  # G7, and the default of Nova.
 # A project's script, an API under mod_wsgi, or one under uWSGI or gunicorn.
 _PROGRAM_PATTERN = re.compile(
     r"(?:\S*python[\d.]* +(?:-\S+ +)*)?(?:\S*/)?([a-z]+)-(?!manage|db-manage|status|rootwrap|ssh)"
@@ -32,6 +33,7 @@ class ComponentFacts(TypedDict):
     project: str
     unit: str
     backend: str  # Empty without a proxy.
+    holds_backups: bool
     is_rpc_server: bool
     has_warm_up: bool
     stop_timeout_s: float
@@ -56,7 +58,13 @@ def check_node(facts: NodeFacts) -> None:
         for name, component in facts["components"].items()
         for check in (_check_unit, _check_proxies, _check_options)
     ]
-    for node_check in (_check_other_units, _check_cells, _check_ovn_pin, _check_datapath):
+    for node_check in (
+        _check_other_units,
+        _check_cells,
+        _check_ssh,
+        _check_ovn_pin,
+        _check_datapath,
+    ):
         checks.append(functools.partial(node_check, facts))
     problems: list[str] = []
     for run_check in checks:
@@ -101,6 +109,9 @@ def _parse_stop_timeout_s(properties: str) -> float:
 
 def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> Iterator[str]:
     backend, node = component["backend"], facts["node"]
+    if component["holds_backups"]:
+        for address in facts["proxy_sockets"]:
+            holds.run_script_command(address, "show")
     for address in facts["proxy_sockets"] if backend else ():
         if proxy.send_command(address, "show cli level") != "admin":
             yield f"the HAProxy socket {address} needs `level admin`, or no replica can be drained"
@@ -124,6 +135,12 @@ def _list_option_problems(name: str, component: ComponentFacts, options: Options
         yield "[keystone_authtoken] password, for the warm-up of a replica"
     if component["project"] == "nova" and options.get(("upgrade_levels", "compute")):
         yield "[upgrade_levels] compute unset, since the manifest sets and lifts the pin"
+    if name == "nova-compute":
+        if int(options.get(("libvirt", "live_migration_downtime")) or 0) > _MAX_DOWNTIME_MS:
+            yield f"[libvirt] live_migration_downtime <= {_MAX_DOWNTIME_MS}, or pauses are longer"
+        is_forced = options.get(("libvirt", "live_migration_timeout_action")) == "force_complete"
+        if is_forced and not is_enabled(options, "libvirt", "live_migration_permit_post_copy"):
+            yield "[libvirt] live_migration_timeout_action = abort, or a guest is paused for a copy"
     if name == "neutron-api" and ("ovn", "ovn_nb_connection") in options:
         if options.get(("ovn", "live_migration_activation_strategy"), "rarp"):
             yield "an empty [ovn] live_migration_activation_strategy, or migrations lose packets"
@@ -186,6 +203,15 @@ def _check_cells(facts: NodeFacts) -> Iterator[str]:
 def _get_database_name(url: str) -> str:
     parts = urllib.parse.urlsplit(f"//{url.rpartition('@')[2].rpartition('://')[2]}")
     return parts.netloc + parts.path
+
+
+def _check_ssh(facts: NodeFacts) -> Iterator[str]:
+    """Nova restores a server after an `ssh` that fails, but not after one that does not exist."""
+    if "nova-compute" in facts["components"]:
+        try:
+            run_program(*facts["prefixes"]["nova"], "ssh", "-V")
+        except CommandError:
+            yield "nova-compute needs the program ssh, or a drain sets a stopped server to ERROR"
 
 
 def _check_ovn_pin(facts: NodeFacts) -> Iterator[str]:

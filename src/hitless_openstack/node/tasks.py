@@ -7,12 +7,15 @@ import datetime
 import json
 import time
 from collections.abc import Callable, Sequence
+from typing import TypedDict
 
-from hitless_openstack.node import proxy
+from hitless_openstack.node import holds, proxy
 from hitless_openstack.node.options import load_options
 from hitless_openstack.node.programs import CommandError, get_component_prefix, run_program
 
 _POLL_INTERVAL_S = 0.5
+# A scheduler fails a backup until it has been told of a working cinder-backup, which nothing shows.
+_CAPABILITIES_DELAY_S = 2.0
 _MAX_TASK_AGE = datetime.timedelta(days=1)  # An older row is left from a crash.
 # Runs in the project's own interpreter. Usage: PROJECT PROGRAM SQL CONFIG_FILE...
 _QUERY_SCRIPT = """
@@ -46,7 +49,15 @@ _BACKUP_TASKS_SQL = """
 SELECT id, status, host FROM backups
 WHERE NOT deleted AND status IN ('creating', 'restoring', 'deleting')
     AND COALESCE(updated_at, created_at) > '{min_time}'"""
-_CINDER_REMEDY = "disable the service until its tasks end, or reset the state of one that is stuck"
+_VOLUME_REMEDY = "disable the service until its tasks end, or reset the state of one that is stuck"
+_BACKUP_REMEDY = "resume after it, or reset its state if it is stuck"
+
+
+class BackupHold(TypedDict):
+    sockets: Sequence[str]
+    backend: str  # Of cinder-api.
+    owner: str
+    duration_s: float  # It delays the whole cloud's backups, so it must end if this node fails.
 
 
 def drain_image_api(
@@ -83,21 +94,40 @@ def wait_for_volume_tasks(node: str, config_files: Sequence[str], timeout_s: flo
             if any(owner and owner.partition("#")[0] in names for owner in owners)
         }
 
-    _wait_until_empty(list_tasks, time.monotonic() + timeout_s, _CINDER_REMEDY)
+    _wait_until_empty(list_tasks, time.monotonic() + timeout_s, _VOLUME_REMEDY)
 
 
-def wait_for_backup_tasks(node: str, config_files: Sequence[str], timeout_s: float) -> None:
-    own_host = load_options(config_files, "cinder-backup").get(("DEFAULT", "host"), node)
+def hold_backups(
+    hold: BackupHold, program: str, node: str, config_files: Sequence[str], timeout_s: float
+) -> None:
+    """Return once `program`, a scheduler or a backup service, has no backup and can get none."""
+    deadline = time.monotonic() + timeout_s
+    hosts: set[str | None] = {None}  # The scheduler has yet to assign such a backup.
+    if program == "cinder-backup":
+        hosts.add(load_options(config_files, program).get(("DEFAULT", "host"), node))
 
     def list_tasks() -> set[str]:
-        rows = _query_rows("cinder-backup", _BACKUP_TASKS_SQL, config_files)
-        return {  # The scheduler may yet assign a backup that has no host to this one.
-            f"the backup {key} is still {status}"
-            for key, status, host in rows
-            if host in (own_host, None)
+        rows = _query_rows(program, _BACKUP_TASKS_SQL, config_files)
+        return {
+            f"the backup {key} is still {status}" for key, status, host in rows if host in hosts
         }
 
-    _wait_until_empty(list_tasks, time.monotonic() + timeout_s, _CINDER_REMEDY)
+    def list_requests() -> set[str]:
+        requests.intersection_update(holds.list_forwarded_requests(sockets, backend))
+        return {f"a request to {backend} has no reply"} if requests else set()
+
+    sockets, backend = hold["sockets"], hold["backend"]
+    _wait_until_empty(list_tasks, deadline, _BACKUP_REMEDY)  # This keeps the hold short.
+    holds.add_holds(sockets, hold["owner"], ["/backups"], hold["duration_s"])
+    requests = holds.list_forwarded_requests(sockets, backend)
+    _wait_until_empty(list_requests, deadline, "resume after it")
+    _wait_until_empty(list_tasks, deadline, _BACKUP_REMEDY)
+
+
+def release_backups(hold: BackupHold, readiness_command: Sequence[str]) -> None:
+    run_program(*readiness_command)
+    time.sleep(_CAPABILITIES_DELAY_S)
+    holds.release_holds(hold["sockets"], hold["owner"])
 
 
 def _query_rows(program: str, sql: str, config_files: Sequence[str]) -> list[list[str]]:

@@ -13,7 +13,7 @@ from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.manifest import Manifest
 from hitless_openstack.config import OpenStackConfig
 from hitless_openstack.plugin import require_sdk
-from hitless_openstack.release.components import TOOLS_DIRECTORY
+from hitless_openstack.release.components import TOOLS_DIRECTORY, ComponentBuilder
 from hitless_openstack.release.manifest import ManifestBuilder
 from hitless_openstack.release.site import Site
 
@@ -52,6 +52,8 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
             inventory.nodes,
             canary=site.canary,
             max_unpinning_hosts=site.max_unpinning_hosts,
+            proxy_sockets=site.proxy_sockets,
+            nova_api_backend=ComponentBuilder(site, target).get_backend("nova-api"),
         )
         manifests = [
             ManifestBuilder(site, inventory.roles, name).build_manifest(config)

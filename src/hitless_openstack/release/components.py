@@ -24,10 +24,6 @@ _STABLE_UNIT_SCRIPT = (
 )
 # Of stop_timeout_s. A pre-stop command names what it has waited for before the node agent kills it.
 _WAIT_RATIO = 0.9
-_TASK_WAITS = {
-    "cinder-volume": tasks.wait_for_volume_tasks,
-    "cinder-backup": tasks.wait_for_backup_tasks,
-}
 _READINESS_COMMANDS = {
     "libvirtd": "virsh -c qemu:///system version",
     "ovn-nb": "ovsdb-client -t 30 wait unix:/var/run/ovn/ovnnb_db.sock OVN_Northbound connected",
@@ -43,7 +39,8 @@ def build_tool_command(function: Callable[..., None], **arguments: object) -> tu
 
 
 class ComponentBuilder:
-    def __init__(self, site: Site, release_name: str) -> None:
+    def __init__(self, site: Site, release_name: str, *, has_backups: bool = False) -> None:
+        self._has_backups = has_backups
         self._site = site
         self._release_name = release_name
         self._release = site.releases[release_name]
@@ -146,6 +143,17 @@ class ComponentBuilder:
                 options[f"OS_{section.upper()}__HELPER_COMMAND"] = command
         return options
 
+    def build_backup_hold(self, name: str) -> tasks.BackupHold | None:
+        if not (self._has_backups and name in ("cinder-scheduler", "cinder-backup")):
+            return None
+        settings = self.get_settings(name)
+        return tasks.BackupHold(
+            sockets=self._site.proxy_sockets,
+            backend=self.get_backend("cinder-api"),
+            owner=f"{{node}}/{name}",
+            duration_s=2 * settings.stop_timeout_s + settings.start_timeout_s,
+        )
+
     def _build_pre_stop_command(self, name: str) -> tuple[str, ...]:
         site, timeout_s = self._site, self.get_settings(name).stop_timeout_s * _WAIT_RATIO
         files = self.get_config_files(COMPONENT_TYPES[name][0])
@@ -156,10 +164,11 @@ class ComponentBuilder:
                     tasks.drain_image_api, **replica, config_files=files, timeout_s=timeout_s
                 )
             return build_tool_command(proxy.drain_replica, **replica, timeout_s=timeout_s)
-        if name in _TASK_WAITS:
-            return build_tool_command(
-                _TASK_WAITS[name], node="{node}", config_files=files, timeout_s=timeout_s
-            )
+        wait = {"node": "{node}", "config_files": files, "timeout_s": timeout_s}
+        if name == "cinder-volume":
+            return build_tool_command(tasks.wait_for_volume_tasks, **wait)
+        if hold := self.build_backup_hold(name):
+            return build_tool_command(tasks.hold_backups, hold=hold, program=name, **wait)
         if name == "ovn-controller":
             return build_tool_command(
                 ovn.stop_controller, unit=self.get_unit(name), flow_wait_s=site.ovn_flow_wait_s
@@ -183,7 +192,10 @@ class ComponentBuilder:
         if component.topic:
             timeout_s = str(self.get_settings(name).start_timeout_s / 4)
             arguments = (project, component.topic, "{node}", timeout_s, *config_files)
-            return (*prefix, "python3", "-c", _RPC_PING, *arguments)
+            ping = (*prefix, "python3", "-c", _RPC_PING, *arguments)
+            if hold := self.build_backup_hold(name):
+                return build_tool_command(tasks.release_backups, hold=hold, readiness_command=ping)
+            return ping
         if name == "ovn-controller":
             return build_tool_command(ovn.wait_for_controller)
         if name in _READINESS_COMMANDS:

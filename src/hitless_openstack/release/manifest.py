@@ -53,7 +53,8 @@ class ManifestBuilder:
         self._release = site.releases[release_name]
         names = list(site.releases)
         self._previous_names = tuple(names[: names.index(release_name)][-1:])
-        self._builder = ComponentBuilder(site, release_name)
+        has_backups = any("cinder-backup" in components for components in roles.values())
+        self._builder = ComponentBuilder(site, release_name, has_backups=has_backups)
         self._role_names = sorted(roles, key=lambda role: (role == COMPUTE_ROLE, role))
         self._component_roles = {
             name: found
@@ -232,6 +233,7 @@ class ManifestBuilder:
                 project=project,
                 unit=builder.get_unit(name),
                 backend=builder.get_backend(name),
+                holds_backups=builder.build_backup_hold(name) is not None,
                 is_rpc_server=bool(component.topic),
                 has_warm_up=bool(component.warm_up_path),
                 stop_timeout_s=builder.get_settings(name).stop_timeout_s,

@@ -6,10 +6,8 @@ from msgspec import Meta
 
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Seconds
-from hitless_openstack.config import CanaryConfig
+from hitless_openstack.config import CanaryConfig, ProxySocket
 from hitless_openstack.release.projects import COMPONENT_TYPES, ProjectName
-
-ProxySocket = Annotated[str, Meta(pattern=r"^(/.+|.+:[0-9]+)$")]
 
 
 class NodeSettings(Strict, frozen=True):

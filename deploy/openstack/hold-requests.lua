@@ -1,0 +1,77 @@
+-- Delays the writes that a restarting nova-compute or Cinder service would accept and lose, and
+-- refuses those of a superseded hitless server. Add these lines to haproxy.cfg (2.4 or later):
+--
+--   global
+--       lua-load /etc/haproxy/hold-requests.lua
+--   backend nova-api  # And placement-api and cinder-api.
+--       http-request lua.hitless_hold if !METH_GET
+
+local STATE_PATH = "/run/hitless-holds" -- In memory, so a write does not block HAProxy.
+local MAX_HOLD_MS, POLL_INTERVAL_MS = 100000, 100
+
+-- The file carries the state across a reload or a crash. It is opened before HAProxy gives up its
+-- privileges, and cannot be truncated afterwards, so the state ends at the line "end".
+assert(io.open(STATE_PATH, "a")):close()
+local state_file = assert(io.open(STATE_PATH, "r+"))
+local saved_epoch, saved_holds = state_file:read("a"):match("^(%d+)(.-)\nend\n")
+local min_epoch = tonumber(saved_epoch or "0")
+-- Lines of OWNER PATH_PART EXPIRY_TIME (0 for none). HAProxy can interrupt a loop, so it is a string.
+local holds = saved_holds or ""
+
+local function remove_holds(prefix)
+    holds = holds:gsub("\n" .. prefix:gsub("%p", "%%%0") .. " [^\n]*", "")
+end
+
+local commands = {
+    show = function() end,
+    fence = function(epoch)
+        min_epoch = assert(math.tointeger(tonumber(epoch)))
+    end,
+    hold = function(owner, path_part, duration_s)
+        local expiry_time = duration_s == "0" and 0 or os.time() + tonumber(duration_s)
+        local line = ("\n%s %s %d"):format(owner, path_part, expiry_time)
+        remove_holds(owner .. " " .. path_part)
+        holds = holds .. line
+    end,
+    release = remove_holds,
+}
+
+local USAGE = "hitless show | fence EPOCH | hold OWNER PATH_PART DURATION_S | release OWNER"
+core.register_cli({ "hitless" }, USAGE, function(applet, _, name, ...)
+    commands[name](...)
+    local state = ("%d%s\nend\n"):format(min_epoch, holds)
+    assert(state_file:seek("set") and state_file:write(state) and state_file:flush())
+    applet:send(name == "show" and state or "end\n")
+end)
+
+local function is_held(path)
+    for path_part, expiry_time in holds:gmatch("\n%S+ (%S+) (%d+)") do
+        if path:find(path_part, 1, true) then
+            if expiry_time == "0" or os.time() < tonumber(expiry_time) then
+                return true
+            end
+        end
+    end
+    return false
+end
+
+core.register_action("hitless_hold", { "http-req" }, function(txn)
+    local path = txn.sc:url_dec(txn.sf:path()):lower()
+    if txn.sf:method() == "POST" and path:match("/hitless%-hold%-probe$") then -- `hitless check`.
+        return txn:done({ status = 204 })
+    end
+    local epoch = tonumber(txn.sf:req_hdr("x-hitless-epoch") or "")
+    for _ = 1, MAX_HOLD_MS // POLL_INTERVAL_MS do
+        if epoch and epoch < min_epoch then
+            return txn:done({ status = 412, body = "HAProxy knows a later hitless leader." })
+        elseif not is_held(path) then
+            return
+        end
+        core.msleep(POLL_INTERVAL_MS)
+    end
+    txn:done({
+        status = 503,
+        headers = { ["content-type"] = { "application/json" }, ["retry-after"] = { "30" } },
+        body = '{"serviceUnavailable": {"code": 503, "message": "The service is restarting."}}',
+    })
+end)

@@ -1,0 +1,35 @@
+"""Has HAProxy refuse a superseded leader's requests, for which Nova has no precondition."""
+
+import asyncio
+import logging
+
+from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.node import holds
+from hitless_openstack.node.programs import CommandError
+
+# A takeover often follows the failure of a node with an HAProxy, so neither timeout is an error.
+_PROXY_TIMEOUT_S = 2.0
+_REQUESTS_TIMEOUT_S = 10.0
+_POLL_INTERVAL_S = 0.05
+_log = logging.getLogger(__name__)
+
+
+async def fence_proxies(config: OpenStackConfig, epoch: int) -> None:
+    """Return once no request of an earlier epoch can reach nova-api, and none is in progress."""
+
+    async def list_requests(address: str) -> set[tuple[str, ...]]:
+        backend = config.nova_api_backend
+        return await asyncio.to_thread(holds.list_forwarded_requests, [address], backend)
+
+    async def fence_proxy(address: str) -> None:
+        try:
+            async with asyncio.timeout(_PROXY_TIMEOUT_S):
+                await asyncio.to_thread(holds.run_script_command, address, "fence", str(epoch))
+            async with asyncio.timeout(_REQUESTS_TIMEOUT_S):
+                requests = await list_requests(address)
+                while requests := requests & await list_requests(address):
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+        except (CommandError, TimeoutError) as error:
+            _log.warning("a request of an earlier leader may pass %s: %r", address, error)
+
+    await asyncio.gather(*map(fence_proxy, config.proxy_sockets))

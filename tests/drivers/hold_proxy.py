@@ -1,0 +1,73 @@
+"""A real HAProxy with deploy/openstack/hold-requests.lua, in front of one API."""
+
+import concurrent.futures
+import contextlib
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import httpx
+
+from hitless_openstack.node import proxy
+
+SCRIPT = (Path(__file__).parents[2] / "deploy/openstack/hold-requests.lua").read_text()
+RULE = "http-request lua.hitless_hold if !METH_GET"
+
+
+class HoldProxy:
+    def __init__(self, directory, listener, executor):
+        self.sockets = (str(directory / "admin"),)
+        self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        self._directory, self._listener, self._executor = directory, listener, executor
+        self._process = None
+
+    def start(self, api_address, *, script=SCRIPT, rule=RULE, server_options=""):
+        """Replaces the running process, as a reload does."""
+        self.stop()
+        directory, descriptor = self._directory, self._listener.fileno()
+        (directory / "hold.lua").write_text(script.replace("/run/", f"{directory}/"))
+        (directory / "haproxy.cfg").write_text(
+            f"global\nmaxconn 50\nnbthread 1\nstats socket {self.sockets[0]} level admin\n"
+            f"lua-load {directory}/hold.lua\n"
+            f"listen nova-api\nmode http\nbind fd@{descriptor}\n{rule}\n"
+            f"server a {api_address} {server_options}\n"
+        )
+        command = ["haproxy", "-q", "-f", directory / "haproxy.cfg"]
+        self._process = subprocess.Popen(command, pass_fds=[descriptor])
+        while not (directory / "admin").exists():
+            assert self._process.poll() is None
+            time.sleep(0.01)
+
+    def stop(self):
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            (self._directory / "admin").unlink(missing_ok=True)
+
+    def send_request(self, method, path, body=None):
+        """Return a future of the response."""
+        options = {"json": body, "timeout": 60, "trust_env": False}
+        return self._executor.submit(httpx.request, method, self.url + path, **options)
+
+    def is_delayed(self, future):
+        """Return True once the request has waited in HAProxy for a second, with no server."""
+        while not future.done():
+            for line in proxy.send_command(self.sockets[0], "show sess").splitlines():
+                if "be=nova-api srv=<none>" in line and " age=0s " not in line:
+                    return True
+            time.sleep(0.02)
+        return False
+
+
+@contextlib.contextmanager
+def create_hold_proxy(directory):
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        hold_proxy = HoldProxy(directory, listener, executor)
+        try:
+            yield hold_proxy
+        finally:
+            hold_proxy.stop()
