@@ -1,9 +1,15 @@
-# The kernel still forwards after hitless 0.1.0 has recovered from a crash (open)
+# The kernel still forwarded after hitless 0.1.0 had recovered from a crash
 
-**Found by** reading (K10), and shown by `test_kernel_stops_forwarding_once_the_released_hypervisor_has_recovered`.
+**Found by** reading (K10), and then shown by the test below.
 
-**Cause.** The packet programs forward under a lease of 4 s. A handoff to 0.1.0 ends it, and a crash does not. 0.1.0 holds packets by not reading, so a migration that
-it pauses within those 4 s loses packets.
+**Cause.** The packet programs forward under a lease of 4 s. A handoff to 0.1.0 ended it, and a crash did not. 0.1.0 holds packets by not reading, so a migration that
+it paused within those 4 s lost packets.
 
-**Not fixed.** 0.1.0 cannot change, and the crashed process can do nothing. A shorter lease would stop the packets at every crash of a current hypervisor. A node agent
-that delayed the recovery by 4 s would stall every volume. It needs a crash in a switch to or from 0.1.0, and a switchover on that host in the next 4 s.
+**Fix.** 0.1.0 cannot change, and the crashed process can do nothing, but the node agent outlives both. The hypervisor puts the lease into the descriptor store with
+its release's name, and the node agent zeroes it before another release recovers. That needs both the node agent and the crashed hypervisor from 0.2.1.
+
+**Not chosen.** A shorter lease would stop the packets at every crash. Delaying the recovery by 4 s would stall every volume.
+
+**Cost.** One message in each handoff. When a different current release recovers from a crash, packets wait during that recovery.
+
+**Test.** `tests/upgrade/test_released_recovery.py`, with a crash in a switch to 0.1.0 and one in a switch from it. Both fail without the node agent's call.

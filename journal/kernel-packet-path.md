@@ -29,8 +29,7 @@ The gate won, although the veth is up to 12% faster:
 
 - **A lease.** 0.1.0 holds packets by not reading, which programs that always forward would defeat. Links that end with
   the process would cost an RCU grace period each at its exit, and stop traffic in a crash. A handoff to a successor without
-  the map ends the lease. If 0.1.0 instead recovers from a crash, the lease runs for up to 4 s more. A migration that it
-  started in that time would not hold packets; that relies on no drain starting within a failed switch, and is untested.
+  the map ends the lease. If 0.1.0 instead recovers from a crash, [the node agent ends it](forwarding-lease-after-crash.md).
 - **cls_bpf for new guests**: one set of programs for a host, and `tc_classid` names the gate.
 - **Order at a route change** comes from the lengths of `Forward` batches, so it needs no new message.
 - **QEMU's TAP** has a packet socket in the place of the former datagram socket, which 0.1.0 uses unchanged.

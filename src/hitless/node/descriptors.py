@@ -1,10 +1,14 @@
 """The descriptors that a component's next process needs."""
 
 import asyncio
+import logging
+import mmap
 from collections.abc import Callable
 
-from hitless.protocol.service import StoredEntry
+from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, StoredEntry
 from hitless.rpc.channel import close_descriptors
+
+_log = logging.getLogger(__name__)
 
 
 class DescriptorStore:
@@ -26,6 +30,16 @@ class DescriptorStore:
             # Closing the last descriptor of a device can block for tens of milliseconds.
             loop = asyncio.get_running_loop()
             loop.run_in_executor(None, close_descriptors, previous.descriptors)
+
+    def end_foreign_lease(self, release: str) -> None:
+        """Call before a process of `release` recovers from this store."""
+        entry = self.entries.get(LEASE_KEY)
+        if entry is not None and entry.metadata != release.encode():
+            try:
+                with mmap.mmap(entry.descriptors[0], LEASE_BYTES) as memory:
+                    memoryview(memory).cast("Q")[0] = 0
+            except (OSError, ValueError, IndexError) as error:
+                _log.warning("cannot end the lease of release %r: %r", entry.metadata, error)
 
     def drop_unconfirmed(self) -> None:
         """Call once the serving process has had time to store all its entries again."""

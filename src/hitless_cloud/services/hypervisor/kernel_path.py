@@ -3,7 +3,8 @@
 The programs stay attached when a hypervisor exits, and the next one finds their map by its ID. The
 descriptors and formats of a handoff are therefore those of hitless 0.1.0, which relays every packet
 and holds them by not reading. For its sake the programs forward only under a lease: a handoff to
-such a hypervisor ends it, and otherwise it expires (journal/kernel-packet-path.md).
+such a hypervisor ends it, and so does the node agent before another release recovers from a crash.
+Otherwise it expires (journal/kernel-packet-path.md).
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from hitless.linux.bpf_assembler import assemble_program
 from hitless.linux.files import write_file
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.netlink import Netlink
+from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, ServiceContext
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor import packet_programs as programs
 from hitless_cloud.services.hypervisor.gate import GATE_BYTES, GATE_COUNT, Field, Gate
@@ -85,7 +87,7 @@ class KernelPath:
         except OSError as error:
             _log.warning("eBPF is unavailable, so this process relays every packet: %s", error)
         self._memory = memoryview(mmap.mmap(-1 if self._map is None else self._map, _MAP_BYTES))
-        self._lease = self._memory[:8].cast("Q")
+        self._lease = self._memory[:LEASE_BYTES].cast("Q")
 
     def start(self) -> None:
         """Call whenever this process starts to serve."""
@@ -94,6 +96,11 @@ class KernelPath:
                 gate.close()
             self._renew_lease()
             self._executor.submit(write_file, self._map_path, self.feature, sync=False)
+
+    def store_lease(self, service: ServiceContext) -> None:
+        """Call before `start`, so that the node agent can end the lease after a crash."""
+        if self._map is not None:
+            service.descriptors.store(LEASE_KEY, service.release.encode(), [self._map])
 
     def stop(self, *, keep_forwarding: bool) -> None:
         if self._renewal is not None:

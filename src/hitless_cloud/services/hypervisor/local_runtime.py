@@ -169,6 +169,7 @@ class LocalRuntime:
                 guest.close_stale_gates()
             buffers_by_pid = {guest.pid: guest.receive_buffers for guest in table.guests.values()}
             adopt_enlarged_buffers(table.context.service.runtime_directory, buffers_by_pid)
+        table.kernel_path.store_lease(table.context.service)
         table.kernel_path.start()
         table.poller.start()
         table.removal_allowed.set()
