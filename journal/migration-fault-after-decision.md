@@ -12,7 +12,7 @@ The disk or the conductor, whichever is first, makes it durable.
 **Rejected.** Syncing the decision in the pause: a stalled disk then lengthens each pause, and the window stays. A timeout for the abort's sync: it could repeat the guest.
 
 **Cost.** One more sync before the pause, and one inside a pause that is aborted after its checkpoint. If the disk fails and no conductor answers, that guest waits.
-A migration whose source loses power in its last round ends as switched, with an exited guest. A host must not return with a disk image from the middle of a migration.
+A migration whose source loses power in its last round, or at any time with QEMU, ends as switched, with an exited guest. A host must not return with a disk image from the middle of a migration.
 
 ## The migration link fails
 **Cause.** The source knew one address of the destination, and the conductor's frozen messages have no field for another.
@@ -25,10 +25,9 @@ changes to the other address. A timeout on the reply alone was rejected, since a
 ## Still open
 - **The guest stays paused while no network at all reaches its destination.** No bound is possible. The destination cannot tell a lost decision from a lost abort, and the source cannot tell whether
   its decision arrived. Either one acting on a timeout could run the guest twice.
-- **QEMU guests keep the old window for a power loss,** of a few milliseconds. Their sender resumes the machine by itself, in several places, and was not changed.
 - A source that never returns takes the guest along, since only it knows whether the guest resumed.
 
 ## A lead that is no bug
 A switched migration's route stays on a dead source until the destination's network agent has the guest's current rules. Moving it earlier would admit denied traffic, and the wait ends with that agent's report.
 
-**Tests.** `tests/migration/test_decision_faults.py`. The script of K5 passed in all three of its cases, in one run.
+**Tests.** `tests/migration/test_decision_faults.py` and `tests/hypervisor/test_qemu_power_loss.py`. The script of K5 passed in all three of its cases, in one run.

@@ -78,6 +78,10 @@ class MigrationEngine:
         elif record.stage == "running":
             self._method.resume_guest(guest)
 
+    def is_recovering(self, guest: Guest) -> bool:
+        """Return whether `adopt` has begun a recovery, which alone may resume `guest`."""
+        return guest.spec.guest_id in self._copies
+
     def resume(self) -> None:
         """Start, or continue after `quiesce`."""
         self._monitor_task = self._monitor_task or self._tasks.spawn_isolated(

@@ -3,12 +3,18 @@
 import asyncio
 import contextlib
 import socket
+import threading
 from collections.abc import Awaitable
 
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.messages import Accepted, EndRound, MachineState
+from hitless_cloud.services.hypervisor.migration.record import Decision
 from hitless_cloud.services.hypervisor.migration.source import Source
-from hitless_cloud.services.hypervisor.migration.stream import STALL_TIMEOUT_S, Stream
+from hitless_cloud.services.hypervisor.migration.stream import (
+    STALL_TIMEOUT_S,
+    Stream,
+    finish_despite_cancellation,
+)
 from hitless_cloud.services.hypervisor.migration.switchover import PAUSE_TIMEOUT_S
 from hitless_cloud.services.hypervisor.qemu.machines import MachineTable, get_machine
 from hitless_cloud.services.hypervisor.qemu.priority import boost_process
@@ -20,8 +26,11 @@ _PROGRESS_INTERVAL_S = 0.25
 
 
 class _Upload:
-    def __init__(self, stream: Stream, channel: socket.socket) -> None:
+    def __init__(self, stream: Stream, channel: socket.socket, decision: Decision) -> None:
         self.size = 0
+        self._decision = decision
+        self._lock = threading.Lock()
+        self._is_abandoned = False
         self._stream = stream
         self._channel = channel
 
@@ -30,7 +39,16 @@ class _Upload:
         while content := self._channel.recv(_CHUNK_BYTES):
             self._stream.send(MachineState(content))
             self.size += len(content)
+        with self._lock:
+            if self._is_abandoned:
+                raise ConnectionError("the guest continues on the source")
+            self._decision.record_checkpoint()
         self._stream.call(EndRound())
+
+    def abandon(self) -> None:
+        """From now on, the destination becomes ready only if the decision has a checkpoint."""
+        with self._lock:
+            self._is_abandoned = True
 
 
 def _receive_chunks(stream: Stream, channel: socket.socket) -> None:
@@ -55,9 +73,10 @@ class QemuMethod:
     async def send_guest(self, source: Source, spec: MigrationSpec) -> None:
         machine = get_machine(source.guest)
         stream = await source.connect()
+        await stream.run(source.decision.persist_preparation)
         sender = Sender(self._table, machine, PAUSE_TIMEOUT_S)
         output, channel = socket.socketpair()
-        upload = _Upload(stream, channel)
+        upload = _Upload(stream, channel, source.decision)
         with output, channel:
             uploading = asyncio.create_task(stream.run(upload.send_chunks))
             try:
@@ -69,6 +88,10 @@ class QemuMethod:
                     await machine.volume.disconnect()
                 source.report_progress(upload.size / 2**20)
                 await source.decide(stream, packets, sender.pause_start_time)
+            except BaseException as error:
+                upload.abandon()
+                await finish_despite_cancellation(source.revoke_checkpoint(error))
+                raise
             finally:
                 if machine.state != "departed":
                     sender.cancel()
@@ -90,6 +113,7 @@ class QemuMethod:
 
     def recover_source(self, source: Source) -> Awaitable[None]:
         self._table.continue_machine(get_machine(source.guest))
+        source.guest.release_packets()
         return asyncio.sleep(0)
 
     async def monitor_activity(self) -> None:

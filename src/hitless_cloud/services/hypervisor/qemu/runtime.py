@@ -101,7 +101,7 @@ class QemuRuntime(LocalRuntime):
         close_descriptors(spares)
         restore_process(guest.pid, guest.pidfd)
         super()._adopt(guest)
-        if guest.state == "running":
+        if guest.state == "running" and not self._migrations.is_recovering(guest):
             self._machines.continue_machine(get_machine(guest))
 
     def _get_spool(self, pid: int) -> PacketSpool:
