@@ -148,6 +148,19 @@ def test_removal_exempts_only_that_member_from_then_on(subject, time, reported):
 
 
 @pytest.mark.parametrize(
+    ("outcomes", "reported"),
+    [([""], False), ([" refused"], True), (["", " requested", " refused"], False)],
+)
+def test_refused_removal_exempts_nothing(outcomes, reported):
+    history = create_history()
+    history.processes.append(Process("host-2", "compute_agent", 1, -10, 1))
+    for outcome in (" requested", *outcomes):
+        add_records(history, (29, records.ManualCommand(f"host remove{outcome}", "host-2")))
+
+    assert has_violation(history, "host-2/compute_agent of release 1 was a member") == reported
+
+
+@pytest.mark.parametrize(
     ("node", "ended", "reported"),
     [("host-1", None, False), ("host-0", None, True), ("host-1", 9, True)],
 )

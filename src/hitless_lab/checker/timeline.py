@@ -255,7 +255,7 @@ class Timeline:
     def _read_journal(self) -> None:
         end, entries = self.run.finished, list(_correct_clock_skew(self.history))
         self.soak_s = measure_soak_s(entries, end)
-        harmed_nodes = set[str]()
+        harmed_nodes, removed_names = set[str](), set[str]()
         for entry in entries:
             match entry.record:
                 case records.HarmFound(nodes=nodes):
@@ -274,10 +274,15 @@ class Timeline:
                 case records.MigrationFinished(move=move):
                     self.migrating_guest_ids.discard(move.guest_id)
                 case records.ManualCommand(
-                    command="host remove requested" | "host remove" | "member remove",
+                    command="host remove requested" | "host remove" | "member remove" as command,
                     subject=subject,
                 ):
                     self._removals.setdefault(subject, entry.time)
+                    if command != "host remove requested":
+                        removed_names.add(subject)
+                case records.ManualCommand(command="host remove refused", subject=subject):
+                    if subject not in removed_names:
+                        self._removals.pop(subject, None)
             self._read_node_record(entry)
             self._read_state_record(entry)
 
