@@ -212,3 +212,16 @@ def test_systemd_never_gives_up_on_a_unit(inventory_path):
         files = read_node_files(inventory_path, node)
         text = b"".join(files[path] for path in files if f"/system/{unit}.service" in str(path))
         assert b"\nStartLimitIntervalSec=0\n" in text and b"\nRestartSec=" in text
+
+
+def test_proxy_finds_out_within_4_s_that_it_is_cut_off(inventory_path):
+    """A client then still needs a new connection within the 5 s of A1."""
+    generate_deployment(inventory_path)
+    files = read_node_files(inventory_path, "control-0")
+    [config] = [content.decode() for path, content in files.items() if path.name == "haproxy.cfg"]
+    # A dropped connection attempt fails after 1 s, and a query on a dead link after 2 s, once.
+    for backend, failures_s in (("own_database", (2, 0, 0)), ("other_apis", (1, 1))):
+        line = re.search(rf"backend {backend}\n(?:.+\n)*? +(server .*)", config)[1]
+        assert int((re.findall(r"fall (\d+)", line) or [2])[0]) == len(failures_s)
+        interval_s = int((re.findall(r"fastinter (\d+)ms", line) or [1000])[0]) / 1000
+        assert 1 + sum(failures_s) + interval_s * (len(failures_s) - 1) < 4

@@ -94,11 +94,17 @@ backend refusals
     server database_agent 127.0.0.1:{refusal_port} no-check
 {refusal_errors}
 
-# These two take no requests. They tell a node that is cut off from the last one that is left.
+# These three take no requests. They tell a node that is cut off from the last one that is left.
+# A first failure can take 3 s, and the clients must have left within 5 s.
 backend own_database
     mode http
     option httpchk GET /health/database
-    server api {own_server} fall 3
+    server api {own_server} fall 3 fastinter 200ms
+
+backend other_apis
+    mode http
+    option httpchk GET /health
+{other_apis}
 
 backend other_proxies
     mode http
@@ -134,6 +140,9 @@ def format_proxy_config(
     proxies = [
         f"server {peer.name} {format_server(peer, PROXY_PORT, 'public')} fall 1" for peer in others
     ]
+    other_apis = [
+        f"server {peer.name} {format_server(peer, API_PORT)} fastinter 200ms" for peer in others
+    ]
     servers = [
         f"server {peer.name} {format_server(peer, API_PORT)}"
         f" pool-purge-delay 1s maxconn 32 minconn {min_api_connections}"
@@ -150,8 +159,9 @@ def format_proxy_config(
         header_bytes=_MAX_HEADER_BYTES,
         too_large=_format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes"),
         is_drained=f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}",
-        is_cut_off="".join(f"!{{ srv_is_up(api/{peer.name}) }} " for peer in others)
-        + "{ nbsrv(own_database) eq 0 } { nbsrv(other_proxies) gt 0 }",
+        is_cut_off="{ nbsrv(other_apis) eq 0 } { nbsrv(own_database) eq 0 }"
+        " { nbsrv(other_proxies) gt 0 }",
+        other_apis=_indent_lines(other_apis),
         own_server=format_server(node, API_PORT),
         proxies=_indent_lines(proxies),
         servers=_indent_lines(servers),
