@@ -36,6 +36,7 @@ from hitless.rpc.tls import ORCHESTRATOR_ROLE
 from hitless.server.messages import ApplyRequest
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
+from hitless_cloud.services.limits import MAX_CLAIM_COUNT_PER_HOST
 from hitless_cloud.services.store.ledger import Capacity
 from hitless_lab.clients import create_operator_client
 from hitless_lab.hollow.fleet import open_base_lab, open_hollow_lab
@@ -201,7 +202,10 @@ def plan_moves(hosts):
     random.shuffle(hosts)
     source_count = min(LEDGER_SOURCE_COUNT, len(hosts) // 10)
     # Creates take the tightest fit, and would invalidate a plan that fills a host.
-    capacity = Capacity([replace(host, memory_mib=host.memory_mib - 4) for host in hosts])
+    free_slots = {host.name: MAX_CLAIM_COUNT_PER_HOST - len(host.guests) for host in hosts}
+    capacity = Capacity(
+        [replace(host, memory_mib=host.memory_mib - 4) for host in hosts], free_slots
+    )
     names = [host.name for host in hosts[source_count:]]
     group_ids = set()
     for source in hosts[:source_count]:
