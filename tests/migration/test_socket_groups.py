@@ -205,6 +205,36 @@ async def test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy(host):
         )
 
 
+# The guest gets a datagram's first fragment just before its packets are held.
+SPLIT_DATAGRAM = """
+import socket, struct
+from hitless_cloud.services.hypervisor.relay import PacketPath
+hold = PacketPath.hold
+def send_fragment(offset_field, payload):
+    header = struct.pack("!BxHHHBB2x", 0x45, 28, 7, offset_field, 64, socket.IPPROTO_UDP)
+    addresses = socket.inet_aton("10.7.0.254") + socket.inet_aton("10.9.0.1")
+    with socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as sender:
+        sender.sendto(header + addresses + payload, ("10.9.0.1", 0))
+def hold_between_fragments(self):
+    if not os.path.exists(MARKER):
+        return hold(self)
+    os.unlink(MARKER)
+    send_fragment(0x2000, struct.pack("!4H", 1, 9000, 16, 0))
+    self.drain()
+    hold(self)
+    send_fragment(1, bytes(8))
+PacketPath.hold = hold_between_fragments
+"""
+
+
+async def test_datagram_whose_fragments_straddle_the_pause_arrives():
+    async with run_scripted_guest((SPLIT_DATAGRAM, "")) as (cluster, spec):
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [8]
+
+
 CLOSE_SENDING_CLIENT = """
 client, server = connect_pair()
 result = client.send(bytes(1 << 22), socket.MSG_DONTWAIT)

@@ -5,6 +5,7 @@ import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import msgspec
 
@@ -32,6 +33,7 @@ _SETTLE_TIMEOUT_S = 4.0  # Covers a retransmission, and the two ignored SYN-ACKs
 _SETTLE_INTERVAL_S = 0.01
 _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without them.
 _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
+_FRAGMENT_TIMEOUT_S = 0.02  # In the pause. Then a fragment is taken as lost.
 _MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
 _log = logging.getLogger(__name__)
@@ -65,6 +67,11 @@ def recover_switchover(
     return finish_recovery()
 
 
+def _count_incomplete_packets(guest: Guest) -> int:
+    statistics = Path(f"/proc/{guest.pid}/net/sockstat").read_text()
+    return int(statistics.partition("FRAG: inuse")[2].split()[0])
+
+
 class Switchover:
     """One attempt. NotTransferableError means that it should be closed and repeated."""
 
@@ -88,6 +95,8 @@ class Switchover:
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
         self._queued_size = self._connection_count = 0
         self._earlier_keys: frozenset[object] = frozenset()  # Unaccepted when `settle` began.
+        # Those whose fragments were lost stay for 30 s.
+        self._stale_packet_count = _count_incomplete_packets(guest)
         self._enlarged_keys: set[object] = set()
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
@@ -122,6 +131,7 @@ class Switchover:
         guest = self._guest
         self._interceptor.holds_connection_requests = True
         self._check_size(await self._stream.run(self._tracker.get_written_size))
+        self._stale_packet_count = min(self._stale_packet_count, _count_incomplete_packets(guest))
         try:
             async with asyncio.timeout(_PARK_TIMEOUT_S):
                 await park_guest(guest)
@@ -133,6 +143,7 @@ class Switchover:
         guest.inbound.hold()
         guest.volume.hold()
         await guest.inbound.wait_for_arrivals()
+        await self._complete_fragmented_packets()
         guest.receive_buffers.restore()  # The checkpoint records their sizes.
         await self._read_connections_without_descriptor()
         guest.outbound.drain()
@@ -163,6 +174,16 @@ class Switchover:
         await self._orphans.close()
         if is_staying:
             self._interceptor.stop()
+
+    async def _complete_fragmented_packets(self) -> None:
+        """Deliver held packets until none is half delivered: a reassembly queue does not move."""
+        deadline = time.monotonic() + _FRAGMENT_TIMEOUT_S
+        while _count_incomplete_packets(self._guest) > self._stale_packet_count:
+            is_late, is_empty = time.monotonic() > deadline, self._guest.inbound.drain(1)
+            if is_late:
+                return
+            if is_empty:
+                await asyncio.sleep(0.001)
 
     async def _list_connections(self) -> list[tcp_diag.TableEntry]:
         return await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
