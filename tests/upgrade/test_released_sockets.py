@@ -3,6 +3,7 @@
 import pytest
 
 from tests.migration.test_guest_state import execute, run_scripted_guest
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.upgrade import test_released_hypervisor
 from tests.upgrade.released_lab import COMMIT, SECOND_COMMIT
 
@@ -11,6 +12,15 @@ NEW_STATES = {
     "UDP_SEGMENT": "open_socket(101).setsockopt(socket.SOL_UDP, 103, 100)",
     "loopback_queue": "open_socket(101).sendto(b'x', ('127.0.0.1', 9000))",
 }
+SHORT_WAIT = """
+from hitless_cloud.services.hypervisor.migration import process
+process.TRANSFERABLE_TIMEOUT_S = 2
+"""
+CLOSE_LOCAL_SERVER = """
+client, server = connect_pair()
+server.close()
+move_socket(client, 101)
+"""
 CREATE_PLAIN_SOCKETS = """
 client, server = connect_pair()
 client.sendall(bytes(7))
@@ -29,14 +39,14 @@ move_socket(s, 101)
 @pytest.mark.parametrize("commit", [COMMIT, SECOND_COMMIT])
 async def test_sockets_move_to_a_released_hypervisor_and_back(commit, monkeypatch):
     monkeypatch.setattr(test_released_hypervisor, "COMMIT", commit)
-    async with run_scripted_guest() as (cluster, spec):
+    async with run_scripted_guest((SHORT_WAIT, "")) as (cluster, spec):
         test_released_hypervisor.use_released_bundle(cluster.hosts[1])
         assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
         for name, statements in NEW_STATES.items():
             assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
             assert await execute(spec, statements) is None
             outcome = await cluster.migrate(spec)
-            assert (outcome.status, name in outcome.detail) == ("aborted", True), outcome
+            assert (outcome.reason, name in outcome.detail) == ("not_migratable", True), outcome
             assert await execute(spec, "os.close(101)") is None
         assert await execute(spec, CREATE_PLAIN_SOCKETS) is None
         assert (await cluster.migrate(spec)).status == "switched"
@@ -44,3 +54,16 @@ async def test_sockets_move_to_a_released_hypervisor_and_back(commit, monkeypatc
         assert (await cluster.migrate(spec)).status == "switched"
         assert await execute(spec, "result = read_sizes(103)") == [7]
         assert "ConnectionRefusedError" in await execute(spec, "read_sizes(101)")
+
+
+@mark_known_issue("socket-state-blocks-rollback")
+async def test_half_closed_loopback_connection_moves_to_a_released_hypervisor(monkeypatch):
+    monkeypatch.setattr(test_released_hypervisor, "COMMIT", SECOND_COMMIT)
+    async with run_scripted_guest((SHORT_WAIT, "")) as (cluster, spec):
+        test_released_hypervisor.use_released_bundle(cluster.hosts[1])
+        assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
+        assert await execute(spec, CLOSE_LOCAL_SERVER) is None
+        outcome = await cluster.migrate(spec)
+        assert outcome.reason in ("", "not_migratable"), outcome
+        with expect_known_issue():
+            assert outcome.status == "switched"

@@ -88,7 +88,7 @@ class ProcessMethod:
                 _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
                 if time.monotonic() > deadline:
                     detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {retry_reason}"
-                    raise MigrationError("failed", detail)
+                    raise MigrationError(retry_reason.reason, detail)
                 await asyncio.sleep(_ATTEMPT_INTERVAL_S)
                 await precopy.converge(max_ratio)
         finally:
@@ -145,7 +145,7 @@ class ProcessMethod:
         stream: Stream,
         precopy: Precopy,
         max_throttle_ratio: float,
-    ) -> str | None:
+    ) -> sockets.NotTransferableError | None:
         """Return None once the guest has departed, or the reason to try again."""
         switchover = Switchover(
             self._table, source.guest, tracker, stream, precopy, source.spool, source.rebuild_log
@@ -162,7 +162,7 @@ class ProcessMethod:
                     await source.decide(stream, packets, switchover.pause_start_time)
                     await source.forwarder.wait_until_delivered(_DELIVERY_TIMEOUT_S)
         except sockets.NotTransferableError as error:
-            return str(error)
+            return error.with_traceback(None)
         except BaseException as error:
             await finish_despite_cancellation(source.revoke_checkpoint(error))
             raise

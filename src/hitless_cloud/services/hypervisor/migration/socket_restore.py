@@ -39,7 +39,7 @@ class Extension:
     GROUP_QUEUE = "reuse_port_queue"
 
 
-_EXTENSIONS = {value for name, value in vars(Extension).items() if name.isupper()}
+EXTENSIONS = {value for name, value in vars(Extension).items() if name.isupper()}
 
 
 def is_local_host(host: str, guest_address: str) -> bool:
@@ -105,7 +105,7 @@ class _Restorer:
     def begin_restore(self, connection: socket.socket, state: SocketState) -> None:
         if (
             unknown := {*socket_options.list_unknown_names(state.protocol, state.options)}
-            - _EXTENSIONS
+            - EXTENSIONS
         ):
             raise OSError(f"the socket {state.local} has the unknown options {sorted(unknown)}")
         send_size, receive_size = state.buffer_sizes

@@ -30,7 +30,11 @@ from hitless.protocol.guest import (
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE, get_user_id
 from hitless_cloud.services.hypervisor.migration import datagrams, socket_options, socket_restore
-from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
+from hitless_cloud.services.hypervisor.migration.messages import (
+    AbortReason,
+    MigrationError,
+    SocketState,
+)
 from hitless_cloud.services.hypervisor.migration.socket_restore import (
     Extension,
     is_local_host,
@@ -47,6 +51,12 @@ _TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
 
 class NotTransferableError(Exception):
     """The switchover must wait, but may succeed a moment later."""
+
+    reason: AbortReason = "failed"  # If it lasts.
+
+
+class OldDestinationError(NotTransferableError):
+    reason: AbortReason = "not_migratable"
 
 
 def describe_orphan(
@@ -114,6 +124,19 @@ def read_sockets(
     check_local_connections(states, guest.spec.address)
     _mark_requirements(states, accept_counts, guest.spec.address)
     return states + _describe_local_orphans(states, guest.spec.address)
+
+
+def check_old_destination(states: Sequence[SocketState]) -> None:
+    """Raise if hitless 0.2.0 would refuse `states`. Unlike an option, queued state may soon end."""
+    for state in states:
+        for name in itertools.filterfalse(socket_options.is_released_name, state.options):
+            detail = (
+                f"a socket of port {state.local[1]} has the state {name}, which the destination's"
+                " older hypervisor cannot restore"
+            )
+            if name in socket_restore.EXTENSIONS:
+                raise OldDestinationError(detail)
+            raise MigrationError("not_migratable", detail)
 
 
 def _check_descendants(guest: Guest) -> None:

@@ -116,9 +116,13 @@ class Stream:
         """Return whether both ends know the extensions that `messages.py` describes."""
         return self._get_tls().selected_alpn_protocol() in STREAM_PROTOCOLS
 
+    def is_peer_current(self) -> bool:
+        """Return False if the other end is a hypervisor of hitless 0.1.0 or 0.2.0."""
+        return self._get_tls().selected_alpn_protocol() == FALLBACK_PROTOCOL
+
     def send_fallback_address(self, address: str) -> None:
         """Send `address`, unless the source does not know the message."""
-        if self._get_tls().selected_alpn_protocol() == FALLBACK_PROTOCOL:
+        if self.is_peer_current():
             self.send(FallbackAddress(address))
 
     def disable_timeout(self) -> None:

@@ -260,5 +260,8 @@ class Switchover:
         self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
         states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline)
+        states += self._states_without_descriptor
+        if not self._stream.is_peer_current():
+            sockets.check_old_destination(states)
         before_checkpoint()
-        self._stream.call(Checkpoint(states + self._states_without_descriptor))
+        self._stream.call(Checkpoint(states))
