@@ -8,4 +8,4 @@
 
 **Cost.** Their counters of dropped packets (`SO_RXQ_OVFL`) rise.
 
-**Test.** `test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy`.
+**Test.** `test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy`. A rerun of the comparison found no difference.

@@ -22,7 +22,7 @@ Inherited perf counters could tell threads from children, but only while the gue
 **Cost.** A few reads of `/proc` in each scan, one of them in the pause. `pread` or `sendfile` of the RAM also sets the access time, so a large guest that keeps doing that is refused.
 
 **Still open.** `mremap` with an old size of 0 duplicates a mapping without a call into the file system. If the duplicate ends before the next scan, its writes are lost. No trace of it was found, and
-comparing all RAM in the pause would refuse every large guest. Test: `test_brief_duplicate_of_the_mapping_is_noticed`.
+comparing all RAM in the pause would refuse every large guest. Denying the call would break such a guest on its destination, even if its duplicate lasts and is noticed. Test: `test_brief_duplicate_of_the_mapping_is_noticed`.
 
 **Tests.** `test_untracked_writes.py`, `test_change_of_copied_memory_by_a_system_call_reaches_the_destination` and
 `test_large_guest_is_refused_only_while_a_child_can_write_its_ram`.
