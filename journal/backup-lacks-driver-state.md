@@ -11,9 +11,10 @@
   An attempt that was sent is joined under its step ID, so its node reports the outcome.
 - **Cost:** Two synced writes on every node for each schema step, and one on a node for each cordon and uncordon.
   Recovery waits for every node that is not deferred. The node API has two more methods, which an older agent refuses.
-- **Limit:** An upgrade that hitless 0.2.0 ran has left no copy, so its steps cannot be known. Recovery then infers the
+- **Still open:** An upgrade that hitless 0.2.0 ran has left no copy, so its steps cannot be known. Recovery then infers the
   expansions from switched nodes, refuses a rollback if every node runs the new release, and says so in its pause.
-  It cannot see an upgrade of 0.2.0 that had only expanded the schema.
+  It cannot see an upgrade of 0.2.0 that had only expanded the schema. `test_without_replicas_no_step_is_repeated`
+  is expected to fail.
 - **Tests:** `tests/drivers/test_static_recovery.py`, `tests/node/test_replicas.py`,
   `tests/server/test_backup_of_drivers.py`, and `test_stale_driver_state_*` in `tests/orchestrator/test_release_history.py`.
 - **Reruns:** connectors/08 passes.

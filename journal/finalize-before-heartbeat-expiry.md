@@ -9,8 +9,10 @@
 
 **Fix.** Before the step that ends rollback, each node agent pings its supervised processes.
 
-**Cost.** One query for each node. A systemd unit, and any service under a node agent of 0.2.0, has no ping, and is still
-judged by the driver's members.
+**Cost.** One query for each node.
+
+**Still open.** A systemd unit, and any service under a node agent of 0.2.0, has no ping, and is still judged by the driver's
+members. `test_finalize_waits_for_a_stopped_service_that_has_no_ping` is expected to fail.
 
 **Tests.** `test_finalize_waits_for_a_service_whose_heartbeat_is_still_valid`, on the simulator, and
 `hold-finalize-early.toml` in `tests/lab/test_open_bugs.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** Unknown. It may have been [an idle successor](idle-successors-outlive-rollback.md), which is fixed.
 
-**Test.** `tests/lab/test_open_bugs.py`, `test_no_old_process_remains_...`, with `hold-old-hosts.toml`. **It has not been run**, because the machine was overloaded; its scenario loads.
+**Test.** `tests/lab/test_open_bugs.py`, `test_no_old_process_remains_...`, with `hold-old-hosts.toml`. The scenario passed 4 of 4 runs
+on a busy machine, and so did one run each with the second host added 0.3, 1, 2 and 4 s later. The seeded model test, which
+returns hosts with old disks at any time, has not shown it either.

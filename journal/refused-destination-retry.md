@@ -10,8 +10,10 @@ that rule had changed.
 **Fix.** Refused reservations expire after 15 s of a pause. The planner then reserves the moves of a drain without a cordon,
 and releases them. The pause ends only if that succeeds.
 
-**Cost.** The refused reservations are repeated every 15 s. A destination to which a migration has failed still waits 300 s,
-because only another migration could test it.
+**Cost.** The refused reservations are repeated every 15 s.
+
+**Still open.** A destination to which a migration has failed still waits 300 s, because only another migration could test it,
+and none may start in a pause. `test_goes_on_within_30_s_once_the_evictions_would_succeed` is expected to fail.
 
 **Test.** `tests/orchestrator/drain/test_search.py`, on the simulator.
 

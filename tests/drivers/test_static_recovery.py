@@ -21,6 +21,7 @@ from hitless.server.election import Candidate
 from hitless.server.store import JournalStore, PostgresJournal
 from tests.drivers.static_fleet import NodeRouter
 from tests.drivers.test_static import POLICY
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(120)
@@ -168,13 +169,29 @@ async def test_hold_can_still_be_rolled_back_with_its_undo(fleet, server):
     assert (await fleet.list_releases(), await fleet.count_expansions()) == (["1", "1"], 0)
 
 
-async def test_without_replicas_the_pause_says_that_the_steps_are_unknown(fleet, server):
+async def lose_database_and_replicas(fleet, server):
+    """As after an upgrade that hitless 0.2.0 has run."""
     await server.apply("finalized", finalize=True)
     for agent in fleet.agents.values():
         for path in Path(agent.config.state_directory).glob("replica-*"):
             path.unlink()
     await server.lose_database(None)
     await server.wait_for_recovery()
+
+
+@mark_known_issue("backup-lacks-driver-state")
+async def test_without_replicas_no_step_is_repeated(fleet, server):
+    await lose_database_and_replicas(fleet, server)
+    await server.leader.resume(actor="test", changes={"soak_s": 0})
+    await server.wait_for_state("ready_to_finalize")
+    with expect_known_issue():
+        assert count_step_runs(fleet) == [1, 1, 1, 1]
+
+
+async def test_without_replicas_the_pause_says_that_the_steps_are_unknown(fleet, server):
+    await lose_database_and_replicas(fleet, server)
+    with pytest.raises(RefusedError, match="commit_contract may have run unrecorded"):
+        await server.roll_back()
     status = server.leader.get_status()
     assert (status.needs_resume, status.can_roll_back) == (True, False)
     assert "any schema step may have run" in status.blockers[0].detail

@@ -165,3 +165,17 @@ async def test_patch_release_needs_no_node_for_its_steps(fleet, elect_leader, fi
     steps = [{"name": "drop", "phase": "contract", "role": "database", "command": ["true"]}]
     keys = {"roles": roles, "commands": [], "schema_steps": steps} | first_manifest_keys
     assert await (await elect_leader()).find_release_problems(fleet.add_bundle("1.1", **keys)) == []
+
+
+@pytest.mark.parametrize("first_manifest_keys", [{"format_version": 2, "cloud_format_version": 1}])
+async def test_retained_expansion_outlives_a_patch(fleet, elect_leader, first_manifest_keys):
+    driver, bundle = await elect_leader(), fleet.create_bundle_without_undo()
+    await advance_step(driver, bundle, "expand")
+    await driver.undo_schema_step(bundle, bundle.manifest.schema_steps[0])
+    patch = fleet.add_bundle("1.1", **first_manifest_keys)
+    for name in fleet.agents:
+        await fleet.switch_node(name, "1.1")
+    await driver.set_cap("1.1")
+    await driver.commit_contract(patch)
+    await advance_step(driver, bundle, "expand")
+    assert fleet.count_runs("expand") == 1

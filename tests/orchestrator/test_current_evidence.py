@@ -13,6 +13,7 @@ from tests.orchestrator.test_canaries import list_touched_nodes, set_loss
 from tests.orchestrator.test_remedies import get_manual, revert_node
 from tests.orchestrator.test_replacement import FIX, change_bundle, create_cloud
 from tests.orchestrator.test_signals import install_signal
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 
 def list_reasons(cloud):
@@ -233,3 +234,21 @@ async def test_pause_during_the_last_step_holds_the_operation(is_finished):
         assert (last_step in operation.finished_steps) == is_finished
         await cloud.resume()
         await cloud.wait_for_state("finalized", timeout_s=60)
+
+
+@mark_known_issue("finalize-before-heartbeat-expiry")
+@on_virtual_loop
+async def test_finalize_waits_for_a_stopped_service_that_has_no_ping(monkeypatch):
+    async def report_no_failure(nodes, node):
+        """As a node agent does for a systemd unit."""
+        return {}
+
+    monkeypatch.setattr("hitless.orchestrator.preflight.ping_services", report_no_failure)
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        cloud.world.nodes["host-3"].stopped_components.append("compute_agent")
+        await cloud.finalize()
+        await asyncio.sleep(4)
+        with expect_known_issue():
+            assert cloud.world.version.contracted == "1"

@@ -412,6 +412,10 @@ class Orchestrator:
 
     def _check_boundary(self, operation: Operation) -> None:
         if step := find_rollback_boundary(operation):
+            if step not in operation.started_steps:
+                raise _IrreversibleError(
+                    f"cannot roll back: the step {step} may have run unrecorded"
+                )
             raise _IrreversibleError(f"cannot roll back: the step {step} has ended that ability")
 
     async def _check_reversible(self, operation: Operation) -> None:

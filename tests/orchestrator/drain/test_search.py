@@ -1,6 +1,7 @@
 """Drains that best fit misses, and destinations that the cloud refuses, on the simulator."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -9,6 +10,7 @@ from hitless.orchestrator.drain.refusals import RESERVATION_RETRY_DELAY_S
 from hitless_lab.scenario import load_scenario
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.lab import SCENARIO_DIRECTORY
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation
 
@@ -128,8 +130,8 @@ async def test_goes_on_within_30_s_once_a_destination_accepts(monkeypatch, pause
         await cloud.wait_for_state("ready_to_finalize", 300)
 
 
-@on_virtual_loop
-async def test_pauses_when_the_evictions_keep_failing():
+@contextlib.asynccontextmanager
+async def fail_evictions():
     guests = [create_guest("large", 0, 64), create_guest("small", 1, 32)]
     fleet = FIRST_HOST_REBOOTS | {"host_classes": create_host_classes(64, 64, 32)}
     async with Cloud(
@@ -143,5 +145,21 @@ async def test_pauses_when_the_evictions_keep_failing():
         cloud.world.event_listeners.append(fail_migration)
         await cloud.apply(create_reserve_ratio=0)
         [blocker] = (await cloud.wait_for_state("paused", 60)).blockers
+        cloud.world.event_listeners.remove(fail_migration)
+        yield cloud, blocker
+
+
+@on_virtual_loop
+async def test_pauses_when_the_evictions_keep_failing():
+    async with fail_evictions() as (_, blocker):
         assert "host-2 refused guest small" in blocker.detail
         assert "its migration failed" in blocker.detail
+
+
+@mark_known_issue("refused-destination-retry")
+@on_virtual_loop
+async def test_goes_on_within_30_s_once_the_evictions_would_succeed():
+    async with fail_evictions() as (cloud, _):
+        await asyncio.sleep(30)
+        with expect_known_issue():
+            assert cloud.get_status().state != "paused"

@@ -71,11 +71,14 @@ def discard_retained_attempts(state: State, bundle: Bundle, undone_step: SchemaS
         }
 
 
-def discard_attempts(state: State, bundle: Bundle) -> None:
+def discard_attempts(state: State, bundle: Bundle, *, is_patch: bool) -> None:
     """Call it before the contract of `bundle` commits. A later step may reuse any name."""
     steps = bundle.manifest.schema_steps
     own = {step.name: item for step in steps if (item := find_attempt(state, bundle, step))}
+    retained = state.schema_attempts.get(_RETAINED_KEY)
     state.schema_attempts = {bundle.manifest.release: own}
+    if is_patch and retained:  # It has run no step, so their effects are intact.
+        state.schema_attempts[_RETAINED_KEY] = retained
 
 
 def list_started_releases(state: State) -> list[str]:

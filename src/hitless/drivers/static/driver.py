@@ -120,7 +120,7 @@ class StaticDriver:
                     f"has to run again, since a node has run release {state.version.contracted}"
                 )
                 raise BlockedError(Blocker("step_failed", names[0], detail))
-            discard_attempts(state, bundle)
+            discard_attempts(state, bundle, is_patch=self._is_patch(bundle))
             state.version = CloudVersion(release, release, release)
         await self._replicas.save_schema()
 
@@ -129,14 +129,17 @@ class StaticDriver:
         problems = list(find_command_problems(bundle.manifest))
         if roles - {role.name for role in bundle.manifest.roles}:
             return problems  # The plan's blockers name those nodes, which are the likelier cause.
-        current = self._get_bundle(self._store.state.version.contracted).manifest
-        if current.get_cloud_format() == bundle.manifest.get_cloud_format():
+        if self._is_patch(bundle):
             return problems  # A patch release runs no schema step.
         return problems + [
             f"its schema step {step.name} needs a node of role {step.role}, and there is none"
             for step in bundle.manifest.schema_steps
             if step.command and step.role not in roles
         ]
+
+    def _is_patch(self, bundle: Bundle) -> bool:
+        current = self._get_bundle(self._store.state.version.contracted).manifest
+        return current.get_cloud_format() == bundle.manifest.get_cloud_format()
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         status = await self._fleet.get_status(node)
