@@ -73,7 +73,7 @@ test-known-issues: setup
 test-openstack:
 	@scripts/setup-openstack.sh
 	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,messaging rollback upgrade)
-	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,driver canary)
+	tests/openstack/isolate.sh $(BIN)/pytest -s $(patsubst %,tests/openstack/test_%.py,driver known_issues canary)
 
 # Runs until it is interrupted.
 openstack-lab:
