@@ -18,7 +18,11 @@ sets the marker for a port whose guest has no interface yet. It is removed when 
 replaces one that did not record, and by the source's compute agent before a migration copies. So a doubt admits stray
 segments, and never ends a connection. The cost is a fifth set and three rules for each guest, and one lookup for each reply.
 
-**Open.** Case 1 for a guest without the marker, and case 2 for wider ranges.
+**A regression.** That fix also denied the ACKs with which the gate probes tenants' guests. None answered its baseline, so the gate passed
+a release that dropped every packet; three lab tests in CI showed it. Port 60999 is now exempt, since released orchestrators probe it too and
+a host does not know their addresses.
+
+**Open.** Case 1 for that port and for a guest without the marker, and case 2 for wider ranges.
 
 - For a guest that has run under a filter that recorded nothing, no fix exists on the host. Its idle connection looks
   exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade. Only the

@@ -136,12 +136,12 @@ def test_connection_from_a_stateless_filter_ends_with_its_wide_rule(overlay):
         assert not is_delivered(*inbound)
 
 
-def is_stray_segment_admitted(overlay):
+def is_stray_segment_admitted(overlay, port=PORT):
     guest, sender = overlay.guests[0], overlay.client.open_raw_socket("tcp")
     capture = guest.open_raw_socket("tcp")
-    segment = struct.pack("!2H2I2B3H", 9000, PORT, 1, 1, 5 << 4, 0x10, 1000, 0, 0)
+    segment = struct.pack("!2H2I2B3H", 9000, port, 1, 1, 5 << 4, 0x10, 1000, 0, 0)
     sender.sendto(segment, (guest.floating_address, 0))
-    return is_received(capture, 1)
+    return is_received(capture, 5)
 
 
 @mark_known_issue("stateless-tcp-replies")
@@ -173,6 +173,7 @@ def test_new_guest_gets_segments_only_from_its_peers(overlay, protocols):
     host.switch_agent(host.prepare_agent(2))
 
     assert not is_stray_segment_admitted(overlay)
+    assert is_stray_segment_admitted(overlay, 60999)  # The gate's probe.
     assert is_delivered(*outbound)
 
 

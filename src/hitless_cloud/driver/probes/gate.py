@@ -1,6 +1,6 @@
 """Checks at once that the tenants' guests have survived a node's maintenance.
 
-A TCP ACK to an ephemeral port passes any security rules, as a reply would, and the guest's kernel
+A TCP ACK to GATE_PROBE_PORT passes any security rules, as a reply would, and the guest's kernel
 answers it. A tenant can still flood, firewall or stop a guest, so only a failure that no single
 tenant can cause counts. Smaller harm is for the soak, whose probe guests belong to no tenant.
 """
@@ -16,10 +16,10 @@ from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi
 from hitless_cloud.driver.probes.packets import PacketProber, Probe
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, fetch_traces
+from hitless_cloud.services.network.names import GATE_PROBE_PORT
 from hitless_cloud.services.store.ledger import IS_PROBE
 
 _SAMPLE_SIZE = 100  # Guests to probe for a node that runs none.
-_EPHEMERAL_PORT = 60999
 _FIRST_TIMEOUT_S, _BASELINE_TIMEOUT_S, _CONFIRMATION_TIMEOUT_S = 0.05, 0.25, 1.0
 _CONFIRMATION_PROBE_COUNT = 10
 _MIN_FAILURE_COUNT = 3  # Of guests on one node, or of consecutive hosts.
@@ -156,7 +156,7 @@ class GuestGate:
         self, hosts_by_address: dict[str, str], probe_count: int, timeout_s: float
     ) -> list[Probe]:
         probes = [
-            self._prober.send_probe(host, address, "ack", _EPHEMERAL_PORT)
+            self._prober.send_probe(host, address, "ack", GATE_PROBE_PORT)
             for _ in range(probe_count)
             for address, host in hosts_by_address.items()
         ]

@@ -4,6 +4,7 @@ from hitless.linux.nftables_netlink import INET_FAMILY, Table
 
 TABLE_ID = Table(INET_FAMILY, "hitless")
 FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = 32768, 60999
+GATE_PROBE_PORT = 60999  # Every released orchestrator's gate sends its ACKs there.
 # The layouts record every UDP flow in SHARED_SET, which is all that hitless 0.1.0 reads.
 SHARED_SET, DEPARTED_SET = "udp_flows", "departed_guests"
 # Each is followed by the guest's address.

@@ -38,6 +38,7 @@ from hitless_cloud.services.network.names import (
     EXCEPTIONS,
     EXTRA_EXCEPTIONS,
     FIRST_EPHEMERAL_PORT,
+    GATE_PROBE_PORT,
     HANDSHAKE_TIMEOUT_S,
     LAST_EPHEMERAL_PORT,
     MAX_EXCEPTION_COUNT,
@@ -345,8 +346,8 @@ def _list_reply_rules(prefix: str, port: Port) -> list[str]:
     is_requested = f"{_format_echo('saddr')} @{EXCEPTIONS}{port.address} "
     peers = f"@{TCP_PEERS}{port.address}"
     return [
-        f"{_SEGMENT} ip saddr . th sport != {peers} {_COMPLETE_MARKER} {peers}"
-        f" goto {prefix}departed",
+        f"{_SEGMENT} tcp dport != {GATE_PROBE_PORT} ip saddr . th sport != {peers}"
+        f" {_COMPLETE_MARKER} {peers} goto {prefix}departed",
         f"ip protocol icmp {quoted_source} jump {prefix}errors",
         f"{_ECHO_REPLY} {'' if port.incoming else is_requested}accept",
         f"goto {prefix}stateless",
