@@ -12,3 +12,6 @@ refused at the start without being quoted. The probe's timeout now covers the wh
 **Cost.** Journals and backups that were written earlier keep the password: change it.
 
 **Test.** `tests/drivers/test_static_traffic.py` and `tests/drivers/test_builtin_health.py`.
+
+`tests/lab/test_control_reboots.py` still expected the URL in the one of its two outcomes that is rare, and failed when that
+occurred. It now expects the key's name.

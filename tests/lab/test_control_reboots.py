@@ -11,7 +11,7 @@ pytestmark = pytest.mark.lab
 FLEET = {"reboot_required_roles": ["control"], "reboot_duration_s": 1}
 # Each server probes the API through its own HAProxy, and control-0 can lead after its reboot.
 STANDBY_CAUSE = "10.1.0.1:7003 must answer before control-1 reboots: 503 the cloud's API"
-LEADER_CAUSE = "https://10.5.0.1/health/database did not succeed"
+LEADER_CAUSE = "api_health_url did not succeed"
 
 
 @pytest.mark.parametrize(
