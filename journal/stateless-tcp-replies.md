@@ -20,7 +20,8 @@ segments, and never ends a connection. The cost is a fifth set and three rules f
 
 **A regression.** That fix also denied the ACKs with which the gate probes tenants' guests. None answered its baseline, so the gate passed
 a release that dropped every packet; three lab tests in CI showed it. Port 60999 is now exempt, since released orchestrators probe it too and
-a host does not know their addresses.
+a host does not know their addresses. `test_defects_of_a_running_cloud_are_reported` failed too, because the new record denied the
+flow that its planted defect was to admit. It now empties that record as well.
 
 **Open.** Case 1 for that port and for a guest without the marker, and case 2 for wider ranges.
 

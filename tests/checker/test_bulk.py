@@ -69,6 +69,7 @@ async def test_defects_of_a_running_cloud_are_reported(tmp_path, monkeypatch):
         with open(storage.volume_directory / guest.volume_id, "r+b") as volume:
             for index in range(2, 34):
                 os.pwrite(volume.fileno(), b"last", index * EXTENT_SIZE - 4)
+        run_nft(f"flush set inet hitless exceptions_peers_{guest.address}")
         for _ in range(150):  # Without its records, the filter takes the flows for outbound ones.
             run_nft(f"flush set inet hitless served_ports_{guest.address}")
             await asyncio.sleep(0.02)
