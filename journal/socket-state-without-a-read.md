@@ -3,7 +3,7 @@
 **Found by** reading the kernel's socket state for [socket-options-in-migration.md](socket-options-in-migration.md).
 
 **Fixed.** An urgent byte that the guest had queued, and not yet sent, arrived as ordinary data. No option returns the urgent pointer, but each ACK carries it. The pause now probes each connection
-with a send queue, and the switchover waits up to 15 s for the byte to leave. That costs one probe for each such connection. Test: `test_migration_waits_for_an_unsent_urgent_byte`.
+with a send queue, and the switchover waits up to 15 s for the byte to leave. With 1,000 such connections, three pauses took 266 to 288 ms, and 239 to 260 ms without the probes. Test: `test_migration_waits_for_an_unsent_urgent_byte`.
 
 **Still open.**
 

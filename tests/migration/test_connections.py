@@ -252,9 +252,9 @@ async def test_closed_connection_survives_a_crash_while_it_is_rebuilt(guest_path
 WINDOW_PROBE_PATCH = """
 from hitless_cloud.services.hypervisor.migration.interception import IsolatedConnection
 probe = IsolatedConnection.probe
-def return_window_probe_once(self, **keywords):
-    reply = probe(self, **keywords)
-    if reply and not keywords and os.path.exists(MARKER):
+def return_window_probe_once(self):
+    reply = probe(self)
+    if reply and os.path.exists(MARKER):
         os.unlink(MARKER)
         return reply._replace(sequence=reply.sequence - 1)
     return reply

@@ -227,6 +227,28 @@ PacketPath.hold = hold_between_fragments
 """
 
 
+async def test_lost_fragment_does_not_overflow_the_buffer_of_a_parked_guest():
+    send_datagrams = (
+        "[socket.socket(type=2).sendto(bytes(9), ('10.9.0.1', 9000)) for _ in range(60)]"
+    )
+    patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", send_datagrams)
+    patch += """
+from hitless_cloud.services.hypervisor.migration import switchover
+switchover._FRAGMENT_TIMEOUT_S = 0.2
+read_sockets = sockets.read_sockets
+def check_sockets(*arguments):
+    states = read_sockets(*arguments)
+    assert max(len(state.datagrams) for state in states) <= 8
+    return states
+sockets.read_sockets = check_sockets
+"""
+    async with run_scripted_guest((patch, "")) as (cluster, spec):
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [9] * 60
+
+
 async def test_datagram_whose_fragments_straddle_the_pause_arrives():
     async with run_scripted_guest((SPLIT_DATAGRAM, "")) as (cluster, spec):
         assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None

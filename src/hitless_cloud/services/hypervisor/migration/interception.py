@@ -11,6 +11,7 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
 
+_FRAGMENT_OFFSET_MASK = 0x1FFF
 _MAX_LOG_LENGTH = 4096  # Packets of one connection: more than the default limit of a send buffer.
 # A full socket answers only a segment with ACK. One of two sequence numbers is outside any window.
 _PROBES = [(flags, sequence) for flags in (0, packets.TCP_ACK) for sequence in (0, 1 << 31)]
@@ -40,16 +41,19 @@ class IsolatedConnection:
 
     def has_unsent_urgent_byte(self) -> bool:
         """No socket option shows the send side's urgent pointer, but every ACK does."""
-        reply = self.probe(ignored_flags=TCP_URG)
-        return reply is not None and bool(reply.flags & TCP_URG)
+        for sequence in (0, 1 << 31):
+            self.send_segment(sequence, 0, packets.TCP_ACK, b"\0")
+            if self.segments:
+                break
+        return any(segment.flags & TCP_URG for segment in self.segments)
 
-    def probe(self, ignored_flags: int = 0) -> Segment | None:
+    def probe(self) -> Segment | None:
         """Return the reply to data outside the window: both sequence numbers and the clock."""
         for flags, sequence in _PROBES:
             start = len(self.segments)
             self.send_segment(sequence, 0, flags, b"\0")
             for segment in self.segments[start:]:
-                if segment.flags & ~ignored_flags == packets.TCP_ACK and not segment.payload:
+                if segment.flags == packets.TCP_ACK and not segment.payload:
                     return segment
         return None
 
@@ -61,6 +65,7 @@ class Interceptor:
         self.holds_connection_requests = False
         self.connection_requests: list[bytes] = []
         self._guest = guest
+        self.packet_start_count = 0  # Inbound packets, without the fragments after the first.
         self._spool = spool  # Has a copy of each held packet, for a recovery.
         # Both by the local and the peer's address.
         self._isolated: dict[tuple[Address, Address], IsolatedConnection] = {}
@@ -101,6 +106,7 @@ class Interceptor:
 
     def _filter_inbound(self, packet: bytes) -> None:
         held_packets = None
+        self.packet_start_count += not int.from_bytes(packet[6:8]) & _FRAGMENT_OFFSET_MASK
         if (addresses := packets.get_tcp_addresses(packet)) is not None:
             if (connection := self._isolated.get(addresses[::-1])) is not None:
                 held_packets = connection.held_packets

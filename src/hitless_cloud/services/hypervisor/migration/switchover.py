@@ -34,6 +34,7 @@ _SETTLE_INTERVAL_S = 0.01
 _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without them.
 _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
 _FRAGMENT_TIMEOUT_S = 0.02  # In the pause. Then a fragment is taken as lost.
+_MAX_UNRELATED_PACKET_COUNT = 8  # Delivered meanwhile. The parked guest's buffers must hold them.
 _MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
 _log = logging.getLogger(__name__)
@@ -178,9 +179,12 @@ class Switchover:
     async def _complete_fragmented_packets(self) -> None:
         """Deliver held packets until none is half delivered: a reassembly queue does not move."""
         deadline = time.monotonic() + _FRAGMENT_TIMEOUT_S
-        while _count_incomplete_packets(self._guest) > self._stale_packet_count:
+        max_start_count = self._interceptor.packet_start_count + _MAX_UNRELATED_PACKET_COUNT
+        count = _count_incomplete_packets(self._guest)
+        while count and self._interceptor.packet_start_count < max_start_count:
             is_late, is_empty = time.monotonic() > deadline, self._guest.inbound.drain(1)
-            if is_late:
+            earlier_count, count = count, _count_incomplete_packets(self._guest)
+            if is_late or (count < earlier_count and count <= self._stale_packet_count):
                 return
             if is_empty:
                 await asyncio.sleep(0.001)
