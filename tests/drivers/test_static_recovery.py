@@ -72,6 +72,15 @@ class Server:
             await backups.restore_backup(self.database, backup, lease, backup.documents)
         await self.start()
 
+    async def restore_backup(self, backup):
+        """As `hitless journal restore` does, into the present database."""
+        await self.stack.aclose()
+        await self.open_database()
+        current, lease = await self.create_backup(), await self.store.get_lease()
+        documents = backup.select_documents(current, {}, is_restore_pending=False)
+        await backups.restore_backup(self.database, backup, lease, documents)
+        await self.start()
+
     async def wait_for_recovery(self):
         state = self.leader.state
         await wait_until(lambda: state.cloud_release and not state.is_restored, timeout_s=60)
@@ -104,6 +113,12 @@ async def server(fleet, postgres_server):
         await server.start()
         await server.leader.stage("2", actor="test")
         yield server
+
+
+def delete_replicas(fleet):
+    for agent in fleet.agents.values():
+        for path in Path(agent.config.state_directory).glob("replica-*"):
+            path.unlink()
 
 
 def count_step_runs(fleet):
@@ -172,9 +187,7 @@ async def test_hold_can_still_be_rolled_back_with_its_undo(fleet, server):
 async def lose_database_and_replicas(fleet, server):
     """As after an upgrade that hitless 0.2.0 has run."""
     await server.apply("finalized", finalize=True)
-    for agent in fleet.agents.values():
-        for path in Path(agent.config.state_directory).glob("replica-*"):
-            path.unlink()
+    delete_replicas(fleet)
     await server.lose_database(None)
     await server.wait_for_recovery()
 
@@ -230,3 +243,35 @@ async def test_node_of_a_lost_maintenance_is_checked_and_uncordoned(fleet, serve
     await server.lose_database(backup)
     await server.wait_for_recovery()
     assert fleet.list_events("node-0")[-2:] == ["1 host.check", "1 host.uncordon"]
+
+
+async def test_restore_after_a_start_on_an_empty_database_has_the_backups_state(fleet, server):
+    await server.apply("finalized", finalize=True)
+    await server.manual.cordon_host("node-1", actor="test")
+    backup = await server.create_backup()
+    Path(fleet.agents["node-1"].config.state_directory, "replica-static_cordons").unlink()
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    await server.restore_backup(backup)
+    await server.wait_for_recovery()
+    assert (await server.get_cordons())["node-1"] == ("operator",)
+
+
+async def test_intact_database_needs_no_replica_after_a_backup_without_upgrades(fleet, server):
+    backup = await server.create_backup()
+    await server.apply("ready_to_finalize")
+    delete_replicas(fleet)
+    await server.restore_backup(backup)
+    await server.wait_for_recovery()
+    await server.roll_back()
+    assert (fleet.count_runs("expand"), fleet.count_runs("expand.undo")) == (1, 1)
+
+
+async def test_old_disk_changes_no_cordon_of_an_intact_database(fleet, server):
+    path = Path(fleet.agents["node-0"].config.state_directory, "replica-static_cordons")
+    await server.manual.cordon_host("node-0", actor="test")
+    content = path.read_bytes()
+    await server.manual.uncordon_host("node-0", actor="test")
+    path.write_bytes(content)
+    await server.leader.environment.driver.recover_state(is_outdated=True)
+    assert (await server.get_cordons())["node-0"] == ()

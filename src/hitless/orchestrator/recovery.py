@@ -35,6 +35,8 @@ _STALE_DRIVER_DETAIL = (
     "; the driver's state is outdated too, and no node has a copy, so any schema step may have run"
     " unrecorded: `resume` or `finalize` runs it again, and `rollback` does not undo it"
 )
+# The database has replaced a lost one, so a later restore must not take its state for current.
+_STALE_DRIVER_RECORD = records.ManualCommand(records.RESTORE_DRIVER_STATE, "initial_release")
 _log = logging.getLogger(__name__)
 
 
@@ -116,12 +118,13 @@ class UpgradeRecovery:
         if state.get_unfinished_operation() or (state.cloud_release and not state.is_restored):
             return []
         # A journal without any upgrade may be in a database that has replaced a lost one.
-        is_outdated = state.has_stale_driver_state or not state.cloud_release
+        is_outdated = state.has_stale_driver_state or not state.is_restored
         recovered = self._recovered = await self._driver.recover_state(is_outdated=is_outdated)
         if recovered is None:
             return []
         if recovered.is_complete and not state.is_restored:  # The nodes know an upgrade.
-            await self._recorder.record(records.JournalRestored())
+            self._recorder.submit(records.JournalRestored())
+            await self._recorder.record(_STALE_DRIVER_RECORD)
         return [item for item in recovered.blockers if item.subject not in state.deferred_hosts]
 
     def _is_driver_state_stale(self) -> bool:
@@ -211,6 +214,8 @@ class UpgradeRecovery:
         )
         await remove_lost_cordons(self._environment, excluded=rebooting)
         await self._bundles.save_transition(transition)
+        if is_stale and not self._state.has_stale_driver_state:
+            self._recorder.submit(_STALE_DRIVER_RECORD)
         self._submit_operation(transition, plan, survey, rebooting)
         detail = upgrade.describe() + (_STALE_DRIVER_DETAIL if is_stale else "")
         if upgrade.is_committed:

@@ -106,14 +106,17 @@ class Cordons:
             async with self._store.edit() as state:
                 state.set_cordons(node, owners - {owner})
 
-    async def recover_owners(self, node: str, known_revision: int) -> None:
-        """Take them from the node's replica if that is later. Raises BlockedError."""
+    async def recover_owners(self, node: str, *, is_outdated: bool) -> None:
+        """Take them from the node's replica unless that is older. Raises BlockedError."""
         async with self._locks[node]:
             replica = await self._replicas.load_cordons(node)
-            if replica is None or replica.revision <= known_revision:
+            record = self._store.state.nodes.get(node)
+            if replica is None or record is None or replica.owners == set(record.cordons):
                 return
-            if replica.owners != _get_owners(self._store.state, node):
+            # An uncordon saves the replica first, so that one can have the record's revision.
+            if is_outdated or replica.revision >= record.revision:
                 async with self._store.edit() as state:
+                    state.revision = max(state.revision, replica.revision)
                     state.set_cordons(node, set(replica.owners))
 
 

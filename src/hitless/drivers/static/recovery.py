@@ -51,7 +51,10 @@ class StateRecovery:
                 attempts.invalidate_attempts(state)
 
         async def recover_cordons(node: str) -> None:
-            await self._cordons.recover_owners(node, known_revision)
+            # Without any upgrade the state may be intact, and a node may have an old disk.
+            await self._cordons.recover_owners(
+                node, is_outdated=is_outdated and replica is not None
+            )
 
         blockers += flatten_blockers((await map_concurrently(recover_cordons, statuses))[1])
         state = self._store.state
