@@ -81,3 +81,4 @@ All ran on a shared machine, at load averages of 35 to 140. The lab gained cinde
 | `make test-openstack` 1: `test_messaging` | Passed |
 | Its `test_rollback` | **Failed**: 30 backups, since the lab lacked a keyring for os-brick. None failed once that was added and the quota freed, before the rollback began. 0 of 121,457 pings lost |
 | Its `test_upgrade` | Passed: 0 of 390,610 pings lost, 0 of 15,167 requests failed, 90 backups |
+| `test_driver`, `test_known_issues`, openstack/07 and `test_canary`, in one lab | Passed, but the test of a long pause **showed none**: its stall ended before the last copy. It now lasts until the end |

@@ -64,20 +64,21 @@ def test_rule_change_applies_within_5_s_of_a_restart_of_ovn_controller(cloud, gu
 
 
 @mark_known_issue("openstack-api-limits")
-def test_migration_to_a_stalled_destination_pauses_for_at_most_500_ms(cloud, guest):
-    """The destination's QEMU runs for 10 ms of each second. Nothing aborts the migration."""
-    compute, destination = cloud.connect().compute, cloud.nodes[DESTINATION]
-    pattern = f"qemu-system.*-uuid [{guest.server_id[0]}]{guest.server_id[1:]}"
+def test_migration_to_a_slow_destination_pauses_for_at_most_500_ms(cloud, guest):
+    """The destination's QEMU runs for 50 ms of each second, until it has resumed the guest."""
+    compute, source, key = cloud.connect().compute, cloud.nodes[SOURCE], guest.server_id
+    log_path = f"libvirt/qemu/{source.run_script(f'virsh domname {key}')}.log"
     with GuestProbe(guest) as probe:
-        compute.live_migrate_server(guest.server_id, host=DESTINATION, block_migration="auto")
-        cloud.nodes[SOURCE].wait_until_succeeds(
-            f"virsh domjobinfo {guest.server_id} | grep 'Memory processed'"
-        )
-        destination.run_script(f"""
-            pid=$(pgrep -f '{pattern}')
-            for _ in $(seq 20); do kill -STOP $pid; sleep 1; kill -CONT $pid; sleep 0.01; done
+        compute.live_migrate_server(key, host=DESTINATION, block_migration="auto")
+        source.wait_until_succeeds(f"virsh domjobinfo {key} | grep 'Memory processed'")
+        cloud.nodes[DESTINATION].run_script(f"""
+            pid=$(pgrep -f 'qemu-system.*-uuid [{key[0]}]{key[1:]}')
+            for _ in $(seq 180); do
+                kill -STOP $pid; sleep 1; kill -CONT $pid; sleep 0.05
+                ! grep -q reason=migrated {source.log_directory}/{log_path} || break
+            done
         """)
-        wait_until(lambda: compute.get_server(guest.server_id).status == "ACTIVE", 180)
-    assert compute.get_server(guest.server_id).compute_host == DESTINATION
+        wait_until(lambda: compute.get_server(key).status == "ACTIVE", 180)
+    assert compute.get_server(key).compute_host == DESTINATION
     with expect_known_issue():
         assert max(probe.round_trips_s.values()) <= 0.5
