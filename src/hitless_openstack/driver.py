@@ -23,6 +23,7 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
+    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -55,6 +56,7 @@ from hitless_openstack.state import State, StateStore
 _UNPIN_OWNER = "unpin"
 # A restarted service answers RPCs 5 s before its first heartbeat.
 _HEARTBEAT_TIMEOUT_S = 20.0
+_GENERATION_KEY = "(generation)"  # In `State.attempts`. It is part of the step IDs.
 _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
 
 
@@ -189,7 +191,19 @@ class OpenStackDriver:
         """Before the contract, a step belongs to the upgrade, whichever release is its target."""
         if step.phase == "contract":
             return f"{bundle.manifest.release}/{step.name}"
-        return f"from/{(await self.get_version()).contracted}/{step.name}"
+        key = f"from/{(await self.get_version()).contracted}/{step.name}"
+        generation = self._store.state.attempts.get(_GENERATION_KEY)
+        return f"{key}/{generation}" if generation else key
+
+    async def recover_state(self, *, is_outdated: bool) -> RecoveredState:
+        """An outdated count names an earlier run, whose outcome a node would only report again.
+
+        That is right for a contract step. Any other is idempotent, and has to run.
+        """
+        if is_outdated:
+            async with self._store.edit() as state:
+                state.attempts[_GENERATION_KEY] = time.time_ns() // 1000
+        return RecoveredState(is_complete=not is_outdated)
 
     async def cordon(self, node: str, owner: str) -> None:
         if self._hosts.is_host(node):
