@@ -22,6 +22,11 @@ when the restart ends. `uncordon` ends any hold that a crash has left, and `chec
 | A refusal by an HAProxy rule, without Lua | Rejected: tenants would see errors in every host's switch |
 | Holds in an HAProxy map | Built and replaced: a reload emptied the map. The script keeps its state in `/run` |
 
+**Bugs of the fix.** A model-run test of it found two (fixes-5/06, /07). A dead standby HAProxy left the holds on the
+active one for the whole pause. Now every HAProxy must answer first, a failed preparation ends its own holds, and a
+release goes to each HAProxy that answers. And `host uncordon` ended the holds of a running switch, as it had ended the
+locks. Now only the uncordon of the last owner that restarts hosts does.
+
 **Cost.** HAProxy needs Lua and two more settings, and the hitless servers must reach its runtime API. A host is not
 switched while one HAProxy is unreachable. An action waits for the rest of the restart, and gets HTTP 503 after 100 s.
 A client that bypasses HAProxy has no protection, nor does one whose HAProxy's machine reboots within a hold.

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
+from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies
@@ -20,6 +21,7 @@ SETTLE_TIMEOUT_S = 300.0
 SCHEDULING_TIMEOUT_S = 60.0
 WATCH_INTERVAL_S = 5.0
 _POLL_INTERVAL_S = 0.5
+_MANUAL_OWNERS = {OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER}  # `host uncordon` removes them.
 
 
 def _describe_task(server: Server) -> str:
@@ -94,12 +96,13 @@ class Cordons:
                 if not owners and service.disabled_reason == DISABLED_REASON:
                     await self._nova.update_service(service, {"status": "enabled"})
         # A leader can crash before `finish_restart`. An operator can uncordon during a switch.
-        if owner != OPERATOR_CORDON_OWNER:
+        if owner not in _MANUAL_OWNERS and _MANUAL_OWNERS.issuperset(owners):
             await self.finish_restart(host)
 
     async def prepare_restart(self, host: str) -> None:
         """Delay new actions on the servers of `host`, and wait for every task and migration."""
         held_ids: set[str] = set()
+        may_be_restarting = await self._holds.has_holds(host)  # After a takeover or a resume.
 
         async def list_tasks() -> list[str]:
             occupancy = await self._occupancies.load_occupancy(host)
@@ -120,6 +123,10 @@ class Cordons:
             await _wait_until_empty(host, list_tasks)
         except BlockedError:
             await self.finish_restart(host)
+            raise
+        except ConnectionError:
+            if not may_be_restarting:
+                await self.finish_restart(host)
             raise
 
     async def finish_restart(self, host: str) -> None:

@@ -29,6 +29,9 @@ class ServerHolds:
         paths = [f"/servers/{server_id}" for server_id in server_ids]
         await self._call_proxies(holds.add_holds, f"{host}/{COMPUTE_BINARY}", paths)
 
+    async def has_holds(self, host: str) -> bool:
+        return await self._call_proxies(holds.has_holds, f"{host}/{COMPUTE_BINARY}")
+
     async def release_servers(self, host: str) -> None:
         await self._confirm_epoch()
         await self._call_proxies(holds.release_holds, f"{host}/{COMPUTE_BINARY}")

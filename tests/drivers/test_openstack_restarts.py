@@ -19,6 +19,7 @@ from hitless_openstack import cordons, proxy_fence
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from hitless_openstack.node import holds
+from hitless_openstack.node.programs import CommandError
 from tests.drivers.hold_proxy import SCRIPT, create_hold_proxy
 from tests.drivers.test_openstack import (  # noqa: F401
     HOSTS,
@@ -181,6 +182,41 @@ async def test_unreachable_proxy_stops_the_switch(nova, haproxy, create_leader, 
     leader = await create_leader((*haproxy.sockets, str(tmp_path / "standby")))
     with pytest.raises(ConnectionError, match="cannot reach the HAProxy"):
         await leader.prepare_switch("a")
+    assert not list_held_ids(haproxy)
+
+
+async def test_unreachable_proxy_keeps_no_hold_on_another(nova, haproxy, create_leader, tmp_path):
+    nova.add_server("a")
+    await (await create_leader()).prepare_switch("a")
+    leader = await create_leader((str(tmp_path / "standby"), *haproxy.sockets))
+    with pytest.raises(ConnectionError, match="cannot reach the HAProxy"):
+        await leader.finish_switch("a")
+    assert not list_held_ids(haproxy)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+async def test_failed_preparation_keeps_only_earlier_holds(
+    nova, haproxy, leader, monkeypatch, is_repeated
+):
+    def fail_listing(*arguments):
+        raise CommandError("the HAProxy has failed")
+
+    nova.add_server("a")
+    if is_repeated:
+        await leader.prepare_switch("a")
+    monkeypatch.setattr(holds, "list_forwarded_requests", fail_listing)
+    with pytest.raises(ConnectionError, match="has failed"):
+        await leader.prepare_switch("a")
+    assert bool(list_held_ids(haproxy)) == is_repeated
+
+
+async def test_uncordon_by_another_owner_keeps_the_holds(nova, haproxy, leader):
+    server = nova.add_server("a")
+    await leader.cordon("a", "upgrade")
+    await leader.prepare_switch("a")
+    for owner in ("operator", "failed", "job"):
+        await leader.uncordon("a", owner)
+    assert list_held_ids(haproxy) == {server.id}
 
 
 async def test_check_names_what_the_holds_lack(haproxy, create_leader):

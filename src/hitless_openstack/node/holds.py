@@ -4,7 +4,6 @@ A starting nova-compute or cinder-backup takes each task for an interrupted one,
 request is still in its queue. So the API must accept none until the start has ended.
 """
 
-import contextlib
 import csv
 import math
 import re
@@ -32,10 +31,24 @@ def add_holds(
             run_script_command(address, "hold", owner, part.lower(), str(math.ceil(duration_s)))
 
 
+def has_holds(sockets: Sequence[str], owner: str) -> bool:
+    """Fails unless every HAProxy answers."""
+    states = [run_script_command(address, "show") for address in sockets]
+    return any(f"\n{urllib.parse.quote(owner)} " in state for state in states)
+
+
 def release_holds(sockets: Sequence[str], owner: str) -> None:
+    """An HAProxy that fails keeps no other from its release."""
+    errors = []
     for address in sockets:
-        with contextlib.suppress(MissingScriptError):
+        try:
             run_script_command(address, "release", owner)
+        except MissingScriptError:
+            continue
+        except CommandError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
 
 
 def run_script_command(address: str, *arguments: str) -> str:
