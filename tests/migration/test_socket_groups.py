@@ -249,6 +249,19 @@ sockets.read_sockets = check_sockets
         assert await execute(spec, "result = read_sizes(101)") == [9] * 60
 
 
+@mark_known_issue("fragments-across-a-pause")
+async def test_datagram_whose_fragments_are_far_apart_arrives():
+    send_others = "[socket.socket(type=2).sendto(b'', ('10.9.0.1', 9)) for _ in range(20)]; "
+    patch = SPLIT_DATAGRAM.replace("send_fragment(1, ", f"{send_others}send_fragment(1, ")
+    async with run_scripted_guest((patch, "")) as (cluster, spec):
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+        sizes = await execute(spec, "result = read_sizes(101)")
+        with expect_known_issue():
+            assert sizes == [8]
+
+
 async def test_datagram_whose_fragments_straddle_the_pause_arrives():
     async with run_scripted_guest((SPLIT_DATAGRAM, "")) as (cluster, spec):
         assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
