@@ -13,7 +13,8 @@ security rules.
 **Fix.** A thread with its own socket does the renewals and the route changes. A revision counts as applied only after it.
 
 **Open.** An agent's start, a withdrawal and a repair still wait for the RTNL on the event loop, so "did not answer start in
-30 s" can recur. `morrow.toml` was not run again.
+30 s" can recur. All [nine later runs](pauses-at-full-size.md#the-trace) of `morrow.toml` created their guests and upgraded
+every host, but their agents' logs were not read.
 
 **Cost.** One thread, and a thread switch for each batch of routes.
 

@@ -110,6 +110,8 @@ real-time priority too.
 | Guests, the storage server | The other three quarters | The third quarter |
 | The hosts' agents and their successors | The other three quarters | The same, so they can still delay a guest |
 
+Since the kernel forwards the guests' packets, their quarter is [too small](pauses-at-full-size.md#the-trace) at Morrow's size.
+
 ## Success ratios in the fault scenarios
 
 A failover can fill much of a short run. `chaos-small.toml` and `scenarios/database` therefore require only 10% or 50% of

@@ -13,6 +13,6 @@ own socket. The other losses were not traced. No fix was tried since.
 `traffic-full.toml` and `dense-full.toml` follow the description in bulk-load.md: 100,000 small packets a second and a second
 TCP guest, and full probes for all 1,200 guests. That guest's rate was not recorded, and is now that of the first.
 
-**Tests.** `tests/lab/test_open_bugs.py`, `test_guests_keep_their_limits_on_8_cpus`. **It has not been run**, because the machine
-was overloaded; its four scenarios load. `tests/dashboard/test_large_fleet.py` limits each answer to 1 s again, beside the
+**Tests.** `tests/lab/test_open_bugs.py`, `test_guests_keep_their_limits_on_8_cpus`. Its two `traffic` cases failed as expected, in one run
+each on a shared machine. The two `dense` cases **have not been run**; their scenarios load. `tests/dashboard/test_large_fleet.py` limits each answer to 1 s again, beside the
 CPU time.

@@ -7,5 +7,4 @@
 **Likely cause.** The guests are emulated, and a replaced QEMU process needs CPU time before its guest answers again. KVM was
 never available, so nothing is known about it. No fix was tried since.
 
-**Test.** `tests/lab/test_open_bugs.py`, `test_qemu_guests_keep_their_pause_limits_on_8_cpus`. **It has not been run**, because the machine was overloaded; its scenario loads.
-The mark is not strict until it has failed in this form.
+**Test.** `tests/lab/test_open_bugs.py`, `test_qemu_guests_keep_their_pause_limits_on_8_cpus`. It failed as expected in one run on a shared machine.

@@ -10,5 +10,5 @@ hollow hosts a lost control node cost one request 25 s, and on a slower machine 
 estimate, the detection and each surviving conductor's 2,667 handshakes exceed the 5 s of reachability. No fix was tried
 since.
 
-**Tests.** `tests/lab/test_open_bugs.py`, `test_every_answer_takes_...` and `test_lost_control_node_...`. **Neither has been run**,
-because the machine was overloaded. The first uses a committed fault sequence, not the one that showed the six answers.
+**Tests.** `tests/lab/test_open_bugs.py`, `test_every_answer_takes_...` and `test_lost_control_node_...`. **Neither has a verdict**:
+the first ran once, on a busy machine, where a gap in the pings made its lab invalid, and the second has not run. The first uses a committed fault sequence, not the one that showed the six answers.
