@@ -205,6 +205,24 @@ async def test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy(host):
         )
 
 
+QUEUE_LOOPBACK_MULTICAST = """
+receiver, interface = bind_udp(("239.1.1.1", 9000)), socket.inet_aton("127.0.0.1")
+request = socket.inet_aton("239.1.1.1") + interface
+receiver.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP, request)
+sender = socket.socket(type=socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_IP, socket.IP_MULTICAST_IF, interface)
+sender.sendto(bytes(6), ("239.1.1.1", 9000))
+move_socket(receiver, 101)
+"""
+
+
+async def test_datagram_of_a_group_on_the_loopback_interface_moves():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, QUEUE_LOOPBACK_MULTICAST) is None
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [6]
+
+
 # The guest gets a datagram's first fragment just before its packets are held.
 SPLIT_DATAGRAM = """
 import socket, struct

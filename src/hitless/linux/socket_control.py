@@ -16,6 +16,7 @@ from hitless.linux.namespaces import enter_network_namespace
 SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_PEEK_OFF, SO_BUF_LOCK = 32, 33, 42, 72
 _SO_ATTACH_FILTER = _SO_GET_FILTER = 26
 _SO_DETACH_FILTER = 27
+_LOOPBACK_ADDRESS = socket.inet_aton("127.0.0.1")
 _SO_ATTACH_REUSEPORT_CBPF, _SO_MEMINFO, _SO_DETACH_REUSEPORT_BPF = 51, 55, 68
 _SIOCGSKNS = 0x894C
 _MEMORY_USAGE = struct.Struct("=I4xI12xI")
@@ -57,6 +58,8 @@ def send_local_packet(connection: socket.socket, protocol: int, packet: bytes, h
         sender = socket.socket(type=socket.SOCK_RAW, proto=protocol)
     with sender:
         sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+        if protocol == socket.IPPROTO_RAW and packet[12] == _LOOPBACK_ADDRESS[0]:  # Its source.
+            sender.setsockopt(socket.SOL_IP, socket.IP_MULTICAST_IF, _LOOPBACK_ADDRESS)
         sender.sendto(packet, (host, 0))
 
 
