@@ -219,6 +219,19 @@ async def test_guest_that_does_not_start_is_given_back(host, monkeypatch, is_lau
     await wait_until(lambda: host.list_reports()[1:] == [expected])
 
 
+async def test_no_further_attempt_delays_the_return_of_a_guest(host, monkeypatch):
+    monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
+    monkeypatch.setattr(guest_controller, "_RETURN_TIMEOUT_S", 3600)
+    host.start_error = RemoteError("internal", "no space left on device")
+    host.set_desired("starting")
+    await wait_until(host.list_reports)
+    host.start_error = None
+
+    await asyncio.sleep(1.2)  # Above the longest delay between attempts.
+
+    assert host.guests == {}
+
+
 async def test_source_admits_unknown_peers_before_it_copies(host, monkeypatch):
     monkeypatch.setattr(guest_controller, "admit_unknown_peers", host.requests.append)
     await host.create_guest()

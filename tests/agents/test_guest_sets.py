@@ -284,3 +284,16 @@ def test_removed_rule_ends_no_outbound_connection_whose_record_has_expired(overl
     host.execute("nft", f"flush set inet hitless exceptions_{guest.address}")
     set_rules(overlay)
     assert is_delivered(*outbound)
+
+
+def test_rules_are_reported_again_when_their_guest_starts(overlay):
+    guest, host = overlay.guests[0], overlay.hosts[0]
+    host.configure(f"link delete {guest.interface}")
+    set_rules(overlay, rules_revision=2)
+    block_until(lambda: ReportPorts({guest.guest_id: 2}) in host.conductor.reports)
+    host.conductor.reports.clear()
+
+    guest.attach(host)
+    host.conductor.update_state()
+
+    block_until(lambda: ReportPorts({guest.guest_id: 2}) in host.conductor.reports)

@@ -15,7 +15,7 @@ from hitless_cloud.services.messages import (
     WatchRoutes,
 )
 from hitless_cloud.services.store import history, operations
-from hitless_cloud.services.store.unlisted_guests import UNLISTED_TENANT
+from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_guests, get_tenant_token, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -284,3 +284,57 @@ async def test_restore_of_whole_control_nodes_repeats_no_revision(manual_checks,
 
     with expect_known_issue():
         assert later["revision"] > lost_revision
+
+
+async def test_starting_guest_does_not_wait_for_a_reachable_older_host(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
+    guest_id = (await cloud.create_server())["id"]
+    for _ in ("placed", "routed"):
+        await cloud.schedule_guests()
+    await save_tables(cloud)
+
+    await lose_commits(cloud, monkeypatch)
+
+    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
+    assert list(await get_guests(host)) == [guest_id]
+
+
+async def test_rules_get_no_revision_before_the_rebase(manual_checks, cloud):
+    path = f"/v1/servers/{(await cloud.create_server())['id']}/rules"
+    await save_tables(cloud)
+    await restore_tables(cloud)
+
+    assert get_error(await cloud.client.put(path, json={"rules": []})) == (503, "unavailable")
+    await cloud.api.history.check_history()
+    assert (await cloud.client.put(path, json={"rules": []})).is_success
+
+
+async def test_volume_of_an_unlisted_guest_returns_to_its_server(cloud, host, monkeypatch):
+    server = await cloud.create_server()
+    await save_tables(cloud)
+    for _ in ("placed", "routed"):
+        await cloud.schedule_guests()
+    spec = (await get_guests(host))[server["id"]]
+    spec = msgspec.structs.replace(spec, guest_id=str(uuid.uuid4()))
+    await lose_commits(cloud, monkeypatch)
+    await report_unlisted_guest(host, spec)
+
+    await cloud.admin.delete(f"/v1/servers/{spec.guest_id}", headers=AS_UNLISTED_TENANT)
+    await report_guest(host, spec.guest_id, "deleted")
+
+    volume = (await cloud.client.get(f"/v1/volumes/{server['volume_id']}")).json()
+    assert volume["server_id"] == server["id"]
+
+
+@mark_known_issue("lost-commits-reuse-revisions")
+async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch):
+    await cloud.add_node("host-1")  # Runs the guest, and has not reported yet.
+    guest_id = await cloud.run_server(host)
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+
+    await report_guest(host, guest_id, "exited")
+
+    server = (await cloud.client.get(f"/v1/servers/{guest_id}")).json()
+    with expect_known_issue():
+        assert server["status"] != "exited"

@@ -28,6 +28,7 @@ from hitless_cloud.services.store import desired_state, operations, scheduling
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_guests, import_release, report_guest
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -280,3 +281,15 @@ async def test_large_body_is_not_parsed_before_its_turn(cloud, monkeypatch):
     response = await cloud.client.post("/v1/servers", content=b"x" * 20_000)
 
     assert get_error(response) == (429, "rate_limited")
+
+
+@mark_known_issue("stored-responses-unbounded")
+async def test_small_updates_do_not_store_a_large_server_each(cloud):
+    server = await cloud.create_server(rules=[{"protocol": "icmp"}] * limits.MAX_RULE_COUNT)
+    for _ in range(10):
+        (await cloud.client.patch(f"/v1/servers/{server['id']}", json={})).raise_for_status()
+
+    sql = "SELECT sum(octet_length(body)) FROM idempotency_keys"
+    byte_count = await cloud.database.fetch_value(sql)
+    with expect_known_issue():
+        assert byte_count < 3 * len(json.dumps(server))

@@ -24,7 +24,12 @@ from hitless_cloud.services.api.rows import RowFormat
 from hitless_cloud.services.api.volumes import explain_unusable_volume, find_recovery_error
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_PENDING_SERVER_COUNT, MAX_VOLUME_SIZE_GB
-from hitless_cloud.services.store.history import IS_RECOVERING_SQL, TICK_SQL, HistoryMonitor
+from hitless_cloud.services.store.history import (
+    HAS_DIVERGED_SQL,
+    IS_RECOVERING_SQL,
+    TICK_SQL,
+    HistoryMonitor,
+)
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
@@ -84,7 +89,7 @@ _GET_RULES_SQL = f"SELECT {render_json(_RULE_COLUMNS)} FROM guests WHERE {_LIVE_
 _REPLACE_RULES_SQL = f"""
 g AS (
     UPDATE guests SET rules = $3, rules_revision = rules_revision + 1
-    WHERE {_LIVE_GUEST} RETURNING *
+    WHERE {_LIVE_GUEST} AND NOT {HAS_DIVERGED_SQL} RETURNING *
 ), result AS (
     SELECT {render_json(_RULE_COLUMNS)} AS body, advance_revisions(ARRAY[host, spare_host], NULL)
     FROM g
@@ -254,6 +259,8 @@ class Servers:
 
 async def _explain_refused_update(call: Call) -> ApiError:
     sql = f"SELECT true FROM servers WHERE {LIVE_SERVERS} AND id = $2"
+    if isinstance(call.body, resources.RulesUpdate):  # An unlisted guest has rules, but no server.
+        sql = f"SELECT true FROM guests WHERE {_LIVE_GUEST}"
     if await call.database.fetch_value(sql, call.tenant, call.resource_id):
         return ApiError("unavailable", "the database was restored; revisions are being raised")
     return call.build_not_found_error()
@@ -286,7 +293,9 @@ async def get_rules(call: Call) -> str:
 async def replace_rules(call: Call) -> str:
     """Replace all security rules of a server."""
     rules = msgspec.json.encode(call.body.rules).decode()
-    return await call.write(_REPLACE_RULES_SQL, call.resource_id, rules)
+    return await call.write(
+        _REPLACE_RULES_SQL, call.resource_id, rules, explain_refusal=_explain_refused_update
+    )
 
 
 async def read_server_column(call: Call, column: str) -> str:

@@ -34,6 +34,7 @@ from hitless_cloud.services.network.udp_flows import admit_unknown_peers
 
 PREPARATION_TIMEOUT_S = 10.0
 START_TIMEOUT_S = 15.0
+_RETURN_TIMEOUT_S = 5.0  # For the conductor's answer to a guest that is given back.
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
 _UNLOGGED_RETRY_COUNT = 7
 _log = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ class GuestController:
         self._executed_spec: GuestSpec | None = None
         self._preparation_deadlines: dict[str, float] = {}  # By migration ID.
         self._start_deadline: float | None = None  # While a start has not launched the guest.
+        self._is_given_back = False
 
     @property
     def busy(self) -> bool:
@@ -117,6 +119,9 @@ class GuestController:
             is_late = self._start_deadline is not None and time.monotonic() >= self._start_deadline
             if is_late and spec.guest_id not in await self._host.fetch_guests():
                 self._publish_marker(START_FAILED_MARKER)
+                if not self._is_given_back:  # Another attempt could block the second step.
+                    self._is_given_back = True
+                    await wait_for_event(self._changed, _RETURN_TIMEOUT_S)
             raise
         self._start_deadline = None
         if is_due:
@@ -143,6 +148,7 @@ class GuestController:
         if self._start_deadline is not None:
             if not await self._is_launched(spec):
                 self._publish_marker(NOT_STARTED_MARKER)
+                self._is_given_back = False
                 return
             await self._host.network.call(ConnectPort(spec.guest_id))
             self._start_deadline = None

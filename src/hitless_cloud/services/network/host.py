@@ -207,14 +207,20 @@ class HostNetworkAgent(NetworkAgent):
                 self._uplinks or {gateway.tunnel_address for gateway in self.gateways}
             )
         ports = [port for port in self._ports.values() if port.guest_id]
-        self._connected_guest_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
+        connected_ids = {p.guest_id for p in ports if f"{p.address}/32" in routes}
+        # A guest that this host gave back may have returned unseen, and lost its report meanwhile.
+        started_ids, self._connected_guest_ids = (
+            connected_ids - self._connected_guest_ids,
+            connected_ids,
+        )
         # An incoming port may belong to a new migration, which needs its own report.
         incoming_ids = self._list_incoming_ids() if self.applied_revision != self.revision else ()
+        due_ids = started_ids.union(incoming_ids)
         for port in ports:
             applied_revision = self._applied_rules_revisions.get(port.guest_id)
             if applied_revision not in (None, port.rules_revision):
                 self._sets.save_flows(port)  # No flush may readmit what the report calls closed.
-            if applied_revision != port.rules_revision or port.guest_id in incoming_ids:
+            if applied_revision != port.rules_revision or port.guest_id in due_ids:
                 self._unreported_rules_revisions[port.guest_id] = port.rules_revision
         self._applied_rules_revisions = {port.guest_id: port.rules_revision for port in ports}
 

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import ipaddress
 import logging
+import math
 import time
 
 import asyncpg
@@ -26,6 +27,9 @@ from hitless_cloud.services.store.migrations import UNROUTED
 CHECK_INTERVAL_S = 1.0
 RECOVERY_S = 10.0  # While every host is reachable.
 MAX_RECOVERY_S = 60.0
+REPORT_TIMEOUT_S = (
+    15.0  # A reachable host that sends no VolumeUsage for so long has an older agent.
+)
 _FORCED_TIMELINE_STEP = 100  # A forced election skips at least as many timelines.
 _REBASE_TIMEOUT_S = 60.0
 _HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
@@ -63,12 +67,14 @@ SELECT coalesce((TABLE advanced), {TICK_SQL}, $1)"""
 
 _HAS_DIVERGED = f"(identity <> {_IDENTITY} OR {_TIMELINE} >= timeline + {_FORCED_TIMELINE_STEP})"
 IS_RECOVERING_SQL = f"EXISTS (SELECT FROM database_history WHERE is_recovering OR {_HAS_DIVERGED})"
+HAS_DIVERGED_SQL = f"EXISTS (SELECT FROM database_history WHERE {_HAS_DIVERGED})"
 _STATUS_SQL = f"""
 SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timeline,
     base_revision, is_recovering, CASE WHEN is_recovering THEN NOT EXISTS (
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
         EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable,
-    {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes
+    {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes,
+    {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL} AS waits_for_older_hosts
 FROM database_history"""
 _SAVE_TIMELINE_SQL = f"UPDATE database_history SET timeline = {_TIMELINE} WHERE NOT {_HAS_DIVERGED}"
 
@@ -157,6 +163,7 @@ class HistoryMonitor:
         self._private_network = private_network
         self._base_revision = 0  # Of the recovery that the times below belong to.
         self._started_at = self._host_missed_at = 0.0
+        self._report_deadline = math.inf
 
     async def create_table(self) -> None:
         """The schemas of the releases are frozen, and these tables belong to none of them."""
@@ -186,6 +193,12 @@ class HistoryMonitor:
             await self._advance_recovery(status["base_revision"], status["are_hosts_reachable"])
         elif status["has_verified_volumes"]:
             await unverified_volumes.release_verified_volumes(self._database)
+        if status["waits_for_older_hosts"] and not status["is_recovering"]:
+            self._report_deadline = min(self._report_deadline, time.monotonic() + REPORT_TIMEOUT_S)
+            if time.monotonic() >= self._report_deadline:
+                await unverified_volumes.release_starting_volumes(self._database)
+        else:
+            self._report_deadline = math.inf
         await self._advance_tick()
 
     async def _advance_tick(self) -> None:

@@ -103,10 +103,16 @@ written AS (
 )
 SELECT revision, pg_notify($3, '') FROM clock"""
 
-_DELETE_GUESTS_SQL = """
-WITH removed AS (DELETE FROM guests WHERE id = ANY ($1) RETURNING id, volume_id, host, spare_host),
-detached AS (
-    UPDATE volumes SET server_id = NULL, deleted = delete_with_server
+UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has a colon.
+# An unlisted guest may have taken its volume from a server that the lost commits had deleted.
+_DELETE_GUESTS_SQL = f"""
+WITH removed AS (
+    DELETE FROM guests WHERE id = ANY ($1) RETURNING id, tenant, volume_id, host, spare_host
+), detached AS (
+    UPDATE volumes SET deleted = delete_with_server,
+        server_id = CASE WHEN removed.tenant = '{UNLISTED_TENANT}' THEN (
+            SELECT g.id FROM guests g
+            WHERE g.volume_id = volumes.id AND g.id <> ALL ($1) AND state <> 'lost' LIMIT 1) END
     FROM removed WHERE volumes.id = volume_id AND server_id = removed.id
 ), cancelled AS (
     UPDATE migrations SET phase = 'aborted', reason = 'cancelled', detail = 'the guest was deleted',

@@ -14,10 +14,14 @@ from hitless.database.client import Connection, Database
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_MEMORY_MIB
 from hitless_cloud.services.messages import GuestReport, GuestSpec
-from hitless_cloud.services.store.ledger import LedgerChange, change_ledger, update_routes
+from hitless_cloud.services.store.ledger import (
+    UNLISTED_TENANT,
+    LedgerChange,
+    change_ledger,
+    update_routes,
+)
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
-UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has a colon.
 _log = logging.getLogger(__name__)
 
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.

@@ -33,9 +33,18 @@ UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
 _VERIFIED_VOLUMES = f"""unverified_volumes WHERE NOT EXISTS ({UNREPORTED_HOSTS_SQL})
     AND id <> ALL (ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS}))"""
 HAS_VERIFIED_VOLUMES_SQL = f"EXISTS (SELECT FROM {_VERIFIED_VOLUMES})"
-_RELEASE_SQL = f"""
-WITH released AS (DELETE FROM {_VERIFIED_VOLUMES} RETURNING id)
+_RELEASE_SQL = """
+WITH released AS (DELETE FROM {} RETURNING id)
 SELECT DISTINCT host FROM guests WHERE state = 'starting' AND volume_id IN (TABLE released)"""
+
+# An older agent reports only after its upgrade, and a `starting` guest blocks a drain for that.
+# Such a guest runs elsewhere only if it has migrated, and then that host has its export's lock.
+_STARTING_VOLUMES = f"""unverified_volumes held
+WHERE EXISTS (SELECT FROM guests WHERE volume_id = held.id AND state = 'starting')
+  AND id <> ALL (ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS}))
+  AND NOT EXISTS ({UNREPORTED_HOSTS_SQL} EXCEPT SELECT node FROM member_status WHERE reachable)"""
+WAITS_FOR_OLDER_HOSTS_SQL = f"""CASE WHEN EXISTS (TABLE unverified_volumes)
+    THEN EXISTS (SELECT FROM {_STARTING_VOLUMES}) END"""
 
 # A report about an earlier revision says nothing about the guests that were lost since. The lock
 # rereads the base revision after a concurrent rebase.
@@ -60,5 +69,14 @@ async def record_volume_usage(database: Database, host: str, content: str) -> No
 
 
 async def release_verified_volumes(database: Database) -> None:
+    await _release_volumes(database, _VERIFIED_VOLUMES)
+
+
+async def release_starting_volumes(database: Database) -> None:
+    await _release_volumes(database, _STARTING_VOLUMES)
+
+
+async def _release_volumes(database: Database, volumes_sql: str) -> None:
+    sql = _RELEASE_SQL.format(volumes_sql)
     async with database.transaction() as connection, change_ledger(connection) as change:
-        change.notified_hosts.update(row["host"] for row in await connection.fetch(_RELEASE_SQL))
+        change.notified_hosts.update(row["host"] for row in await connection.fetch(sql))
