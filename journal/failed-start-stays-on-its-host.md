@@ -16,6 +16,10 @@ start has failed for 15 s gives the guest back in two steps:
 **Wrong guess.** The first attempt stopped because a host's promise never to start a guest seemed to need a new
 message, which an older agent would ignore after a rollback. The listing as "running" is that promise.
 
+**Regressions**, found by a model-run review. The next attempt could block for 10 s between the two steps, so the agent now
+waits up to 5 s for the conductor instead. A guest that returned to the same host could keep `rules_applied: false`, so a
+network agent now reports a guest's rules again when it starts.
+
 **Cost.** Each scheduler scans `guests` once a second. While the storage is down, a new server changes its host
 about every 16 s, and reads `pending` in between. If the agent is replaced between the two steps, the server ends
 as `exited` without having run. A server with the administrator's `host` stays.

@@ -38,7 +38,17 @@ check. Cost: one small commit a second for each service.
 **Found on the way.** A compute agent repeated its reports only after a jump of 2^31. Two restores of one backup
 within 35 minutes differ by less, so it now takes 2^16.
 
-**Open.** If the control services restart with the restored database, as from snapshots of whole machines, and
+**From a model-run review of these fixes.** A held `starting` guest blocked the drain for the upgrade that its older
+host needed in order to report. Such a guest now starts once every unreported host has been reachable for 15 s; if it
+has migrated to one of them, only its export's lock protects the volume. A PUT of rules could reuse a revision in the
+second before the rebase, and now gets 503. Deleting an unlisted guest detached a volume that a restored server also
+had; it now returns to that server.
+
+**Open.** A guest whose migration was lost reads `exited` until its real host has reported it. Holding that report back
+needs the first host to repeat it later, which was not built. `test_guest_whose_migration_was_lost_does_not_read_exited`
+is expected to fail.
+
+If the control services restart with the restored database, as from snapshots of whole machines, and
 no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte
 what a power loss at the time of the copy would have left, so no test on the control nodes can tell the two apart.
 Raising all revisions after every full restart would, but a checker of A1 counts each revision as one write.

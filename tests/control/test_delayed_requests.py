@@ -8,9 +8,9 @@ import asyncpg
 import pytest
 
 from hitless.database.config import OutcomeUnknownError
-from hitless_cloud.services.api import servers
+from hitless_cloud.services.api import administration, servers
 from tests.control.test_api import get_error
-from tests.support.control_plane import report_guest
+from tests.support.control_plane import get_tenant_token, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -170,3 +170,18 @@ async def test_repeat_of_a_conflict_gets_it_again_after_a_rollback(cloud):
 
     with expect_known_issue():
         assert keys == []
+
+
+async def test_collision_with_the_same_tenant_is_no_conflict(cloud, monkeypatch):
+    """Without the arbiter, the statement fails as the loser of two concurrent creations can."""
+    sql = administration._PUT_TENANT_SQL.replace(
+        "ON CONFLICT (name) DO UPDATE SET token_hash = $3", ""
+    )
+    monkeypatch.setattr(administration, "_PUT_TENANT_SQL", sql)
+    body = {"token": get_tenant_token("alice")}
+
+    responses = [
+        await cloud.admin.put(f"/admin/tenants/{name}", json=body) for name in ("alice", "bob")
+    ]
+
+    assert list(map(get_error, responses)) == [(503, "unavailable"), (409, "conflict")]

@@ -5,7 +5,13 @@ import msgspec
 from hitless.protocol.configuration import Name
 from hitless_cloud.services.api.access import hash_token
 from hitless_cloud.services.api.draining import DrainMonitor
-from hitless_cloud.services.api.operation import ApiError, ApiOperation, Call, render_json
+from hitless_cloud.services.api.operation import (
+    ApiError,
+    ApiOperation,
+    Call,
+    build_collision_error,
+    render_json,
+)
 from hitless_cloud.services.api.resources import (
     GuestMobility,
     GuestPlacement,
@@ -51,6 +57,9 @@ async def put_tenant(call: Call) -> str:
 
 
 async def _explain_refused_token(call: Call) -> ApiError:
+    sql = "SELECT true FROM tenants WHERE name <> $1 AND token_hash = $2"
+    if not await call.database.fetch_value(sql, call.resource_id, hash_token(call.body.token)):
+        return build_collision_error()  # With a concurrent creation of this same tenant.
     return ApiError("conflict", "another tenant has this token")
 
 
