@@ -10,6 +10,7 @@ import msgspec
 from hitless.database.client import Database
 from hitless.node import certificates
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.membership import NodeDescription, Registration
@@ -24,6 +25,7 @@ from hitless_cloud.services.messages import (
     WatchHost,
 )
 from hitless_cloud.services.scheduler import schedule_guests
+from hitless_cloud.services.service import LISTENER_KEY
 from hitless_cloud.services.store import operations
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.support.postgres import find_free_port
@@ -66,6 +68,7 @@ class ControlPlane:
         self._private_network = private_network
         self._authority = certificates.create_authority()
         self._links = []
+        self._stores = []
         self._clients = []
 
     async def start(self, release=1):
@@ -84,6 +87,9 @@ class ControlPlane:
             await link.close()
         for service in list(self.services):
             await self.stop_service(service)
+        for store in self._stores:  # A worker has few ports, and these would keep them.
+            if entry := store.pop(LISTENER_KEY, None):
+                close_descriptors(entry.descriptors)
         await self.database.close()
 
     async def start_api(self, release, predecessor=None, name=None):
@@ -103,6 +109,7 @@ class ControlPlane:
         node = predecessor.context.node if predecessor else f"control-{uuid.uuid4().hex[:8]}"
         config_path = predecessor.context.config_path if predecessor else self.write_config(node)
         store = predecessor.context.descriptors if predecessor else MemoryDescriptorStore()
+        self._stores.append(store)
         incarnation = f"{node}:{uuid.uuid4().hex}:{release}"
         service = create_service(
             ServiceContext(
