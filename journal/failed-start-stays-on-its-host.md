@@ -24,6 +24,10 @@ network agent now reports a guest's rules again when it starts.
 about every 16 s, and reads `pending` in between. If the agent is replaced between the two steps, the server ends
 as `exited` without having run. A server with the administrator's `host` stays.
 
+**Open.** That replacement has two round trips to a conductor to fall into, and longer if none answers. Taking `exited` for
+`not-started` would run a guest twice that had launched and exited.
+`test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_server` is expected to fail.
+
 **Tests.** `test_guest_that_its_host_does_not_start_moves_to_another` and its neighbours in
 `tests/control/test_tenant_limits.py`, and `test_guest_that_does_not_start_is_given_back` in
 `tests/agents/test_compute.py`.

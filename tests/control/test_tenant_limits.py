@@ -293,3 +293,17 @@ async def test_small_updates_do_not_store_a_large_server_each(cloud):
     byte_count = await cloud.database.fetch_value(sql)
     with expect_known_issue():
         assert byte_count < 3 * len(json.dumps(server))
+
+
+@mark_known_issue("failed-start-stays-on-its-host")
+async def test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_server(cloud):
+    host = await cloud.add_node("host-0")
+    server_id = (await cloud.create_server())["id"]
+    await cloud.schedule_guests()
+    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+
+    await report_guest(host, server_id, "exited")  # The next agent finds no process.
+
+    placement = await cloud.get_placement(server_id)
+    with expect_known_issue():
+        assert placement["status"] == "pending"
