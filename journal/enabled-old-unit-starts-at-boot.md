@@ -6,8 +6,11 @@
 
 **Cause.** A removal relied on deleting the environment file, which the new unit of that component writes again.
 
-**Fix.** A removal disables an enabled unit. `systemctl disable` also removes the link of a unit that lives elsewhere, so that
-link is made again. A rollback does not enable the unit again; the node agent starts it at each boot.
+**Fix.** A removal deletes the unit's `.wants` links. A rollback does not make them again; the node agent starts the unit at
+each boot.
+
+**Failed attempt.** `systemctl disable` also deletes the unit's aliases. A model-run test of that fix named a unit by its alias,
+which then blocked both the upgrade and the rollback (`test_replaced_unit_keeps_the_alias_that_its_release_names`).
 
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_replaced_unit_does_not_start_at_a_boot_and_can_be_restored`.
 

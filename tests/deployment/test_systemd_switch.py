@@ -254,9 +254,22 @@ async def test_replaced_unit_does_not_start_at_a_boot_and_can_be_restored(machin
     machine.run_script(f"systemctl enable {directory}/web.service")
     bundle = build_bundle(node, "2", "second", unit="web-2.service")
     assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    machine.run_script("systemctl daemon-reload")
     assert "web.service" not in machine.run_script("systemctl show -P Wants multi-user.target")
     await roll_back(node)
     assert list_active_units(machine, "web", "web-2") == ["web"]
+
+
+async def test_replaced_unit_keeps_the_alias_that_its_release_names(machine, node):
+    install = "[Install]\nWantedBy=multi-user.target\nAlias=shop.service\n"
+    write_unit(machine, "web-2.service", UNIT + install)
+    machine.run_script("systemctl enable web-2")
+    bundle = build_bundle(node, "2", "second", unit="shop.service")
+    assert (await node.switch_to(bundle, "up")).state == "succeeded"
+    await roll_back(node)
+    assert list_active_units(machine, "web", "web-2") == ["web"]
+    assert machine.run_script("systemctl show -P Id shop") == "web-2.service"
+    assert not list(machine.root.glob("etc/systemd/system/*.wants/web-2.service"))
 
 
 async def test_unit_that_a_boot_has_started_does_not_outrank_the_selection(machine, node):

@@ -23,6 +23,7 @@ from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.tasks import TaskSet
 
 _RETRY_INTERVAL_S = 1.0
+_UNIT_DIRECTORY = Path("/etc/systemd/system")
 _log = logging.getLogger(__name__)
 
 
@@ -84,6 +85,18 @@ def _get_invocation_path(config: NodeConfig, name: str) -> Path:
     return Path(config.runtime_directory, "units", f"{name}.json")
 
 
+def _prevent_start_at_boot(unit: str) -> None:
+    """A removed unit would start beside its successor, with that one's environment.
+
+    `systemctl disable` also removes aliases, links and other units, which a rollback needs.
+    """
+    try:
+        for path in _UNIT_DIRECTORY.glob(f"*.wants/{unit}"):
+            path.unlink()
+    except OSError as error:
+        raise ServiceError(f"cannot keep {unit} from starting at a boot: {error}") from None
+
+
 def _quote(value: str) -> str:
     """Quote as systemd.exec(5) describes for EnvironmentFile."""
     return '"' + "".join(f"\\{item}" if item in '"\\`$' else item for item in value) + '"'
@@ -139,9 +152,8 @@ class SystemdSupervisor:
     async def remove(self, target: StagedRelease) -> None:
         async with self._lock:
             await self._prepare_stop(target)
-            unit = await self._query_properties("LoadState,ActiveState,UnitFileState,FragmentPath")
-            if unit["UnitFileState"] == "enabled":
-                await self._disable_unit(Path(unit["FragmentPath"]))
+            unit = await self._query_properties("Id,LoadState,ActiveState")
+            _prevent_start_at_boot(unit["Id"])
             # systemctl refuses to stop a unit that it does not have.
             if (unit["LoadState"], unit["ActiveState"]) != ("not-found", "inactive"):
                 await self._change_state(self.release, "stop")
@@ -221,13 +233,6 @@ class SystemdSupervisor:
                 await self._run_release(self.release, "start")
             raise
 
-    async def _disable_unit(self, fragment_path: Path) -> None:
-        """At the next boot it would start beside its successor, with that one's environment."""
-        path = fragment_path.resolve()
-        await self._run_systemctl(self.release, "disable")
-        if not fragment_path.exists():  # That has also removed its link, which a rollback needs.
-            await self._run_systemctl(self.release, "link", unit=str(path))
-
     async def _run_pre_stop_command(self, target: StagedRelease) -> None:
         """A unit that is not known to be ready may have traffic, but must remain replaceable."""
         try:
@@ -294,9 +299,9 @@ class SystemdSupervisor:
         finally:
             watchdog.cancel()
 
-    async def _run_systemctl(self, release: StagedRelease, *arguments: str, unit: str = "") -> str:
+    async def _run_systemctl(self, release: StagedRelease, *arguments: str) -> str:
         component = release.components[self._name]
-        command = ["systemctl", *arguments, "--", unit or release.substitute(component.unit)]
+        command = ["systemctl", *arguments, "--", release.substitute(component.unit)]
         stop_timeout_s = self.release.components[self._name].stop_timeout_s
         timeout_s = component.start_timeout_s + stop_timeout_s
         outcome = await run_command(command, timeout_s, buffers_in_memory=True)
