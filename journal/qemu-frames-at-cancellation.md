@@ -13,3 +13,4 @@ than QEMU's two queues of 10,000.
 queue. It now checks the guest's memory. The two pings that `qemu.toml` once lost are still not explained.
 
 **Test.** `test_cancelled_replacement_keeps_more_frames_than_the_receive_queue`. `test_frame_log.py` expects the new length.
+The duplicates are still open, and no fix was tried: `test_cancelled_replacement_delivers_no_frame_twice` is expected to fail. It showed them in 1 of 3 runs.
