@@ -142,7 +142,7 @@ async def test_new_guest_reads_no_zeros_from_a_reinstalled_storage_node(host):
     backup_path = await reinstall_storage(host, is_complete=False)
     guest = await host.start_guest(msgspec.structs.replace(build_spec(1), volume=SPEC.volume))
     read = asyncio.create_task(guest.call("read", 0, 4))
-    await asyncio.wait([read], timeout=2)
+    await asyncio.wait([read], timeout=30)
     backup_path.rename(host.directory / "volumes" / SPEC.volume.export_name)
     assert await read == "data"
 
