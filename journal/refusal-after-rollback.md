@@ -7,13 +7,14 @@
 cannot take effect. The older API takes that row for another request's.
 
 **Fix.** A 404 for a UUID is not stored. No attempt can succeed with an ID that is gone, so it needs no fence, and each
-repeat gets 404 from either API. Such a key can now be used for another request, as in 0.2.0.
+repeat gets 404 from either API. Such a key can now be used for another request, as in 0.2.0. A model-run test of
+this fix showed that it breaks T3 for a client that reuses a key. It stays, since the stored 404 misled clients that do not.
 
 **Open.** A stored `conflict` still reads as `idempotency_key_reused` there: a 409 without an effect, with the wrong code.
 The older API can only replay a row as a success or refuse it with that code. A row that it does not see would not
 fence its own delayed attempts during an upgrade, which can erase a volume. That is worse, so the row stays.
 
 **Tests.** `test_repeat_of_a_404_gets_it_again_after_a_rollback` in `tests/control/test_delayed_requests.py`, and its
-counterpart for a conflict, which is expected to fail.
+counterpart for a conflict, which is expected to fail, as is `test_key_of_a_404_is_refused_for_another_request`.
 
 **Reruns.** record/01 passed.

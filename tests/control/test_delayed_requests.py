@@ -172,6 +172,18 @@ async def test_repeat_of_a_conflict_gets_it_again_after_a_rollback(cloud):
         assert keys == []
 
 
+@mark_known_issue("refusal-after-rollback")
+async def test_key_of_a_404_is_refused_for_another_request(cloud):
+    response = await cloud.client.delete(f"/v1/volumes/{uuid.uuid4()}", headers=KEY)
+    assert response.status_code == 404
+
+    response = await cloud.client.post("/v1/groups", json={}, headers=KEY)
+
+    assert response.status_code in (201, 409)
+    with expect_known_issue():
+        assert response.status_code == 409
+
+
 async def test_collision_with_the_same_tenant_is_no_conflict(cloud, monkeypatch):
     """Without the arbiter, the statement fails as the loser of two concurrent creations can."""
     sql = administration._PUT_TENANT_SQL.replace(
