@@ -84,6 +84,6 @@ All ran on a shared machine, at load averages of 35 to 140. The lab gained cinde
 | `test_driver`, `test_known_issues`, openstack/07 and `test_canary`, in one lab | Passed, but the test of a long pause **showed none**: its stall ended before the last copy. It now lasts until the end |
 | `test_rollback`, the test of a long pause and openstack/09, in a new lab | Passed: 0 of 110,620 pings lost, 0 of 4,330 requests failed, 21 backups. The pause showed |
 | The copy of openstack/12, and openstack/08, in that lab | Passed |
-| openstack/01, in that lab | Passed |
+| openstack/01, in that lab | Passed with no downgrade. One guest of the host **lost 1 of 2,311 pings** early in the switch, for an unknown cause |
 
 Each test of `make test-openstack` has thus passed or shown its known issue, but not in one invocation.
