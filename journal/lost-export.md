@@ -9,6 +9,8 @@ restored. This also protects the guests of older hypervisors. A new export is re
 
 A reinstalled node has no records either, and cannot tell that it is not new. So it creates no export until a marker says that its records are complete. `hitless deploy install` writes the marker, after
 it has recorded each volume that a majority of the cloud's databases lists for that node. A running node of an earlier version gets only the marker.
+The first playbook took any running node without the directory for one, also one that had lost it. A model's reading found that, and the node's unit now decides
+(`tests/deployment/test_volume_records.py`).
 
 **What was not enough.** Each new export is one byte smaller for each second of its creation time, and a hypervisor refuses one that has shrunk since it last connected. That missed a guest's first connection on a
 host, and the guests of older hypervisors (fixes-3/07). It remains for records that are outdated. No frozen message has a field for the size, and NBD cannot open without creating.

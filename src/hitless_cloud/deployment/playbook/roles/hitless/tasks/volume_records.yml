@@ -4,7 +4,8 @@
   ansible.builtin.shell: |
     if [ ! -e /etc/systemd/system/nbdkit.service ]; then echo unknown
     elif [ -e {{ hitless_record_directory }}/.complete ]; then echo complete
-    elif [ ! -e {{ hitless_record_directory }} ] && systemctl -q is-active nbdkit; then echo earlier_version
+    elif ! grep -qF {{ hitless_record_directory }} /etc/systemd/system/nbdkit.service &&
+      systemctl -q is-active nbdkit; then echo earlier_version
     else echo unknown
     fi
   register: hitless_records
