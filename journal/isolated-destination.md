@@ -15,4 +15,7 @@ heartbeat's format has no field for this.
 
 **Test.** `test_host_that_reaches_no_network_node_refuses_incoming_guests` in `tests/agents/test_gateway_prober.py`.
 
-**Reruns.** network/10 passed.
+**Reruns.** network/10 passed when the fix was made.
+
+**Open again.** On later code it failed in 2 of 2 runs: `node check` names the host, but the upgrade still moves the guests there.
+The cause is not known, and no fix has been tried. The test above passes, so it does not cover this.
