@@ -7,10 +7,17 @@ process's own listener closes it after 5 s.
 
 **Cause.** Only `timeout client 120s` covers the handshake. Debian 12's HAProxy 2.6 has no `timeout client-hs`.
 
-**Not fixed.** A `timeout client` of 5 s was tried on HAProxy 2.6.12: it closed the handshake after 5.0 s, but also an idle
-keep-alive connection, despite `timeout http-keep-alive 110s`. Tenants' requests would then race with that close, and end
-without a response, which is worse. A second, TCP-mode listener in front would double each connection's descriptors and buffers,
-and was not built. The last 1,000
-connections are kept for sources that have few, which limits the harm.
+**Not fixed.** Two attempts on HAProxy 2.6.12 each closed the handshake after 5.0 s, and each caused a worse bug.
+
+1. `timeout client 5s` also closed idle keep-alive connections, despite `timeout http-keep-alive 110s`. Tenants' requests would
+   race with that close, and end without a response.
+2. A TCP-mode listener that ends TLS (`timeout client 5s`, `timeout tunnel 120s`), in front of the HTTP listener on an abstract
+   socket, kept idle connections. But a client without a token then holds twice the memory. In the lab, 100 connections that
+   pipelined `/openapi.json` and read nothing took 1,419 KiB each instead of 695 KiB (one run each), or 10.8 GiB instead of
+   5.3 GiB for 8,000 (computed), beside PostgreSQL. Each client also needs three descriptors, and with a hard limit of 20,000
+   the lab's HAProxy did not start with the doubled `maxconn`.
+
+The limit would exclude nobody who means harm, since a finished handshake and a request for `/health` keep a connection for
+110 s. The last 1,000 connections are kept for sources that have few. No HAProxy with `timeout client-hs` was available to test.
 
 **Test.** `tests/security/test_listener_limits.py`, `test_proxy_closes_an_unfinished_handshake_after_5_s`.
