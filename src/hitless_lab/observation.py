@@ -125,7 +125,9 @@ class Observation:
         for machine in self._machines:
             self._tasks.spawn(self._follow_remote_guests(machine))
             self._tasks.spawn(machine.follow_processes())
-        self._population = Population(self._description, self._history, self._traffic, self._shards)
+        self._population = Population(
+            self._description, self._history, self._traffic, self._shards, self._watcher
+        )
         await self._population.add_initial_guests()
         await asyncio.gather(
             self._database.call(DatabaseObserver.start), self._journal.call(JournalFollower.start)

@@ -12,6 +12,7 @@ from hitless_lab.description import LabDescription, LabGuest
 from hitless_lab.guests import build_planned_rules
 from hitless_lab.load.traffic import ApiTraffic
 from hitless_lab.probes.shard import ProbeShard
+from hitless_lab.probes.watcher import ProcessWatcher
 from hitless_lab.probes.worker import ObserverTasks, Worker
 from hitless_lab.scenario_values import DEFAULT_POOL
 
@@ -49,6 +50,7 @@ class Population:
         history: History,
         traffic: Worker[ApiTraffic],
         shards: Sequence[Worker[ProbeShard]],
+        watcher: Worker[ProcessWatcher],
     ) -> None:
         self.guests: dict[str, Guest] = {}  # Those that are not being deleted.
         self.shards_by_guest: dict[str, Worker[ProbeShard]] = {}
@@ -57,6 +59,7 @@ class Population:
         self._history = history
         self._traffic = traffic
         self._shards = shards
+        self._watcher = watcher
         self._guest_counts: Counter[Worker[ProbeShard]] = Counter()
         self._tasks = ObserverTasks(history)
         self._running: set[asyncio.Task[None]] = set()
@@ -166,6 +169,7 @@ class Population:
         if change := self._rule_changes.get(guest_id):
             await asyncio.wait([change])
         await self.shards_by_guest[guest_id].call(ProbeShard.retire_guest, guest_id)
+        await self._watcher.call(ProcessWatcher.find_guest_process, guest_id)
         await self._traffic.call(ApiTraffic.delete_guest, guest)
 
     async def _change_rules(self, get_preferred_ids: Callable[[], list[str]]) -> None:

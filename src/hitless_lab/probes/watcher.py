@@ -80,6 +80,11 @@ class ProcessWatcher:
         changed, self._changed_guest_ids = self._changed_guest_ids, set()
         return {guest_id: self._guest_hosts[guest_id] for guest_id in changed}
 
+    async def find_guest_process(self, guest_id: str) -> None:
+        """Call before a delete: a guest that has only just started can exit between two scans."""
+        if guest_id not in self._guest_hosts:
+            self._scan(is_final=True)
+
     async def list_processes(self) -> list[Process]:
         return self._history.processes
 
