@@ -1,4 +1,4 @@
-# A migration lost RAM writes that bypass the guest's mapping (partly open)
+# A migration lost RAM writes that bypass the guest's mapping
 
 **Found by** reading, in a model-run test of the guests (`pwrite`, `madvise`), and shown by a second one, which added a forked child (core/06). A model-run review of the first fix found more ways (fixes-3/01, 04).
 
@@ -12,6 +12,7 @@ if its RAM fits one pause, and is otherwise `not_migratable`, with the cause.
 |---|---|
 | `pwrite`, AIO, `MADV_REMOVE`, `fallocate` | The kernel has cleared the file's set-user-ID bit. |
 | A second mapping, however brief | The file has an access time, or `/proc/PID/maps` shows it. |
+| A duplicate made by `mremap`, however brief | A perf event on the call's tracepoint, filtered by the RAM's addresses (`syscall_counter.py`) |
 | A child, however it is reaped | A read-only anonymous page of the parent is no longer exclusive (`fork_canary.py`). A child that maps the RAM counts as long as it lives. |
 | io_uring's registered buffers (no test) | `VmPin` |
 
@@ -20,9 +21,16 @@ the PID namespace's last ID, which took threads for children and missed `SA_NOCL
 Inherited perf counters could tell threads from children, but only while the guest is parked; they were not built.
 
 **Cost.** A few reads of `/proc` in each scan, one of them in the pause. `pread` or `sendfile` of the RAM also sets the access time, so a large guest that keeps doing that is refused.
+While a migration copies, each system call of its host takes the kernel's tracing path. Opening a host's first event took 1 to 82 ms, before the copy. Closing its last took 81 to 187 ms, in a thread;
+the exit of a hypervisor that is killed during a migration takes that much longer.
 
-**Still open.** `mremap` with an old size of 0 duplicates a mapping without a call into the file system. If the duplicate ends before the next scan, its writes are lost. No trace of it was found, and
-comparing all RAM in the pause would refuse every large guest. Denying the call would break such a guest on its destination, even if its duplicate lasts and is noticed. Test: `test_brief_duplicate_of_the_mapping_is_noticed`.
+**`mremap`** with an old size of 0 calls no file system, and leaves no trace in `/proc`. Rejected for it:
+
+- A seccomp filter cannot reach the guests that an older release started, which are those of an upgrade. It does not know the RAM's address, so it would also break programs that duplicate other memory.
+- `UFFD_FEATURE_EVENT_REMAP` cannot be added to a registered descriptor, and blocks the guest while no hypervisor reads it.
+- Comparing all RAM in the pause would refuse every large guest.
+
+The tracepoint omits 32-bit programs. A kernel without it still migrates, with a warning, as it did before.
 
 **Tests.** `test_untracked_writes.py`, `test_change_of_copied_memory_by_a_system_call_reaches_the_destination` and
 `test_large_guest_is_refused_only_while_a_child_can_write_its_ram`.

@@ -44,6 +44,13 @@ if not os.fork():
 with contextlib.suppress(ChildProcessError):
     os.wait()
 """
+WRITE_THROUGH_DUPLICATE = """
+libc = ctypes.CDLL(None)
+libc.mremap.restype = ctypes.c_long
+second = libc.mremap(ctypes.byref(ctypes.c_char.from_buffer(ram)), ctypes.c_long(), 4096, 1)
+ctypes.memmove(second, b"new", 3)
+libc.munmap(ctypes.c_long(second), 4096)
+"""
 
 
 async def execute(spec, statements, timeout_s=120):
@@ -94,6 +101,7 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
         (WRITE_IN_CHILD.format(disposition="SIG_IGN"), "new"),
         ("import builtins; builtins.second = mmap.mmap(3, 0); second[:3] = b'new'", "new"),
         ("with mmap.mmap(3, 0) as second: second[:3] = b'new'", "new"),
+        (WRITE_THROUGH_DUPLICATE, "new"),
     ],
     ids=[
         "pwrite",
@@ -103,6 +111,7 @@ async def test_volume_read_that_ends_during_the_copy_reaches_the_destination():
         "child that the kernel reaps",
         "second mapping",
         "brief mapping",
+        "brief duplicate",
     ],
 )
 async def test_change_of_copied_memory_by_a_system_call_reaches_the_destination(

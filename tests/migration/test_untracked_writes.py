@@ -9,7 +9,6 @@ import pytest
 
 from hitless.linux.fork_canary import ForkCanary
 from hitless_cloud.services.hypervisor.migration.untracked import UntrackedWrites
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 PROGRAM = """
 import ctypes, mmap, os, signal, struct, sys, threading
@@ -41,23 +40,29 @@ MAP_TWICE_WITH_MREMAP = (
 
 
 @contextlib.contextmanager
-def watch_process():
+def watch_process(preparation="pass"):
     """Yield a function that runs a statement in a new process, and returns the cause found."""
     memory = os.memfd_create("ram")
     os.ftruncate(memory, 1 << 20)
     command = [sys.executable, "-S", "-c", PROGRAM, str(memory)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(command, pass_fds=[memory], text=True, **pipes) as process:
-        writes = UntrackedWrites(process.pid, memory, int(process.stdout.readline()))
 
-        def find_cause_after(statement):
+        def run_statement(statement):
             print(statement, file=process.stdin, flush=True)
             assert process.stdout.readline() == "\n"
+
+        def find_cause_after(statement):
+            run_statement(statement)
             return writes.find_cause(reset=True)
 
+        address = int(process.stdout.readline())
+        run_statement(preparation)
+        writes = UntrackedWrites(process.pid, memory, address)
         try:
             yield find_cause_after
         finally:
+            writes.close()
             os.close(memory)
 
 
@@ -84,8 +89,9 @@ def test_other_way_to_write_is_noticed(statement):
         (WRITE_WITH_AIO, "pwrite"),
         ("mmap.mmap(memory, 0).close()", "maps its RAM again"),
         (FORK_WITHOUT_ZOMBIE, "child processes"),
+        (MAP_TWICE_WITH_MREMAP, "mremap"),
     ],
-    ids=["pwrite", "remove", "AIO", "brief mapping", "SA_NOCLDWAIT"],
+    ids=["pwrite", "remove", "AIO", "brief mapping", "SA_NOCLDWAIT", "brief duplicate"],
 )
 def test_write_that_ends_between_two_scans_is_noticed_each_time(statement, expected_cause):
     with watch_process() as find_cause_after:
@@ -119,9 +125,18 @@ def test_fork_of_a_program_without_relocations_is_noticed(tmp_path):
         assert [canary.consume_fork(), canary.consume_fork()] == [True, False]
 
 
-@mark_known_issue("untracked-ram-writes")
-def test_brief_duplicate_of_the_mapping_is_noticed():
-    with watch_process() as find_cause_after:
-        cause = find_cause_after(MAP_TWICE_WITH_MREMAP)
-        with expect_known_issue():
-            assert cause
+def test_brief_duplicate_of_the_mapping_is_noticed_in_every_thread():
+    target = f"lambda: (event.wait(), exec({MAP_TWICE_WITH_MREMAP!r}))"
+    create_thread = f"thread = threading.Thread(target={target}); thread.start()"
+    with watch_process(f"event = threading.Event(); {create_thread}") as find_cause_after:
+        for statement in ("event.set()", create_thread):  # Started before the watch, and after.
+            assert find_cause_after("pass") == ""
+            assert "mremap" in find_cause_after(f"{statement}; thread.join()")
+            find_cause_after("pass")
+
+
+def test_mremap_of_other_memory_is_no_cause():
+    with watch_process("other = mmap.mmap(-1, 4096)") as find_cause_after:
+        statement = MAP_TWICE_WITH_MREMAP.replace("(address)", "(other_address)")
+        find_address = "other_address = ctypes.addressof(ctypes.c_char.from_buffer(other))"
+        assert find_cause_after(f"{find_address}; {statement}") == ""

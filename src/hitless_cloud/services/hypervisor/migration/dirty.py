@@ -24,6 +24,7 @@ IDLE_SAMPLE_INTERVAL_S = 15.0  # For a guest that writes less than `_IDLE_MIB` i
 # A page written twice counts once, so only a short window shows the rate of a fast writer.
 WINDOWS_S = (0.01, 0.04, 0.16, 0.64)
 _IDLE_MIB = 1.0  # A guest that writes less between two samples needs no short windows.
+_WATCH_LINGER_S = 2.0  # Closing a host's last watch takes 0.1 s, which would delay the next one.
 _MAX_CPU_SHARE = 0.02  # Scans take up to 17 ms for each GiB, so large hosts sample less often.
 
 
@@ -68,8 +69,11 @@ class WriteTracker:
             self._untracked = UntrackedWrites(self._pid, memory, self._get_address())
 
     def end_watch(self) -> None:
-        """Call this when no migration scans."""
-        self._untracked = None
+        """Call this in the event loop, when no migration scans."""
+        untracked, self._untracked = self._untracked, None
+        if untracked is not None:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_WATCH_LINGER_S, loop.run_in_executor, None, untracked.close)
 
     def scan(self, *, reset: bool) -> userfaultfd.PackedRanges:
         """Return the ranges written since the last reset. Raises OSError if that is unknown."""

@@ -2,18 +2,24 @@
 
 Two attributes of the RAM's file keep a trace of what has ended before the next scan. The kernel
 clears its set-user-ID bit at an unprivileged `write` or `fallocate`, and updates its access time at
-`mmap` and `read`. A store through a mapping changes neither.
+`mmap` and `read`. A store through a mapping changes neither. `mremap` duplicates a mapping without
+a call into the file system, so a tracepoint counts its calls.
 """
 
 import contextlib
+import errno
+import logging
 import os
 import stat
 from pathlib import Path
 
 from hitless.linux.fork_canary import ForkCanary
+from hitless.linux.syscall_counter import SyscallCounter
 
 _CHILD_FAULTS_INDEX = 8  # Of cminflt in /proc/PID/stat, after the command's name.
 _UNWRITTEN_MODE = stat.S_ISUID | 0o666  # Not executable, so the bit grants nothing.
+_NO_TRACEPOINT_ERRORS = (errno.ENOENT, errno.ENODEV, errno.ENOSYS, errno.EPERM, errno.EACCES)
+_log = logging.getLogger(__name__)
 
 
 def open_for_copy(memory: int) -> int:
@@ -40,6 +46,12 @@ class UntrackedWrites:
         self._fork_canary = ForkCanary(pid)
         os.fchmod(memory, _UNWRITTEN_MODE)
         os.utime(memory, ns=(0, 0))
+        self._remap_count = 0
+        self._remap_counter = _open_remap_counter(pid, address, status.st_size)
+
+    def close(self) -> None:
+        if self._remap_counter is not None:
+            self._remap_counter.close()
 
     def find_cause(self, *, reset: bool) -> str:
         """Describe how any page may have changed since the last `reset`, or return ""."""
@@ -47,11 +59,13 @@ class UntrackedWrites:
         status = dict(line.partition(":")[::2] for line in lines)
         has_new_children = self._has_new_children()
         file_status = os.fstat(self._memory)
-        # These two last for another round: the call may not have finished, so /proc can lack it.
+        # These three last for another round: the call may not have finished, so /proc can lack it.
         lasting_cause = ""
         if file_status.st_atime_ns:
             os.utime(self._memory, ns=(0, 0))
             lasting_cause = "it maps its RAM again, or reads it through its descriptor"
+        if self._has_new_remaps():
+            lasting_cause = "it maps its RAM again with mremap"
         if self._fork_canary.consume_fork():
             lasting_cause = "it starts child processes"
         if status.get("VmPin", "0").split()[0] != "0":
@@ -66,6 +80,12 @@ class UntrackedWrites:
         cause = lasting_cause or self._cause
         self._cause = lasting_cause if reset else cause
         return cause
+
+    def _has_new_remaps(self) -> bool:
+        if self._remap_counter is None:
+            return False
+        earlier_count, self._remap_count = self._remap_count, self._remap_counter.read_count()
+        return earlier_count != self._remap_count
 
     def _has_new_children(self) -> bool:
         # The children come first: one that is reaped meanwhile then adds to the fault count.
@@ -88,6 +108,16 @@ class UntrackedWrites:
                 if is_shared and not is_tracked:
                     return True
         return False
+
+
+def _open_remap_counter(pid: int, address: int, size: int) -> SyscallCounter | None:
+    try:
+        return SyscallCounter(pid, "mremap", f"addr >= {address} && addr < {address + size}")
+    except OSError as error:
+        if error.errno not in _NO_TRACEPOINT_ERRORS:
+            raise
+        _log.warning("cannot trace mremap in process %d: %s", pid, error)
+        return None
 
 
 def _list_descendants(pid: int) -> set[int]:
