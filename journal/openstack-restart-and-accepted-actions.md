@@ -20,7 +20,7 @@ when the restart ends. `uncordon` ends any hold that a crash has left, and `chec
 | Nova's lock of each server | The first fix, now removed. `check_instance_lock` exempts administrators, a snapshot lacks it, and `lock` ignores an owner's lock of a locked server. A task's save also erased `locked_reason`, which left a server locked on the real lab |
 | A task state, written into Nova's database | Rejected: it writes behind Nova's back, and does nothing for Cinder |
 | A refusal by an HAProxy rule, without Lua | Rejected: tenants would see errors in every host's switch |
-| Holds in an HAProxy map | Built and replaced: a reload emptied the map. The script keeps its state in `/run` |
+| Holds in an HAProxy map | Built and replaced: a reload emptied the map. The script keeps its state in a file |
 
 **Bugs of the fix.** A model-run test of it found two (fixes-5/06, /07). A dead standby HAProxy left the holds on the
 active one for the whole pause. Now every HAProxy must answer first, a failed preparation ends its own holds, and a
@@ -29,7 +29,8 @@ locks. Now only the uncordon of the last owner that restarts hosts does.
 
 **Cost.** HAProxy needs Lua and two more settings, and the hitless servers must reach its runtime API. A host is not
 switched while one HAProxy is unreachable. An action waits for the rest of the restart, and gets HTTP 503 after 100 s.
-A client that bypasses HAProxy has no protection, nor does one whose HAProxy's machine reboots within a hold.
+A client that bypasses HAProxy has no protection. Later fixes made the holds
+[outlast a reboot](openstack-holds-and-reboots.md) and [expire](openstack-holds-without-expiry.md).
 
 **Tests.** `tests/drivers/test_openstack_restarts.py` has a real HAProxy in front of the mock.
 `tests/orchestrator/test_switch_preparation.py` checks the calls, and `tests/openstack/test_driver.py` restarts a real

@@ -6,14 +6,18 @@
 --   backend nova-api  # And placement-api and cinder-api.
 --       http-request lua.hitless_hold if !METH_GET
 
-local STATE_PATH = "/run/hitless-holds" -- In memory, so a write does not block HAProxy.
+local STATE_PATH = "/var/lib/haproxy/hitless-holds"
 local MAX_HOLD_MS, POLL_INTERVAL_MS = 100000, 100
+local BOOT_HOLD_S = 10
 
--- The file carries the state across a reload or a crash. It is opened before HAProxy gives up its
--- privileges, and cannot be truncated afterwards, so the state ends at the line "end".
+-- The file carries the state across a reload, a crash or a reboot. It is opened before HAProxy gives
+-- up its privileges, and cannot be truncated afterwards, so the state ends at the line "end".
 assert(io.open(STATE_PATH, "a")):close()
 local state_file = assert(io.open(STATE_PATH, "r+"))
-local saved_epoch, saved_holds = state_file:read("a"):match("^(%d+)(.-)\nend\n")
+local saved_boot_id, saved_epoch, saved_holds = state_file:read("a"):match("^(%S+) (%d+)(.-)\nend\n")
+local boot_id_file = assert(io.open("/proc/sys/kernel/random/boot_id"))
+local boot_id = boot_id_file:read("l")
+boot_id_file:close()
 local min_epoch = tonumber(saved_epoch or "0")
 -- Lines of OWNER PATH_PART EXPIRY_TIME (0 for none). HAProxy can interrupt a loop, so it is a string.
 local holds = saved_holds or ""
@@ -22,10 +26,18 @@ local function remove_holds(prefix)
     holds = holds:gsub("\n" .. prefix:gsub("%p", "%%%0") .. " [^\n]*", "")
 end
 
+local function has_expired(expiry_time)
+    return expiry_time ~= "0" and os.time() >= tonumber(expiry_time)
+end
+
+local function save_state()
+    local state = ("%s %d%s\nend\n"):format(boot_id, min_epoch, holds)
+    assert(state_file:seek("set") and state_file:write(state) and state_file:flush())
+end
+
 local commands = {
-    show = function() end,
     fence = function(epoch)
-        min_epoch = assert(math.tointeger(tonumber(epoch)))
+        min_epoch = math.max(min_epoch, (assert(math.tointeger(tonumber(epoch)))))
     end,
     hold = function(owner, path_part, duration_s)
         local expiry_time = duration_s == "0" and 0 or os.time() + tonumber(duration_s)
@@ -36,20 +48,33 @@ local commands = {
     release = remove_holds,
 }
 
+-- A sync would block HAProxy, so a power failure can lose the latest holds. The leader adds them
+-- again when it sees this one. `haproxy -c` runs no task, and so leaves the file unchanged.
+if saved_boot_id and saved_boot_id ~= boot_id then
+    commands.hold("boot", "/servers/", BOOT_HOLD_S)
+    core.register_task(save_state)
+end
+
 local USAGE = "hitless show | fence EPOCH | hold OWNER PATH_PART DURATION_S | release OWNER"
 core.register_cli({ "hitless" }, USAGE, function(applet, _, name, ...)
+    if name == "show" then
+        local lines = { min_epoch }
+        for line, expiry_time in holds:gmatch("\n(%S+ %S+ (%d+))") do
+            if not has_expired(expiry_time) then
+                table.insert(lines, line)
+            end
+        end
+        return applet:send(table.concat(lines, "\n") .. "\nend\n")
+    end
     commands[name](...)
-    local state = ("%d%s\nend\n"):format(min_epoch, holds)
-    assert(state_file:seek("set") and state_file:write(state) and state_file:flush())
-    applet:send(name == "show" and state or "end\n")
+    save_state()
+    applet:send("end\n")
 end)
 
 local function is_held(path)
     for path_part, expiry_time in holds:gmatch("\n%S+ (%S+) (%d+)") do
-        if path:find(path_part, 1, true) then
-            if expiry_time == "0" or os.time() < tonumber(expiry_time) then
-                return true
-            end
+        if path:find(path_part, 1, true) and not has_expired(expiry_time) then
+            return true
         end
     end
     return false

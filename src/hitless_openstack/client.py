@@ -13,7 +13,8 @@ import openstack.exceptions
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.configuration import ConfigurationError
-from hitless_openstack.node.holds import EPOCH_HEADER
+from hitless.protocol.node_api import StaleEpochError
+from hitless_openstack.node.holds import EPOCH_HEADER, SUPERSEDED_REPLY
 
 _MICROVERSIONS = {"compute": "2.68", "placement": "1.28"}
 _REQUEST_TIMEOUT_S = 30
@@ -39,10 +40,16 @@ class Client:
         self._connection = openstack.connection.Connection(config=region)
         self._executor = concurrent.futures.ThreadPoolExecutor(_MAX_CONCURRENT_REQUEST_COUNT)
         self._epoch_headers: dict[str, str] = {}
-        self._fencing: asyncio.Task[None] | None = None
+        self._epoch = 0
+        self._fencing: asyncio.Task[int] | None = None
 
-    def set_epoch(self, epoch: int, fencing: asyncio.Task[None]) -> None:
-        """Later requests name `epoch`, and wait until `fencing` has ended."""
+    def set_epoch(self, epoch: int, fencing: asyncio.Task[int]) -> None:
+        """Later requests name `epoch`, and wait until `fencing` has returned the latest epoch.
+
+        They raise StaleEpochError if HAProxy knows a later one. After the loss of the database,
+        that makes the election raise the epoch.
+        """
+        self._epoch = epoch
         self._epoch_headers, self._fencing = {EPOCH_HEADER: str(epoch)}, fencing
 
     async def has_service(self, service: str) -> bool:
@@ -72,8 +79,11 @@ class Client:
     async def request(self, service: str, method: str, path: str, **options: Any) -> Any:
         options.setdefault("microversion", _MICROVERSIONS.get(service))
         options["headers"] = dict(self._epoch_headers)
-        if self._fencing and not self._fencing.done():
-            await asyncio.wait([self._fencing])
+        if fencing := self._fencing:
+            if not fencing.done():
+                await asyncio.wait([fencing])
+            if not (fencing.cancelled() or fencing.exception()) and fencing.result() > self._epoch:
+                raise StaleEpochError(f"HAProxy knows the epoch {fencing.result()}")
         response = await self._call(
             f"{method} {path}",
             lambda: getattr(self._connection, service).request(path, method, **options),
@@ -81,6 +91,8 @@ class Client:
         if response.status_code >= 500 or response.status_code in _RETRYABLE_STATUSES:
             raise ConnectionError(f"{method} {path}: HTTP {response.status_code}")
         if not response.ok:
+            if response.text == SUPERSEDED_REPLY:
+                raise StaleEpochError(f"{method} {path}: {SUPERSEDED_REPLY}")
             raise RequestRefusedError(f"{method} {path}", response.status_code, response.text)
         return response.json() if response.content else None
 

@@ -52,6 +52,8 @@ class OpenStackConfig(Strict, frozen=True):
     # The runtime API of every HAProxy, which delays actions while their nova-compute restarts.
     proxy_sockets: tuple[ProxySocket, ...] = ()
     nova_api_backend: str = "nova-api"
+    # The sum of the timeouts of a host's switch. The holds of one that has no outcome expire by it.
+    max_restart_s: Annotated[float, Meta(ge=0)] = 4140
 
     def get_unpin_limit(self) -> int:
         """The default is within every host limit, which the driver does not know."""

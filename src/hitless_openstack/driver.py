@@ -47,7 +47,7 @@ from hitless_openstack.nova import COMPUTE_BINARY, CONDUCTOR_BINARY, Nova, Servi
 from hitless_openstack.occupancy import Occupancies
 from hitless_openstack.preflight import find_setting_problems
 from hitless_openstack.providers import Providers
-from hitless_openstack.proxy_fence import fence_proxies
+from hitless_openstack.proxy_fence import fence_proxies, watch_proxy
 from hitless_openstack.release.projects import COMPONENT_TYPES
 from hitless_openstack.reservations import Reservations
 from hitless_openstack.server_holds import ServerHolds
@@ -105,6 +105,8 @@ class OpenStackDriver:
         fencing = self._tasks.spawn_isolated(fence_proxies(self._config, epoch))
         self._client.set_epoch(epoch, fencing)
         self._tasks.spawn_isolated(self._cordons.watch_cordons())
+        for address in self._config.proxy_sockets:
+            self._tasks.spawn_isolated(watch_proxy(address, epoch, self._holds))
 
     async def list_nodes(self) -> list[Node]:
         await self._membership.readmit_nodes()

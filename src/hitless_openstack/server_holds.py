@@ -4,6 +4,7 @@ A disabled service still gets them. Nova's own lock would exempt snapshots and a
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
@@ -15,6 +16,8 @@ from hitless_openstack.nova import COMPUTE_BINARY
 from hitless_openstack.state import StateStore
 
 T = TypeVar("T")
+# A hold precedes the restart by a wait for forwarded requests and one for tasks, of 300 s each.
+_PREPARATION_ALLOWANCE_S = 600.0
 
 
 class ServerHolds:
@@ -23,18 +26,35 @@ class ServerHolds:
         self._backend = config.nova_api_backend
         self._client = client
         self._store = store
+        # The orchestrator releases no hold while a switch has no outcome, as when its node fails.
+        self._duration_s = _PREPARATION_ALLOWANCE_S + config.max_restart_s
+        self._deadlines: dict[str, dict[str, float]] = {}  # By owner and path.
+        self._restore_lock = asyncio.Lock()
 
     async def hold_servers(self, host: str, server_ids: Collection[str]) -> None:
         await self._confirm_epoch()
         paths = [f"/servers/{server_id}" for server_id in server_ids]
-        await self._call_proxies(holds.add_holds, f"{host}/{COMPUTE_BINARY}", paths)
+        owner, deadline = f"{host}/{COMPUTE_BINARY}", time.monotonic() + self._duration_s
+        self._deadlines.setdefault(owner, {}).update(dict.fromkeys(paths, deadline))
+        await self._call_proxies(holds.add_holds, owner, paths, self._duration_s)
+
+    async def restore_holds(self, address: str) -> None:
+        """Add this leader's unexpired holds to one HAProxy again. Raises CommandError."""
+        async with self._restore_lock:
+            for owner, deadlines in list(self._deadlines.items()):
+                if (remaining_s := max(deadlines.values(), default=0) - time.monotonic()) > 0:
+                    paths = list(deadlines)
+                    await asyncio.to_thread(holds.add_holds, [address], owner, paths, remaining_s)
 
     async def has_holds(self, host: str) -> bool:
         return await self._call_proxies(holds.has_holds, f"{host}/{COMPUTE_BINARY}")
 
     async def release_servers(self, host: str) -> None:
         await self._confirm_epoch()
-        await self._call_proxies(holds.release_holds, f"{host}/{COMPUTE_BINARY}")
+        owner = f"{host}/{COMPUTE_BINARY}"
+        async with self._restore_lock:  # A restore in progress must not follow the release.
+            self._deadlines.pop(owner, None)
+        await self._call_proxies(holds.release_holds, owner)
 
     async def list_forwarded_requests(self) -> set[tuple[str, ...]]:
         return await self._call_proxies(holds.list_forwarded_requests, self._backend)

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import httpx
@@ -21,12 +22,18 @@ class HoldProxy:
         self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         self._directory, self._listener, self._executor = directory, listener, executor
         self._process = None
+        self.state_path = directory / "hitless-holds"
+        self._boot_id_path = directory / "boot_id"
+        self._boot_id_path.write_text(f"{uuid.uuid4()}\n")
 
     def start(self, api_address, *, script=SCRIPT, rule=RULE, server_options=""):
         """Replaces the running process, as a reload does."""
         self.stop()
         directory, descriptor = self._directory, self._listener.fileno()
-        (directory / "hold.lua").write_text(script.replace("/run/", f"{directory}/"))
+        for path in ("/var/lib/haproxy/", "/proc/sys/kernel/random/"):
+            assert path in script or not script
+            script = script.replace(path, f"{directory}/")
+        (directory / "hold.lua").write_text(script)
         (directory / "haproxy.cfg").write_text(
             f"global\nmaxconn 50\nnbthread 1\nstats socket {self.sockets[0]} level admin\n"
             f"lua-load {directory}/hold.lua\n"
@@ -38,6 +45,14 @@ class HoldProxy:
         while not (directory / "admin").exists():
             assert self._process.poll() is None
             time.sleep(0.01)
+
+    def reboot(self, api_address, synced_state=None, **options):
+        """With `synced_state`, the power fails before any later state has reached the disk."""
+        self.stop()
+        self._boot_id_path.write_text(f"{uuid.uuid4()}\n")
+        if synced_state is not None:
+            self.state_path.write_text(synced_state)
+        self.start(api_address, **options)
 
     def stop(self):
         if self._process:

@@ -5,7 +5,7 @@ import asyncio
 import contextlib
 import threading
 
-from hitless.orchestrator.driver import BlockedError
+from hitless.protocol.node_api import StaleEpochError
 from tests.drivers.test_openstack import agents, nova, pytestmark, start_blocked_task  # noqa: F401
 from tests.drivers.test_openstack_restarts import create_leader, haproxy  # noqa: F401
 
@@ -19,7 +19,7 @@ async def cordon_after_takeover(previous, create_successor):
 
     update_service = previous._nova.update_service
     previous._nova.update_service = send_after_takeover
-    with contextlib.suppress(BlockedError):
+    with contextlib.suppress(StaleEpochError):
         await previous.cordon("a", "operator")
 
 

@@ -12,6 +12,7 @@ from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
+from hitless_openstack.node import holds
 from tests.drivers import test_openstack_release
 from tests.drivers.test_openstack import (  # noqa: F401
     agents,
@@ -50,6 +51,17 @@ async def test_late_request_is_refused_by_a_proxy_that_missed_the_takeover(
     await cordon_after_takeover(await create_leader(), lambda: create_leader(sockets))
     with expect_known_issue():
         assert nova.services["a"]["status"] == "enabled"
+
+
+@mark_known_issue("openstack-holds-and-reboots")
+async def test_hold_on_backups_outlasts_a_power_failure(haproxy, create_leader):
+    await create_leader()
+    synced_state = haproxy.state_path.read_text()
+    holds.add_holds(haproxy.sockets, "a/cinder-backup", ["/backups"], 600)
+    haproxy.reboot(haproxy.api_address, synced_state)
+    is_delayed = haproxy.is_delayed(haproxy.send_request("POST", "/v3/backups"))
+    with expect_known_issue():
+        assert is_delayed
 
 
 @mark_known_issue("openstack-api-limits")

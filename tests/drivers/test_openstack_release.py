@@ -53,6 +53,7 @@ def test_inventory_is_a_driver_configuration(manifest, tmp_path):
     table = tomllib.loads((tmp_path / "driver.toml").read_text())["server"]["driver"]
     create_factory(table)
     assert table["proxy_sockets"] == tomllib.loads(SITE)["proxy_sockets"]
+    assert table["max_restart_s"] == 3 * (2 * 600 + 180)  # libvirtd, OVN and Nova.
     assert [(node["role"], node["agent_address"]) for node in table["nodes"]] == [
         ("compute", "10.1.2.10:7000"),
         ("compute", "compute-1:7000"),

@@ -52,10 +52,12 @@ def haproxy(nova, tmp_path, monkeypatch):
 async def create_leader(haproxy, agents, tmp_path, database_config):
     drivers = []
 
-    async def create_fenced_driver(sockets=haproxy.sockets):
+    async def create_fenced_driver(sockets=haproxy.sockets, **options):
         nodes = tuple(OpenStackNode(name, "compute", "") for name in HOSTS)
         path = str(tmp_path / "clouds.yaml")
-        config = OpenStackConfig("openstack", path, "mock", "32", nodes, proxy_sockets=sockets)
+        config = OpenStackConfig(
+            "openstack", path, "mock", "32", nodes, proxy_sockets=sockets, **options
+        )
         drivers.append(OpenStackDriver(config, agents, database_config))
         await drivers[-1].fence(len(drivers))
         await drivers[-1].get_host("a")

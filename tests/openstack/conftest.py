@@ -28,4 +28,4 @@ def cloud(request):
 
 @pytest.fixture(scope="session")
 def deployment(cloud):
-    return Deployment(cloud)
+    return Deployment(cloud, reboots_hosts=True)

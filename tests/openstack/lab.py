@@ -22,7 +22,7 @@ def install_lab(cloud):
     log_phase("creating the guests")
     create_guests(cloud)
     log_phase("installing hitless")
-    Deployment(cloud).install()
+    Deployment(cloud, reboots_hosts=True).install()
     log_phase("the lab is ready")
 
 

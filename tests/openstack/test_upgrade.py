@@ -107,7 +107,7 @@ def test_upgrade_of_every_layer_is_unnoticed(cloud, deployment):
     assert_unnoticed(report)
     assert read_qemu_releases(cloud) == [NEW_RELEASE] * len(hosts)
     assert list_pinned_nodes(cloud) == []
-    assert read_boot_ids(cloud) == boot_ids
+    assert {name for name, _ in read_boot_ids(cloud) - boot_ids} == set(DRAINED_NODES)
     for server_id, host in read_server_hosts(cloud).items():
         assert host == hosts[server_id] or hosts[server_id] in DRAINED_NODES
     assert_no_leaks(cloud)

@@ -15,6 +15,8 @@ from hitless_openstack.node.proxy import send_command
 
 PROBE_PATH = "/hitless-hold-probe"
 EPOCH_HEADER = "X-Hitless-Epoch"
+SUPERSEDED_REPLY = "HAProxy knows a later hitless leader."
+BOOT_OWNER = "boot"  # Of the hold that the script adds after a boot of its machine.
 _STREAM_PATTERN = re.compile(r"(0x\w+): .*? be=(\S+) srv=(\S+) .*?epoch=(\w+)")
 
 
@@ -33,8 +35,14 @@ def add_holds(
 
 def has_holds(sockets: Sequence[str], owner: str) -> bool:
     """Fails unless every HAProxy answers."""
-    states = [run_script_command(address, "show") for address in sockets]
-    return any(f"\n{urllib.parse.quote(owner)} " in state for state in states)
+    states = [read_state(address) for address in sockets]
+    return any(owner in owners for _, owners in states)
+
+
+def read_state(address: str) -> tuple[int, set[str]]:
+    """Return the lowest epoch that HAProxy admits, and the owners of its unexpired holds."""
+    min_epoch, *lines, _ = run_script_command(address, "show").splitlines()
+    return int(min_epoch), {urllib.parse.unquote(line.partition(" ")[0]) for line in lines}
 
 
 def release_holds(sockets: Sequence[str], owner: str) -> None:

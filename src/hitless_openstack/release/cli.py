@@ -11,7 +11,7 @@ import hitless_openstack.node
 from hitless.cli.options import report_errors
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.manifest import Manifest
-from hitless_openstack.config import OpenStackConfig
+from hitless_openstack.config import COMPUTE_ROLE, OpenStackConfig
 from hitless_openstack.plugin import require_sdk
 from hitless_openstack.release.components import TOOLS_DIRECTORY, ComponentBuilder
 from hitless_openstack.release.manifest import ManifestBuilder
@@ -44,6 +44,8 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
         with report_errors(RequestRefusedError):
             discovery = discover_inventory(site, client, site.releases[target].projects)
             inventory = asyncio.run(discovery)
+        builder = ComponentBuilder(site, target)
+        host_components = inventory.roles.get(COMPUTE_ROLE, ())
         config = OpenStackConfig(
             "openstack",
             site.clouds_file,
@@ -53,7 +55,8 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
             canary=site.canary,
             max_unpinning_hosts=site.max_unpinning_hosts,
             proxy_sockets=site.proxy_sockets,
-            nova_api_backend=ComponentBuilder(site, target).get_backend("nova-api"),
+            nova_api_backend=builder.get_backend("nova-api"),
+            max_restart_s=sum(map(builder.get_max_restart_s, host_components)),
         )
         manifests = [
             ManifestBuilder(site, inventory.roles, name).build_manifest(config)

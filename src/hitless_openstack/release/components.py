@@ -52,6 +52,11 @@ class ComponentBuilder:
     def get_settings(self, name: str) -> ComponentSettings:
         return self._site.components.get(name, ComponentSettings())
 
+    def get_max_restart_s(self, name: str) -> float:
+        """The pre-stop command and the stop each have `stop_timeout_s`."""
+        settings = self.get_settings(name)
+        return 2 * settings.stop_timeout_s + settings.start_timeout_s
+
     def get_unit(self, name: str) -> str:
         default = f"{name}.service"
         if self._release.projects[COMPONENT_TYPES[name][0]].image:
@@ -146,12 +151,11 @@ class ComponentBuilder:
     def build_backup_hold(self, name: str) -> tasks.BackupHold | None:
         if not (self._has_backups and name in ("cinder-scheduler", "cinder-backup")):
             return None
-        settings = self.get_settings(name)
         return tasks.BackupHold(
             sockets=self._site.proxy_sockets,
             backend=self.get_backend("cinder-api"),
             owner=f"{{node}}/{name}",
-            duration_s=2 * settings.stop_timeout_s + settings.start_timeout_s,
+            duration_s=self.get_max_restart_s(name),
         )
 
     def _build_pre_stop_command(self, name: str) -> tuple[str, ...]:

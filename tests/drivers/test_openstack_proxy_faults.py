@@ -1,0 +1,117 @@
+"""The holds and the fence when HAProxy's machine, a node agent or the database fails."""
+# ruff: noqa: F811
+
+import asyncio
+import time
+
+import pytest
+
+from hitless.protocol.node_api import StaleEpochError
+from hitless_openstack import proxy_fence, server_holds
+from hitless_openstack.node import holds
+from tests.drivers.hold_proxy import SCRIPT
+from tests.drivers.test_openstack import agents, nova, pytestmark  # noqa: F401
+from tests.drivers.test_openstack_restarts import (  # noqa: F401
+    create_leader,
+    haproxy,
+    leader,
+    list_held_ids,
+    send_action,
+)
+from tests.support.waiting import wait_until
+
+LONG_BOOT_HOLD_SCRIPT = SCRIPT.replace("BOOT_HOLD_S = 10", "BOOT_HOLD_S = 600")
+
+
+@pytest.fixture(autouse=True)
+def shorten_watch_interval(monkeypatch):
+    monkeypatch.setattr(proxy_fence, "WATCH_INTERVAL_S", 0.05)
+
+
+def run_command(haproxy, *arguments):
+    return holds.run_script_command(haproxy.sockets[0], *arguments)
+
+
+def get_epoch(haproxy):
+    return int(run_command(haproxy, "show").split()[0])
+
+
+async def test_holds_and_fence_outlast_a_reboot_without_a_leader(nova, haproxy, leader):
+    server = nova.add_server("a")
+    await leader.prepare_switch("a")
+    await leader.close()
+    holds.add_holds(haproxy.sockets, "a/cinder-backup", ["/backups"], 600)
+    haproxy.reboot(haproxy.api_address)
+    run_command(haproxy, "release", "boot")
+    assert haproxy.is_delayed(action := send_action(haproxy, server.id))
+    assert holds.has_holds(haproxy.sockets, "a/cinder-backup")
+    assert get_epoch(haproxy) == 1
+    run_command(haproxy, "release", "a/nova-compute")
+    assert action.result().is_success
+
+
+async def test_leader_restores_the_holds_that_a_power_failure_has_lost(nova, haproxy, leader):
+    held, released = nova.add_server("a"), nova.add_server("b")
+    synced_state = haproxy.state_path.read_text()
+    for host in ("a", "b"):
+        await leader.prepare_switch(host)
+    await leader.finish_switch("b")
+    haproxy.reboot(haproxy.api_address, synced_state, script=LONG_BOOT_HOLD_SCRIPT)
+    # This blocks the event loop, so the leader has not restored anything yet.
+    assert haproxy.is_delayed(action := send_action(haproxy, held.id))
+    await wait_until(lambda: list_held_ids(haproxy) == {held.id}, 60)
+    run_command(haproxy, "release", "boot")
+    assert send_action(haproxy, released.id).result().is_success
+    assert held.task_state is None
+    await leader.finish_switch("a")
+    assert action.result().is_success
+
+
+async def test_hold_of_a_boot_expires_and_a_reload_adds_none(nova, haproxy, leader):
+    script = SCRIPT.replace("BOOT_HOLD_S = 10", "BOOT_HOLD_S = 1")
+    haproxy.reboot(haproxy.api_address, script=script)
+    assert send_action(haproxy, nova.add_server("a").id).result().is_success
+    haproxy.start(haproxy.api_address, script=LONG_BOOT_HOLD_SCRIPT)
+    assert not holds.has_holds(haproxy.sockets, "boot")
+
+
+async def test_holds_expire_if_the_switch_never_finishes(nova, haproxy, create_leader, monkeypatch):
+    """The orchestrator pauses without `finish_switch` if the node agent dies."""
+    monkeypatch.setattr(server_holds, "_PREPARATION_ALLOWANCE_S", 0)
+    server = nova.add_server("a")
+    await (await create_leader(max_restart_s=1)).prepare_switch("a")
+    assert send_action(haproxy, server.id).result().is_success
+    assert not list_held_ids(haproxy)
+
+
+async def test_holds_outlast_the_timeouts_of_a_switch(nova, haproxy, create_leader):
+    nova.add_server("a")
+    started_at = time.time()
+    await (await create_leader(max_restart_s=5000)).prepare_switch("a")
+    assert int(run_command(haproxy, "show").split()[-2]) > started_at + 5000 + 300
+
+
+async def test_late_fence_does_not_reopen_an_epoch(haproxy, leader):
+    for epoch in ("7", "6"):
+        run_command(haproxy, "fence", epoch)
+    assert get_epoch(haproxy) == 7
+
+
+async def test_leader_ends_its_term_if_haproxy_knows_a_later_epoch(haproxy, leader, create_leader):
+    """As after the loss of the database. Each further term raises the epoch by more."""
+    run_command(haproxy, "fence", "3")
+    with pytest.raises(StaleEpochError):
+        await leader.cordon("a", "operator")
+    with pytest.raises(StaleEpochError):
+        await create_leader()
+    await (await create_leader()).cordon("a", "operator")
+
+
+async def test_proxy_that_missed_the_takeover_is_fenced_on_its_return(
+    haproxy, leader, create_leader, tmp_path
+):
+    address = tmp_path / "unreachable"
+    await create_leader((str(address),))
+    assert await asyncio.to_thread(get_epoch, haproxy) == 1
+    address.symlink_to(haproxy.sockets[0])
+    await wait_until(lambda: get_epoch(haproxy) == 2, 60)
