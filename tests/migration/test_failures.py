@@ -18,6 +18,7 @@ from hitless_cloud.services.hypervisor.migration.stream import Stream
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
+from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.support.waiting import wait_until
 
 SOURCE, DESTINATION = range(2)
@@ -238,3 +239,15 @@ async def test_stalled_system_disk_of_the_source_does_not_lengthen_the_pause(gue
             assert (await cluster.migrate(spec)).status == "switched"
         assert not cluster.hosts[0].is_patch_armed()
         assert max(load.round_trips_s.values()) < 0.5
+
+
+async def test_idle_guest_migrates_after_a_crash_during_a_storage_outage():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, "result = os.pwrite(5, b'data', 0)") == 4
+        cluster.storage.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, cluster.storage.pid, os.WSTOPPED)
+        await cluster.hosts[0].kill_hypervisor()
+        outcome = await cluster.migrate(spec)
+        assert outcome.status == "switched", outcome
+        cluster.storage.send_signal(signal.SIGCONT)
+        assert await execute(spec, "result = os.pread(5, 4, 0).decode()") == "data"

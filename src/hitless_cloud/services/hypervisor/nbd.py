@@ -134,9 +134,9 @@ class NbdClient:
         self._notify_idle()
         return cookies
 
-    async def wait_until_idle(self) -> None:
+    async def wait_until_idle(self, *, includes_fence: bool = True) -> None:
         """Return once the server has no request that could still take effect."""
-        while self._requests or self._phase is ConnectionPhase.FENCING:
+        while self._requests or (includes_fence and self._phase is ConnectionPhase.FENCING):
             self._idle = self._idle or asyncio.Event()
             await self._idle.wait()
 

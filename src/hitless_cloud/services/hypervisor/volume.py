@@ -54,8 +54,12 @@ class Volume:
         await self.client.wait_until_idle()
 
     async def disconnect(self) -> None:
-        """Close the NBD connection once it is idle. The next request opens a new one."""
-        await self.client.wait_until_idle()
+        """Close the NBD connection once it is idle. The next request opens a new one.
+
+        The guest must have finished its requests, or `abort` must have failed them. A request of a
+        fenced connection finishes only after the fence, so only the second case waits for one.
+        """
+        await self.client.wait_until_idle(includes_fence=self._aborted)
         await self._poller.wait_until_running()
         self.client.disconnect()
 
