@@ -16,7 +16,7 @@ LINK_FAILURE = """
 def cut_link():
     os.system('ip link set migration down')
     {next_statement}
-intercept(record.Decision, 'record_switch', cut_link, after=True)
+intercept(record.Decision, 'record_switch', cut_link, after={is_decided})
 """
 STOP_AT_DECISION = """
 stop = lambda: os.kill(os.getpid(), signal.SIGSTOP)
@@ -27,12 +27,27 @@ ABORT_AFTER_CHECKPOINT = """
 from hitless_cloud.services.hypervisor.migration.source import Source
 intercept(Source, 'decide', {action})
 """
-BROKEN_DISK = "record.Decision.persist_abort = lambda _: fail()\n"
+BROKEN_DISK = """
+persist_abort = record.Decision.persist_abort
+def persist_on_repaired_disk(self):
+    persist_abort(self) if os.path.exists(MARKER + "-repaired") else fail()
+record.Decision.persist_abort = persist_on_repaired_disk
+"""
+STALLED_DISK = """
+import threading
+record.Decision.persist_abort = record.Decision.delete = lambda _: threading.Event().wait()
+from hitless_cloud.services.hypervisor.migration import engine
+engine._DELETION_TIMEOUT_S = 0.5
+"""
 
 
-@pytest.mark.parametrize("next_statement", ["pass", "die()"])
-async def test_decision_and_held_packets_bypass_a_failed_link(guest_path, next_statement):
-    patch = LINK_FAILURE.format(next_statement=next_statement)
+@pytest.mark.parametrize(
+    ("is_decided", "next_statement"), [(False, "pass"), (True, "pass"), (True, "die()")]
+)
+async def test_decision_and_held_packets_bypass_a_failed_link(
+    guest_path, is_decided, next_statement
+):
+    patch = LINK_FAILURE.format(is_decided=is_decided, next_statement=next_statement)
     async with run_cluster(guest_path, patches=(patch, "")) as cluster:
         spec = await cluster.start_guest(4)
         cluster.hosts[0].arm_patch()
@@ -44,9 +59,24 @@ async def test_decision_and_held_packets_bypass_a_failed_link(guest_path, next_s
             await migration.finish()
 
 
+async def test_guest_stays_if_the_link_and_the_source_fail_just_before_the_decision(guest_path):
+    patch = LINK_FAILURE.format(is_decided=False, next_statement="die()")
+    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
+        spec = await cluster.start_guest(4)
+        connection = await connect(spec.address)
+        nonce = (await connection.call(Operation.ECHO)).nonce
+        cluster.hosts[0].arm_patch()
+        migration = await cluster.start_migration(spec)
+        assert (await migration.wait_for_outcome()).status == "aborted"
+        assert (await connection.call(Operation.ECHO)).nonce == nonce  # Without the conductor.
+        assert (await migration.destination.get_report(spec)).state == "incoming"
+        await migration.finish()
+
+
 @mark_known_issue("migration-fault-after-decision")
 async def test_guest_runs_although_no_network_delivers_the_decision(guest_path):
-    patch = LINK_FAILURE.format(next_statement="os.system('ip route add prohibit 10.7.0.2')")
+    cut_fallback = "os.system('ip route add prohibit 10.7.0.2')"
+    patch = LINK_FAILURE.format(is_decided=True, next_statement=cut_fallback)
     async with run_cluster(guest_path, patches=(patch, "")) as cluster:
         spec = await cluster.start_guest(4)
         await (await connect(spec.address)).call(Operation.ECHO)
@@ -108,3 +138,43 @@ async def test_abort_that_the_disk_refuses_waits_for_the_conductor(guest_path, a
         assert not (await asyncio.wait([echo], timeout=0.5))[0]
         await migration.finish()
         await echo
+
+
+async def test_abort_that_the_disk_refuses_ends_once_the_disk_works(guest_path):
+    patch = BROKEN_DISK + ABORT_AFTER_CHECKPOINT.format(action="fail")
+    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
+        source, spec = cluster.hosts[0], await cluster.start_guest(4)
+        connection = await connect(spec.address)
+        await connection.call(Operation.ECHO)
+        source.arm_patch()
+        migration = await cluster.start_migration(spec)
+        assert (await migration.wait_for_outcome()).reason == "failed"
+        echo = asyncio.create_task(connection.call(Operation.ECHO))
+        assert not (await asyncio.wait([echo], timeout=0.5))[0]
+        (source.directory / "armed-repaired").touch()
+        await asyncio.wait_for(echo, 30)  # Without the conductor.
+        await migration.finish()
+
+
+@pytest.mark.parametrize(
+    ("disk_patch", "expected_cause"),
+    [(BROKEN_DISK, "fails (injected failure)"), (STALLED_DISK, "does not answer")],
+    ids=["broken", "stalled"],
+)
+async def test_handoff_names_an_abort_that_waits_and_admits_the_conductor(
+    guest_path, disk_patch, expected_cause
+):
+    patch = disk_patch + ABORT_AFTER_CHECKPOINT.format(action="fail")
+    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
+        source, spec = cluster.hosts[0], await cluster.start_guest(4)
+        connection = await connect(spec.address)
+        await connection.call(Operation.ECHO)
+        source.arm_patch()
+        migration = await cluster.start_migration(spec)
+        assert (await migration.wait_for_outcome()).reason == "failed"
+        result = await source.switch_release(2)
+        assert result.state == "failed"
+        assert f"{expected_cause} and no conductor has committed the abort" in result.detail
+        await migration.advance("aborted")
+        await connection.call(Operation.ECHO)
+        assert (await source.switch_release(2)).state == "succeeded"

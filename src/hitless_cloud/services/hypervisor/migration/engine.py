@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import weakref
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -28,6 +28,8 @@ from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH, QUEU
 from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationReport, MigrationSpec
 
 QUIESCE_TIMEOUT_S = 1.0  # A handoff aborts the copies that take longer.
+_CANCELLATION_STALL_S = 15.0  # Only a disk sync delays a cancellation for this long.
+_DELETION_TIMEOUT_S = 5.0
 _CLEANUP_DELAY_S = 5.0  # Covers a restart of the source's hypervisor.
 _LINGER_S = 0.02  # For packets that a network node sent just before its route changed.
 _INACTIVE_STATES = ("departed", "incoming")  # The guest runs on the other host.
@@ -65,6 +67,11 @@ class MigrationEngine:
         reports = self._absent_reports.values()
         return [report for report in reports if report.guest_id not in self._table.guests]
 
+    def list_stall_causes(self) -> list[str]:
+        """Describe each abort that is overdue."""
+        causes = (self._sources[guest_id].stall_cause for guest_id in self._copies)
+        return list(filter(None, causes))
+
     def adopt(self, guest: Guest) -> None:
         """Continue a guest's migration. The predecessor may have died at any point."""
         if (record := get_record(guest)) is None:
@@ -97,13 +104,20 @@ class MigrationEngine:
             _log.error("cannot listen for migrations: %s", error)
 
     async def quiesce(self) -> None:
-        """Leave every migration in a stage from which a successor can continue."""
+        """Leave every migration in a stage from which a successor can continue.
+
+        Raises TimeoutError if an abort is overdue: it may need `advance`, which `resume` admits.
+        """
+        self._check_stalls()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(QUIESCE_TIMEOUT_S):
                 while self._copies or any(r.stage == "receiving" for r in self._get_records()):
                     await asyncio.sleep(0.005)
-        for guest_id in list(self._copies):
-            await self._cancel_copy(guest_id)
+        for guest_id in self._copies:
+            self._request_cancellation(guest_id)
+        while self._copies:
+            self._check_stalls()
+            await asyncio.wait(self._copies.values(), timeout=0.1)
         self._receiver.listen(set())
         stops = [source.forwarder.stop(timeout_s=0.05) for source in self._sources.values()]
         await asyncio.gather(*stops, self._receiver.disconnect(), self._tasks.cancel())
@@ -131,12 +145,25 @@ class MigrationEngine:
         if self._absent_reports.pop(guest_id, None) is not None:
             self._table.context.report_change()
 
+    def _check_stalls(self) -> None:
+        if causes := self.list_stall_causes():
+            raise TimeoutError("; ".join(causes))
+
+    async def _delete_files(self, delete: Callable[[], None]) -> None:
+        """A stalled disk must not block the guest's next requests, or a handoff."""
+        try:
+            async with asyncio.timeout(_DELETION_TIMEOUT_S):
+                await asyncio.shield(asyncio.to_thread(delete))
+        except TimeoutError:
+            directory = self._table.context.service.state_directory
+            _log.warning("a deletion in %s takes over %g s", directory, _DELETION_TIMEOUT_S)
+
     async def _advance_source(self, guest_id: str, migration: MigrationSpec) -> None:
         guest = self._table.guests.get(guest_id)
         decision = Decision(self._table, migration.migration_id)
         if migration.phase in ("completed", "aborted"):
             await self._finish(guest_id)
-            await asyncio.to_thread(decision.delete)
+            await self._delete_files(decision.delete)
         elif guest is None:
             is_switched = decision.is_switched() or decision.is_prepared_before_reboot()
             self._report_absent_source(guest_id, migration, is_switched)
@@ -240,7 +267,7 @@ class MigrationEngine:
             await self._receiver.disconnect(guest_id)
         if (source := self._sources.pop(guest_id, None)) is not None:
             await source.forwarder.stop(flush_timeout_s)
-            await asyncio.to_thread(source.delete_files)
+            await self._delete_files(source.delete_files)
 
     async def _copy(self, guest: Guest, source: Source, migration: MigrationSpec) -> None:
         try:
@@ -266,6 +293,9 @@ class MigrationEngine:
         if (task := self._copies.get(guest_id)) is not None and task not in self._cancelled_copies:
             self._cancelled_copies.add(task)
             task.cancel()
+            report = self._sources[guest_id].report_overdue_cancellation
+            timer = asyncio.get_running_loop().call_later(_CANCELLATION_STALL_S, report)
+            task.add_done_callback(lambda _: timer.cancel())
 
     async def _cancel_copy(self, guest_id: str) -> None:
         self._request_cancellation(guest_id)

@@ -32,6 +32,8 @@ CONNECT_TIMEOUT_S = 3.0  # Covers a handoff or a restart of the destination's hy
 _CONNECT_INTERVAL_S = 0.05
 _FLOWS_TIMEOUT_S = 0.45  # From the start of the pause, which may last 500 ms.
 _ABORT_SYNC_TIMEOUT_S = 0.02  # Then the conductor is asked too.
+_ABORT_RETRY_INTERVAL_S = 0.5
+_ABORT_STALL_S = 2.0
 RESTART_DETAIL = "the source's hypervisor restarted"
 _log = logging.getLogger(__name__)
 
@@ -58,6 +60,8 @@ class Source:
         self.resume_allowed = asyncio.Event()  # Once no reboot can start the destination's copy.
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
+        self.stall_cause = ""  # Why an abort is overdue.
+        self._disk_failure = "does not answer"
         self._table = table
         self._method = method
         self._record = record
@@ -98,7 +102,7 @@ class Source:
         """Return once the paused guest may resume after `error`. The caller must not cancel this.
 
         The wait has no deadline: a guest that resumed without it could be repeated from its
-        checkpoint after a power loss.
+        checkpoint after a power loss. It sets `stall_cause` instead.
         """
         if self.guest.state == "departed" or not self.decision.has_checkpoint():
             return
@@ -110,16 +114,35 @@ class Source:
                 self._record.migration_id, "aborted", self.copied_mib, *_describe_failure(error)
             )
             self._table.context.report_change()
+            if not await wait_for_event(self.resume_allowed, _ABORT_STALL_S):
+                self._report_stall(
+                    f"the guest is paused, because the disk of {self._get_state_directory()}"
+                    f" {self._disk_failure} and no conductor has committed the abort"
+                )
             await self.resume_allowed.wait()
+            self.stall_cause = ""
+
+    def report_overdue_cancellation(self) -> None:
+        if not self.stall_cause:
+            self._report_stall(f"the disk of {self._get_state_directory()} may be stalled")
+
+    def _report_stall(self, cause: str) -> None:
+        subject = f"migration {self._record.migration_id} of guest {self.guest.spec.guest_id}"
+        self.stall_cause = f"{subject} cannot abort: {cause}"
+        _log.error("%s", self.stall_cause)
+
+    def _get_state_directory(self) -> str:
+        return self._table.context.service.state_directory
 
     async def _persist_abort(self) -> None:
-        try:
-            await asyncio.to_thread(self.decision.persist_abort)
-        except OSError as error:
-            if not self.resume_allowed.is_set():  # Otherwise the files are deleted.
-                _log.error("cannot record the abort of %s: %s", self._record.migration_id, error)
-        else:
-            self.resume_allowed.set()
+        while not self.resume_allowed.is_set():
+            try:
+                await asyncio.to_thread(self.decision.persist_abort)
+            except OSError as error:
+                self._disk_failure = f"fails ({error})"
+                await wait_for_event(self.resume_allowed, _ABORT_RETRY_INTERVAL_S)
+            else:
+                self.resume_allowed.set()
 
     def recover(self) -> Awaitable[None] | None:
         """Settle a migration whose hypervisor died between its start and its saved outcome.
