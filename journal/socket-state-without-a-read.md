@@ -2,15 +2,33 @@
 
 **Found by** reading the kernel's socket state for [socket-options-in-migration.md](socket-options-in-migration.md).
 
-**Fixed.** An urgent byte that the guest had queued, and not yet sent, arrived as ordinary data. No option returns the urgent pointer, but each ACK carries it. The pause now probes each connection
-with a send queue, and the switchover waits up to 15 s for the byte to leave. With 1,000 such connections, three pauses took 266 to 288 ms, and 239 to 260 ms without the probes. Test: `test_migration_waits_for_an_unsent_urgent_byte`.
+## Urgent bytes
+An urgent byte that the peer had not received arrived as ordinary data. No option returns the urgent pointer, but segments carry it. The pause makes each connection with a send queue emit one (`urgent.py`),
+and the switchover waits up to 15 s for the byte to be acknowledged.
 
-**Still open.**
+The first fix provoked an ACK with a forged segment. That missed loopback connections, MD5 keys, and a byte in a lost segment, which precedes the ACK's sequence number. Now the kernel sends its own window probe,
+which precedes the data in flight, and a raw socket captures it on loopback. The forged segment remains for connections that are half closed or have 64 KiB in flight.
 
-- **An urgent byte** still becomes ordinary data on a loopback connection or one with MD5 keys, which no probe reaches, and if its segment was lost just before the pause.
-  Test: `test_unsent_urgent_byte_of_a_loopback_connection_stays_urgent`.
-- **A program of a `SO_REUSEPORT` group** is removed, so packets are distributed by hash. Only detaching it shows that it exists, and it cannot be read or attached again, so a check would
-  destroy it on the source. Refusing every group would stop ordinary servers, and denying the option would break guests that never migrate. Test: `test_reuse_port_program_moves`.
+**Cost.** One probe in the pause for each connection with a send queue, and one more listing of the guest's descriptors if there is any.
 
-Also not moved: `TCP_WINDOW_CLAMP` and `SO_INCOMING_CPU`, which the kernel itself changes; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and
-other control messages of queued datagrams.
+**Tests.** The three `test_migration_waits_for_an_*urgent_byte*`.
+
+## `TCP_WINDOW_CLAMP`
+It was left out because the kernel changes it too. It now moves, whoever set it, for two more system calls a socket. An older destination does not get it, since it would then refuse every connection.
+Test: `test_window_clamps_move_with_a_longer_accept_queue`.
+
+## Still open
+**A program of a `SO_REUSEPORT` group** is removed, so packets are distributed by hash. Test: `test_reuse_port_program_moves`.
+
+| Idea | Why not |
+|---|---|
+| Detach it, to see whether it exists | It cannot be read or attached again, so the refused guest would have lost it too. |
+| Look at the socket's option memory | The kernel charges none for it. |
+| Compare a lookup, which uses the hash, with a probe's delivery | The guest would see the probes, and a program that reads the payload can leave them to the hash. |
+| Read `sk_reuseport_cb` in an eBPF iterator | The kernel permits that only to a program that declares a GPL-compatible licence. |
+| Deny the option with seccomp, or refuse every group | Breaks guests that never migrate and misses older ones, or stops ordinary servers. |
+
+**An urgent byte** is missed if it was sent beyond the first 64 KiB in flight, and each segment of the 64 KiB up to it was lost, since no probe then shows it. So is one on a half-closed connection
+that was lost or has MD5 keys.
+
+Also not moved: `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.

@@ -8,7 +8,9 @@ import struct
 
 import pytest
 
+from hitless.linux import socket_control
 from tests.migration.test_guest_state import execute, run_scripted_guest
+from tests.migration.test_socket_state import set_md5_key
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -351,15 +353,62 @@ move_socket(client, 102)
 """
 
 
-@mark_known_issue("socket-state-without-a-read")
-async def test_unsent_urgent_byte_of_a_loopback_connection_stays_urgent():
+SHUT_DOWN_CLIENT = "open_socket(102).shutdown(socket.SHUT_WR)"
+
+
+@pytest.mark.parametrize("statement", ["pass", SHUT_DOWN_CLIENT], ids=["open", "half-closed"])
+async def test_migration_waits_for_an_urgent_byte_of_a_loopback_connection(statement):
     async with run_scripted_guest() as (cluster, spec):
-        sent_size = await execute(spec, SEND_LOCAL_URGENT_BYTE)
-        assert (await cluster.migrate(spec)).status == "switched"
-        received_size = await execute(spec, "os.close(102); result = sum(read_sizes(101))")
-        assert received_size >= sent_size
-        with expect_known_issue():
-            assert received_size == sent_size
+        sent_size = await execute(spec, SEND_LOCAL_URGENT_BYTE + statement)
+        read = f"assert sum(read_sizes(101)) == {sent_size}"  # Without the urgent byte.
+        await check_migration_waits(cluster, spec, read)
+
+
+SET_MD5_KEY = """
+key = struct.pack("=H126xBBHi80s", socket.AF_INET, 1, 0, 6, 0, b"secret")
+open_socket(101).setsockopt(socket.SOL_TCP, 32, key)
+"""
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+async def test_migration_waits_for_an_urgent_byte_whose_segment_was_lost(stack, has_key):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER + SET_MD5_KEY * has_key) is None
+        client = stack.enter_context(socket.socket())
+        client.settimeout(60)
+        if has_key:
+            set_md5_key(client)
+        client.connect((spec.address, PORT))
+        assert await execute(spec, ACCEPT.format(102)) is None
+        with socket_control.drop_packets(client):
+            send = "s = open_socket(102); s.send(b'before!', socket.MSG_OOB); s.send(b'after')"
+            assert await execute(spec, send) is None
+            migration = await cluster.start_migration(spec)
+            await asyncio.sleep(2)
+            assert (await migration.source.get_report(spec)).migration.status == "copying"
+        content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, 11)
+        assert content == b"beforeafter"
+        assert (await migration.finish()).status == "switched"
+
+
+CLAMP_WINDOW = "open_socket({}).setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, {})"
+READ_CLAMPS = "result = [open_socket(n).getsockopt(6, socket.TCP_WINDOW_CLAMP) for n in (101, 102)]"
+
+
+async def test_window_clamps_move_with_a_longer_accept_queue(stack):
+    async with run_scripted_guest(FAIL_INSTALL) as (cluster, spec):
+        assert await execute(spec, f"{CREATE_LISTENER}; {CLAMP_WINDOW.format(101, 5000)}") is None
+        await connect_client(stack, spec)
+        assert (
+            await execute(spec, f"{ACCEPT.format(102)}; {CLAMP_WINDOW.format(102, 3000)}") is None
+        )
+        client = await connect_client(stack, spec)
+        client.sendall(bytes(20_000))
+        await wait_until_acknowledged([client])
+        await abort_and_migrate(cluster, spec)
+        assert await execute(spec, READ_CLAMPS) == [5000, 3000]
+        client.sendall(bytes(1000))
+        assert await execute(spec, f"{ACCEPT.format(103)}; result = sum(read_sizes(103))") == 21_000
 
 
 async def test_migration_waits_for_the_connections_of_a_filtering_listener(stack):

@@ -34,6 +34,7 @@ class TableEntry(NamedTuple):
     retry_count: int
     has_descriptor: bool
     send_size: int = 0  # Unacknowledged or unsent.
+    inode: int = 0
 
 
 class SendQueue(NamedTuple):
@@ -63,7 +64,7 @@ def list_sockets(pid: int) -> list[TableEntry]:
             reset_counts[local_port] += sizes[0]  # The length of its accept queue.
             continue
         reset_counts[local_port] -= not inode and state in _QUEUED_STATES
-        fields = (TcpState(state), sum(sizes), retry_count, inode != 0, sizes[1])
+        fields = (TcpState(state), sum(sizes), retry_count, inode != 0, sizes[1], inode)
         entries.append(TableEntry(addresses[0], addresses[1], *fields))
     for port in reset_counts.elements():
         addresses = (_UNKNOWN_HOST, port), (_UNKNOWN_HOST, 0)

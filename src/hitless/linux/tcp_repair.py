@@ -29,7 +29,7 @@ _TCP_REPAIR_WINDOW = 29
 _TCP_INQ = 36
 TCP_URG = 0x20  # With an urgent pointer of 0, Linux marks the segment's first byte.
 _FORCED_REUSE = 2  # SO_REUSEADDR in repair mode.
-_REPAIR_ON, _REPAIR_OFF_WITHOUT_PROBE = 1, -1
+_REPAIR_ON, _REPAIR_OFF_WITH_PROBE, _REPAIR_OFF_WITHOUT_PROBE = 1, 0, -1
 _NO_QUEUE, _RECEIVE_QUEUE, _SEND_QUEUE = range(3)
 _SIOCINQ, _SIOCOUTQ, _SIOCOUTQNSD = 0x541B, 0x5411, 0x894B
 _INFO_TIMESTAMPS, _INFO_SACK, _INFO_WINDOW_SCALE = 1, 2, 4
@@ -169,6 +169,16 @@ def get_unacknowledged_sequence(connection: socket.socket) -> int:
         _set_option(connection, _TCP_REPAIR_QUEUE, _SEND_QUEUE)
         send_end = _get_number(connection, _TCP_QUEUE_SEQ)
     return (send_end - _get_queue_size(connection, _SIOCOUTQ)) % 2**32
+
+
+def get_in_flight_size(connection: socket.socket) -> int:
+    return _get_queue_size(connection, _SIOCOUTQ) - _get_queue_size(connection, _SIOCOUTQNSD)
+
+
+def send_window_probe(connection: socket.socket) -> None:
+    """Send an empty segment that precedes the unacknowledged data, if the state is ESTABLISHED."""
+    with _enter_repair_mode(connection, exit_mode=_REPAIR_OFF_WITH_PROBE):
+        pass
 
 
 def set_initial_sequence(connection: socket.socket, sequence: int, local: Address) -> None:
@@ -440,18 +450,22 @@ def _fill_queue(connection: socket.socket, content: bytes) -> None:
 
 
 @contextlib.contextmanager
-def _enter_repair_mode(connection: socket.socket) -> Iterator[None]:
+def _enter_repair_mode(
+    connection: socket.socket, exit_mode: int = _REPAIR_OFF_WITHOUT_PROBE
+) -> Iterator[None]:
     reuse = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
     _set_option(connection, _TCP_REPAIR, _REPAIR_ON)
     try:
         yield
     finally:
-        _leave_repair_mode(connection, reuse)
+        _leave_repair_mode(connection, reuse, exit_mode)
 
 
-def _leave_repair_mode(connection: socket.socket, reuse: int) -> None:
+def _leave_repair_mode(
+    connection: socket.socket, reuse: int, exit_mode: int = _REPAIR_OFF_WITHOUT_PROBE
+) -> None:
     _set_option(connection, _TCP_REPAIR_QUEUE, _NO_QUEUE)
-    _set_option(connection, _TCP_REPAIR, _REPAIR_OFF_WITHOUT_PROBE)
+    _set_option(connection, _TCP_REPAIR, exit_mode)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, reuse)  # Repair mode cleared it.
 
 

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 
 from hitless.linux import packets
 from hitless.linux.packets import Address, Segment
-from hitless.linux.tcp_repair import TCP_URG
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
@@ -38,14 +37,6 @@ class IsolatedConnection:
     def reduce_backoff(self, sequence: int) -> None:
         """Halve the delay of the next retransmission, which begins at `sequence` (RFC 6069)."""
         self._guest.inbound.inject(packets.build_unreachable_error(self.local, self.peer, sequence))
-
-    def has_unsent_urgent_byte(self) -> bool:
-        """No socket option shows the send side's urgent pointer, but every ACK does."""
-        for sequence in (0, 1 << 31):
-            self.send_segment(sequence, 0, packets.TCP_ACK, b"\0")
-            if self.segments:
-                break
-        return any(segment.flags & TCP_URG for segment in self.segments)
 
     def probe(self) -> Segment | None:
         """Return the reply to data outside the window: both sequence numbers and the clock."""

@@ -33,6 +33,7 @@ class Extension:
     FIN_BEFORE_RESET = "fin_before_reset"
     PENDING_ERROR = "pending_error"
     SHUTDOWN = "shutdown"
+    WINDOW_CLAMP = "window_clamp"
     # These have no value. They mark what an earlier build would lose without an error.
     REFUSED_CONNECT = "refused_connect"
     LOOPBACK_QUEUE = "loopback_queue"
@@ -212,7 +213,9 @@ def _finish_restore(connection: socket.socket, state: SocketState) -> None:
 
 def _restore_buffer_sizes(connection: socket.socket, state: SocketState) -> None:
     _set_buffer_sizes(connection, *state.buffer_sizes)
-    if state.backlog is not None:
+    if (clamp := state.options.get(Extension.WINDOW_CLAMP)) is not None:
+        connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, clamp)
+    elif state.backlog is not None:
         # Recent kernels derive it from the buffer's size. It would change the window scale.
         connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 0)
     connection.setsockopt(socket.SOL_SOCKET, SO_BUF_LOCK, state.buffer_locks)

@@ -102,9 +102,12 @@ def describe_finished_connection(
 
 
 def read_sockets(
-    guest: Guest, orphans: Sequence[socket.socket], deadline: float
+    guest: Guest, orphans: Sequence[socket.socket], deadline: float, includes_clamps: bool
 ) -> list[SocketState]:
-    """Return `orphans`, then the sockets of a parked guest by ascending descriptor."""
+    """Return `orphans`, then the sockets of a parked guest by ascending descriptor.
+
+    An older destination refuses TCP_WINDOW_CLAMP, which the kernel sets for every connection.
+    """
     states: list[SocketState] = []
     states_by_inode: dict[int, SocketState] = {}
     accept_counts = collections.Counter[Address]()
@@ -118,12 +121,19 @@ def read_sockets(
         else:
             states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
             states_by_inode[inode] = states[-1]
+            if includes_clamps and states[-1].protocol == "tcp":
+                _add_window_clamp(connection, states[-1])
             if states[-1].backlog is not None:
                 accept_counts[states[-1].local] += tcp_repair.get_accept_queue_length(connection)
     _check_descendants(guest)
     check_local_connections(states, guest.spec.address)
     _mark_requirements(states, accept_counts, guest.spec.address)
     return states + _describe_local_orphans(states, guest.spec.address)
+
+
+def _add_window_clamp(connection: socket.socket, state: SocketState) -> None:
+    if any(clamp := connection.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 4)):
+        state.options[Extension.WINDOW_CLAMP] = clamp
 
 
 def check_old_destination(states: Sequence[SocketState]) -> None:
@@ -487,6 +497,11 @@ def check_socket_count(guest: Guest) -> None:
     if (count := len(_list_socket_descriptors(guest))) > MAX_SOCKET_COUNT:
         detail = f"it has {count} sockets, and at most {MAX_SOCKET_COUNT} can move in one pause"
         raise MigrationError("not_migratable", detail)
+
+
+def map_inodes_to_descriptors(guest: Guest) -> dict[int, int]:
+    links = _read_socket_links(guest.pid).items()
+    return {int(link.removeprefix("socket:[")[:-1]): descriptor for descriptor, link in links}
 
 
 def _list_socket_descriptors(guest: Guest) -> list[int]:

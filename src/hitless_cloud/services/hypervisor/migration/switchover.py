@@ -10,10 +10,9 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux import tcp_diag
-from hitless.linux.tcp_repair import TcpState
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration import handshakes, sockets
+from hitless_cloud.services.hypervisor.migration import handshakes, sockets, urgent
 from hitless_cloud.services.hypervisor.migration.dirty import MIB, WriteTracker
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor
 from hitless_cloud.services.hypervisor.migration.messages import Checkpoint, SocketState
@@ -222,15 +221,6 @@ class Switchover:
             self._enlarged_keys |= sizes.keys()
             await self._stream.run(lambda: sockets.open_receive_windows(self._guest, sizes))
 
-    def _check_urgent_data(self, entries: list[tcp_diag.TableEntry]) -> None:
-        """The checkpoint would turn an unsent urgent byte into ordinary data."""
-        for entry in entries:
-            if entry.has_descriptor and entry.send_size and entry.state is not TcpState.SYN_SENT:
-                with self._interceptor.isolate(entry.local, entry.peer) as isolated:
-                    if isolated.has_unsent_urgent_byte():
-                        detail = f"a connection of port {entry.local[1]} has an unsent urgent byte"
-                        raise NotTransferableError(detail)
-
     async def _read_connections_without_descriptor(self) -> None:
         entries = await self._list_connections()
         try:
@@ -240,7 +230,7 @@ class Switchover:
             retry_reason = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
         if retry_reason:
             raise NotTransferableError(retry_reason)
-        self._check_urgent_data(entries)
+        urgent.check_urgent_data(self._guest, self._interceptor, entries)
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
@@ -263,9 +253,10 @@ class Switchover:
         ranges = self._tracker.scan(reset=False)
         self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
-        states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline)
+        is_current = self._stream.is_peer_current()
+        states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline, is_current)
         states += self._states_without_descriptor
-        if not self._stream.is_peer_current():
+        if not is_current:
             sockets.check_old_destination(states)
         before_checkpoint()
         self._stream.call(Checkpoint(states))
