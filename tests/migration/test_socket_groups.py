@@ -225,16 +225,18 @@ async def test_datagram_of_a_group_on_the_loopback_interface_moves():
         assert await execute(spec, "result = read_sizes(101)") == [6]
 
 
-# The guest gets a datagram's first fragment just before its packets are held.
-SPLIT_DATAGRAM = """
+SEND_FRAGMENT = """
 import socket, struct
-from hitless_cloud.services.hypervisor.relay import PacketPath
-hold = PacketPath.hold
 def send_fragment(offset_field, payload):
     header = struct.pack("!BxHHHBB2x", 0x45, 28, 7, offset_field, 64, socket.IPPROTO_UDP)
     addresses = socket.inet_aton("10.7.0.254") + socket.inet_aton("10.9.0.1")
     with socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as sender:
         sender.sendto(header + addresses + payload, ("10.9.0.1", 0))
+"""
+# The guest gets a datagram's first fragment just before its packets are held.
+SPLIT_DATAGRAM = f"""{SEND_FRAGMENT}
+from hitless_cloud.services.hypervisor.relay import PacketPath
+hold = PacketPath.hold
 def hold_between_fragments(self):
     if not os.path.exists(MARKER):
         return hold(self)
@@ -245,6 +247,10 @@ def hold_between_fragments(self):
     send_fragment(1, bytes(8))
 PacketPath.hold = hold_between_fragments
 """
+LAST_ATTEMPT = """
+from hitless_cloud.services.hypervisor.migration import fragments
+fragments._MAX_POSTPONEMENT_COUNT = 0
+"""
 
 
 async def test_lost_fragment_does_not_overflow_the_buffer_of_a_parked_guest():
@@ -252,6 +258,7 @@ async def test_lost_fragment_does_not_overflow_the_buffer_of_a_parked_guest():
         "[socket.socket(type=2).sendto(bytes(9), ('10.9.0.1', 9000)) for _ in range(60)]"
     )
     patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", send_datagrams)
+    patch += LAST_ATTEMPT
     patch += """
 from hitless_cloud.services.hypervisor.migration import switchover
 switchover._FRAGMENT_TIMEOUT_S = 0.2
@@ -269,7 +276,6 @@ sockets.read_sockets = check_sockets
         assert await execute(spec, "result = read_sizes(101)") == [9] * 60
 
 
-@mark_known_issue("fragments-across-a-pause")
 async def test_datagram_whose_fragments_are_far_apart_arrives():
     send_others = "[socket.socket(type=2).sendto(b'', ('10.9.0.1', 9)) for _ in range(20)]; "
     patch = SPLIT_DATAGRAM.replace("send_fragment(1, ", f"{send_others}send_fragment(1, ")
@@ -277,13 +283,32 @@ async def test_datagram_whose_fragments_are_far_apart_arrives():
         assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
         cluster.hosts[0].arm_patch()
         assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [8]
+
+
+@mark_known_issue("fragments-across-a-pause")
+async def test_datagram_whose_last_fragment_follows_the_migration_arrives():
+    patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", "")
+    async with run_scripted_guest((patch, "")) as (cluster, spec):
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+        exec(SEND_FRAGMENT + "send_fragment(1, bytes(8))", {})
         sizes = await execute(spec, "result = read_sizes(101)")
         with expect_known_issue():
             assert sizes == [8]
 
 
+async def test_guest_that_loses_a_fragment_in_every_pause_migrates():
+    patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", "open(MARKER, 'w').close()")
+    patch = patch.replace("28, 7,", "28, next(identifiers),") + "identifiers = iter(range(1, 999))"
+    async with run_scripted_guest((patch, "")) as (cluster, spec):
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+
+
 async def test_datagram_whose_fragments_straddle_the_pause_arrives():
-    async with run_scripted_guest((SPLIT_DATAGRAM, "")) as (cluster, spec):
+    async with run_scripted_guest((SPLIT_DATAGRAM + LAST_ATTEMPT, "")) as (cluster, spec):
         assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
         cluster.hosts[0].arm_patch()
         assert (await cluster.migrate(spec)).status == "switched"

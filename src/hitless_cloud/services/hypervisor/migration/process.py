@@ -18,6 +18,7 @@ from hitless_cloud.services.hypervisor.migration.dirty import (
     ActivityMonitor,
     WriteTracker,
 )
+from hitless_cloud.services.hypervisor.migration.fragments import FragmentWatch
 from hitless_cloud.services.hypervisor.migration.messages import Checkpoint, MigrationError
 from hitless_cloud.services.hypervisor.migration.pages import receive_rounds
 from hitless_cloud.services.hypervisor.migration.precopy import Precopy
@@ -82,8 +83,9 @@ class ProcessMethod:
             if time.monotonic() - sync_start_time > _MAX_SYNC_WITHOUT_ROUND_S:
                 await precopy.converge(max_ratio)
             deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
+            fragments = FragmentWatch(guest)
             while retry_reason := await self._attempt_switch(
-                source, tracker, stream, precopy, max_ratio
+                source, tracker, stream, precopy, fragments, max_ratio
             ):
                 _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
                 if time.monotonic() > deadline:
@@ -144,11 +146,19 @@ class ProcessMethod:
         tracker: WriteTracker,
         stream: Stream,
         precopy: Precopy,
+        fragments: FragmentWatch,
         max_throttle_ratio: float,
     ) -> sockets.NotTransferableError | None:
         """Return None once the guest has departed, or the reason to try again."""
         switchover = Switchover(
-            self._table, source.guest, tracker, stream, precopy, source.spool, source.rebuild_log
+            self._table,
+            source.guest,
+            tracker,
+            stream,
+            precopy,
+            source.spool,
+            source.rebuild_log,
+            fragments,
         )
         try:
             if await switchover.settle():

@@ -5,7 +5,6 @@ import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 import msgspec
 
@@ -14,6 +13,10 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration import handshakes, sockets, urgent
 from hitless_cloud.services.hypervisor.migration.dirty import MIB, WriteTracker
+from hitless_cloud.services.hypervisor.migration.fragments import (
+    FragmentWatch,
+    count_incomplete_packets,
+)
 from hitless_cloud.services.hypervisor.migration.interception import Interceptor
 from hitless_cloud.services.hypervisor.migration.messages import Checkpoint, SocketState
 from hitless_cloud.services.hypervisor.migration.orphans import Orphans
@@ -32,7 +35,7 @@ _SETTLE_TIMEOUT_S = 4.0  # Covers a retransmission, and the two ignored SYN-ACKs
 _SETTLE_INTERVAL_S = 0.01
 _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without them.
 _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
-_FRAGMENT_TIMEOUT_S = 0.02  # In the pause. Then a fragment is taken as lost.
+_FRAGMENT_TIMEOUT_S = 0.02  # In the pause.
 _MAX_UNRELATED_PACKET_COUNT = 8  # Delivered meanwhile. The parked guest's buffers must hold them.
 _MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
@@ -67,11 +70,6 @@ def recover_switchover(
     return finish_recovery()
 
 
-def _count_incomplete_packets(guest: Guest) -> int:
-    statistics = Path(f"/proc/{guest.pid}/net/sockstat").read_text()
-    return int(statistics.partition("FRAG: inuse")[2].split()[0])
-
-
 class Switchover:
     """One attempt. NotTransferableError means that it should be closed and repeated."""
 
@@ -84,19 +82,21 @@ class Switchover:
         precopy: Precopy,
         spool: PacketSpool,
         log: RebuildLog,
+        fragments: FragmentWatch,
     ):
         self.pause_start_time = 0.0
         self._guest = guest
         self._tracker = tracker
         self._stream = stream
         self._precopy = precopy
+        self._fragments = fragments
         self._interceptor = Interceptor(guest, spool)
         self._orphans = Orphans(table, guest, self._interceptor, log)
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
         self._queued_size = self._connection_count = 0
         self._earlier_keys: frozenset[object] = frozenset()  # Unaccepted when `settle` began.
         # Those whose fragments were lost stay for 30 s.
-        self._stale_packet_count = _count_incomplete_packets(guest)
+        self._stale_packet_count = count_incomplete_packets(guest)
         self._enlarged_keys: set[object] = set()
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
@@ -104,6 +104,7 @@ class Switchover:
     async def settle(self) -> bool:
         """Wait, while the guest runs, until every connection can move. Return whether it waited."""
         wait_start_time = time.monotonic()
+        await self._fragments.wait_for_fragments()
         await self._guest.receive_buffers.wait_until_read()
         start_time = time.monotonic()
         self._interceptor.start()
@@ -131,7 +132,7 @@ class Switchover:
         guest = self._guest
         self._interceptor.holds_connection_requests = True
         self._check_size(await self._stream.run(self._tracker.get_written_size))
-        self._stale_packet_count = min(self._stale_packet_count, _count_incomplete_packets(guest))
+        self._stale_packet_count = min(self._stale_packet_count, count_incomplete_packets(guest))
         try:
             async with asyncio.timeout(_PARK_TIMEOUT_S):
                 await park_guest(guest)
@@ -144,6 +145,7 @@ class Switchover:
         guest.volume.hold()
         await guest.inbound.wait_for_arrivals()
         await self._complete_fragmented_packets()
+        self._fragments.check_reassembly()
         guest.receive_buffers.restore()  # The checkpoint records their sizes.
         await self._read_connections_without_descriptor()
         guest.outbound.drain()
@@ -179,10 +181,10 @@ class Switchover:
         """Deliver held packets until none is half delivered: a reassembly queue does not move."""
         deadline = time.monotonic() + _FRAGMENT_TIMEOUT_S
         max_start_count = self._interceptor.packet_start_count + _MAX_UNRELATED_PACKET_COUNT
-        count = _count_incomplete_packets(self._guest)
+        count = count_incomplete_packets(self._guest)
         while count and self._interceptor.packet_start_count < max_start_count:
             is_late, is_empty = time.monotonic() > deadline, self._guest.inbound.drain(1)
-            earlier_count, count = count, _count_incomplete_packets(self._guest)
+            earlier_count, count = count, count_incomplete_packets(self._guest)
             if is_late or (count < earlier_count and count <= self._stale_packet_count):
                 return
             if is_empty:
