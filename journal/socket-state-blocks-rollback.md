@@ -1,11 +1,13 @@
 # Socket state that an older hypervisor cannot restore stops a rollback's drain (partly open)
 
-**Found by** a model-run test of the data path (datapath/05): a half-closed loopback connection paused a rollback to 0.2.0 with `step_failed` and `KeyError: 'loopback_queue'`.
+**Found by** a model-run test of the data path (datapath/05): a loopback connection with one closed end paused a rollback to 0.2.0 with `step_failed` and `KeyError: 'loopback_queue'`.
 
-**Cause.** The checkpoint marks state that an older destination would silently lose, so that it refuses. The source took that refusal for an ordinary failure, also when the state lasted only a moment.
+**Cause.** The checkpoint marks state that an older destination would silently lose, so that it refuses. Here the released code injects the FIN through the TUN, which drops a local source address.
 
-**Changed.** The source recognizes an older destination by its ALPN name. It waits up to 15 s for queued state to end, and then reports `not_migratable` with the port and the state. The drain then retries by itself, and
-names `host postpone-reboot`. Test: `test_sockets_move_to_a_released_hypervisor_and_back`.
+**Fix.** For an older destination, which the ALPN name shows, the source describes the closed end as about to send its FIN. The released code then delivers it over loopback before the guest resumes.
+For other state, the source waits up to 15 s if it is queued, and then reports `not_migratable` with the port and the state. The drain retries by itself, and names `host postpone-reboot`.
 
-**Still open.** The guest does not move while it has such state, since the released code cannot restore it. A closed end that sends its FIN again might work for this one case, and was not tried.
-Test: `test_half_closed_loopback_connection_moves_to_a_released_hypervisor`.
+**Tests.** `test_half_closed_loopback_connection_moves_to_a_released_hypervisor` and `test_sockets_move_to_a_released_hypervisor_and_back`.
+
+**Still open.** No fix is possible for a newer option: the released destination sets only those of its own table, and the source has no other access to that socket. Dropping it would change the guest silently.
+After `shutdown`, both ends have descriptors, and the released code restores them in that order, so a repeated FIN can precede its receiver and get a RST. Test: `test_new_option_moves_to_a_released_hypervisor`.

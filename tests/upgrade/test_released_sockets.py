@@ -2,6 +2,7 @@
 
 import pytest
 
+from hitless.linux.tcp_repair import TcpState
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.upgrade import test_released_hypervisor
@@ -17,10 +18,13 @@ from hitless_cloud.services.hypervisor.migration import process
 process.TRANSFERABLE_TIMEOUT_S = 2
 """
 CLOSE_LOCAL_SERVER = """
-client, server = connect_pair()
-server.close()
-move_socket(client, 101)
+for target, size in ((101, 0), (102, 7)):
+    client, server = connect_pair()
+    server.sendall(bytes(size))
+    server.close()
+    move_socket(client, target)
 """
+READ_STATES = "result = [open_socket(n).getsockopt(6, socket.TCP_INFO, 1)[0] for n in (101, 102)]"
 CREATE_PLAIN_SOCKETS = """
 client, server = connect_pair()
 client.sendall(bytes(7))
@@ -56,13 +60,28 @@ async def test_sockets_move_to_a_released_hypervisor_and_back(commit, monkeypatc
         assert "ConnectionRefusedError" in await execute(spec, "read_sizes(101)")
 
 
-@mark_known_issue("socket-state-blocks-rollback")
-async def test_half_closed_loopback_connection_moves_to_a_released_hypervisor(monkeypatch):
-    monkeypatch.setattr(test_released_hypervisor, "COMMIT", SECOND_COMMIT)
+@pytest.mark.parametrize("commit", [COMMIT, SECOND_COMMIT])
+async def test_half_closed_loopback_connection_moves_to_a_released_hypervisor(commit, monkeypatch):
+    monkeypatch.setattr(test_released_hypervisor, "COMMIT", commit)
     async with run_scripted_guest((SHORT_WAIT, "")) as (cluster, spec):
         test_released_hypervisor.use_released_bundle(cluster.hosts[1])
         assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
         assert await execute(spec, CLOSE_LOCAL_SERVER) is None
+        outcome = await cluster.migrate(spec)
+        assert outcome.status == "switched", outcome
+        assert await execute(spec, READ_STATES) == [TcpState.CLOSE_WAIT] * 2
+        sizes = await execute(spec, "result = [read_sizes(101), read_sizes(102)]")
+        assert sizes == [[0], [7, 0]]
+
+
+@mark_known_issue("socket-state-blocks-rollback")
+async def test_new_option_moves_to_a_released_hypervisor(monkeypatch):
+    monkeypatch.setattr(test_released_hypervisor, "COMMIT", SECOND_COMMIT)
+    async with run_scripted_guest() as (cluster, spec):
+        test_released_hypervisor.use_released_bundle(cluster.hosts[1])
+        assert (await cluster.hosts[1].switch_release(2)).state == "succeeded"
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        assert await execute(spec, NEW_STATES["UDP_SEGMENT"]) is None
         outcome = await cluster.migrate(spec)
         assert outcome.reason in ("", "not_migratable"), outcome
         with expect_known_issue():

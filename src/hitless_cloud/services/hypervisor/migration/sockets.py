@@ -136,6 +136,38 @@ def _add_window_clamp(connection: socket.socket, state: SocketState) -> None:
         state.options[Extension.WINDOW_CLAMP] = clamp
 
 
+def repeat_local_fins(states: Sequence[SocketState]) -> list[SocketState]:
+    """Make the closed end of each loopback connection send its FIN again, once it is restored.
+
+    An older destination cannot inject that FIN. It restores connections in the order of `states`,
+    in which the closed end follows the open one.
+    """
+    result = list(states)
+    indexes = {(state.local, state.peer): index for index, state in enumerate(states)}
+    for index, state in enumerate(states):
+        connection, peer = state.connection, state.peer
+        if (
+            Extension.LOOPBACK_QUEUE not in state.options
+            or connection is None
+            or peer is None
+            or (connection.peer_ending, connection.local_fin) != ("fin", "none")
+            or connection.unacknowledged
+            or connection.unsent
+        ):
+            continue
+        closed_index = indexes.get((peer, state.local), index)
+        closed = states[closed_index]
+        if closed_index > index and closed.descriptor is None and not closed.datagrams:
+            assert closed.connection is not None
+            options = {**state.options}
+            del options[Extension.LOOPBACK_QUEUE]
+            waiting = msgspec.structs.replace(connection, peer_ending="none")
+            sending = msgspec.structs.replace(closed.connection, local_fin="unsent")
+            result[index] = msgspec.structs.replace(state, connection=waiting, options=options)
+            result[closed_index] = msgspec.structs.replace(closed, connection=sending)
+    return result
+
+
 def check_old_destination(states: Sequence[SocketState]) -> None:
     """Raise if hitless 0.2.0 would refuse `states`. Unlike an option, queued state may soon end."""
     for state in states:

@@ -259,6 +259,7 @@ class Switchover:
         states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline, is_current)
         states += self._states_without_descriptor
         if not is_current:
+            states = sockets.repeat_local_fins(states)
             sockets.check_old_destination(states)
         before_checkpoint()
         self._stream.call(Checkpoint(states))
