@@ -26,14 +26,14 @@ server.main(*sys.argv[1:])
 """
 
 
-def restart_storage(host, *, is_complete=True):
+def restart_storage(host, *, is_complete=True, program=SHORT_TIMEOUT_PROGRAM):
     host.kill_storage()
     (host.directory / "records").mkdir(exist_ok=True)
     if is_complete:
         (host.directory / "records" / nbdkit_start.COMPLETE_MARKER).touch()
     directories = (host.directory / "volumes", host.directory / "records")
     arguments = ("127.0.0.1", str(NBD_PORT), *directories, "size=2G")
-    host.storage = subprocess.Popen([sys.executable, "-c", SHORT_TIMEOUT_PROGRAM, *arguments])
+    host.storage = subprocess.Popen([sys.executable, "-c", program, *arguments])
 
 
 async def is_attachable():
@@ -158,6 +158,26 @@ def test_server_repeats_a_dropped_reply_each_second():
         except OSError:
             pytest.skip("Linux 6.15 added TCP_RTO_MAX_MS")
     assert limit_ms == 1000
+
+
+async def test_link_cut_in_the_handshake_leaves_no_lock(host):
+    restart_storage(host, program=SHORT_TIMEOUT_PROGRAM.replace("= 2, 1, 1", "= 900, 900, 1"))
+    await wait_until(is_attachable)
+    guest = await host.start_guest(SPEC)
+    # From the export's name on, nothing reaches the client, whose connection times out after 2 s.
+    rules = f"""
+        add table ip test; add set ip test cut {{ type inet_service; flags dynamic; }}
+        add chain ip test in {{ type filter hook input priority 0; }}
+        add rule ip test in tcp dport {NBD_PORT} tcp flags psh add @cut {{ tcp sport }}
+        add rule ip test in tcp dport @cut drop
+        add rule ip test in tcp sport @cut tcp flags rst drop
+    """
+    subprocess.run(["nft", rules], check=True)
+    write = asyncio.create_task(guest.call("write", 0, "data"))
+    await asyncio.sleep(4)
+    assert not write.done()
+    subprocess.run(["nft", "delete table ip test"], check=True)
+    assert await asyncio.wait_for(write, 60) == 4
 
 
 async def test_export_without_a_lock_is_refused(host):

@@ -195,6 +195,7 @@ sender.sendto(bytes({size}), ("{host}", 9000))
 """
 
 
+@pytest.mark.lab  # Memberships need the RTNL in the pause, which parallel tests hold for long.
 @pytest.mark.parametrize("host", ["239.1.1.1", "255.255.255.255"])
 async def test_each_receiver_of_a_multicast_or_broadcast_keeps_one_copy(host):
     async with run_scripted_guest() as (cluster, spec):
@@ -218,6 +219,7 @@ move_socket(receiver, 101)
 """
 
 
+@pytest.mark.lab  # It also needs the RTNL in the pause.
 async def test_datagram_of_a_group_on_the_loopback_interface_moves():
     async with run_scripted_guest() as (cluster, spec):
         assert await execute(spec, QUEUE_LOOPBACK_MULTICAST) is None

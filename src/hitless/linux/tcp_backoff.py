@@ -1,4 +1,4 @@
-"""Makes a stalled TCP connection notice the end of an outage, without ever giving it up."""
+"""Makes a stalled TCP connection notice the end of an outage."""
 
 import logging
 import socket

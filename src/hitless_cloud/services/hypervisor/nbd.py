@@ -32,7 +32,7 @@ _REQUIRED_EXPORT_FLAGS = wire.EXPORT_FLUSH | wire.EXPORT_FUA
 _EXPORT_FLAG_MASK = _REQUIRED_EXPORT_FLAGS | wire.EXPORT_READ_ONLY
 _SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _CONNECT_TIMEOUT_MS = 2000
-# A timeout would skip the fence, so only the server's FIN or RST ends a connection.
+# A timeout would skip the fence. Only 15 failed probes of unsent data still cause one.
 _ESTABLISHED_TIMEOUT_MS = (1 << 31) - 1
 _MIN_RETRY_DELAY_S = 0.005
 _MAX_RETRY_DELAY_S = 0.5
