@@ -1,9 +1,9 @@
 # The checker reported a guest without a process
 
-**Found by** a run of `scenarios/database/all-lost-and-one-late.toml` on a busy machine.
+**Found by** runs of `all-lost-and-one-late.toml` and `lost-clone-source.toml` in `scenarios/database`, on a busy machine.
 
-**Symptom.** G1, "guest answered, but has no process". The guest had started 8 s after its create, as the control plane
-returned, and the churn deleted it 0.11 s after its first reply. The history showed no other violation.
+**Symptom.** G1, "guest answered, but has no process". Each guest had started over 5 s after its create, as the control
+plane returned, and the churn deleted it 0.11 s or 0.04 s after its first reply. The histories showed no other violation.
 
 **Cause.** The process watcher polls. It scans every 20 to 100 ms, ran up to 70 ms late, and examines a process that has not
 called `exec` at a tenth of its age. It can miss a guest that lives so briefly, so any lab test with churn could fail.
