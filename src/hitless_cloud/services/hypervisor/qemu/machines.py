@@ -48,6 +48,9 @@ _BASE_ARGUMENTS = (
 # Under software emulation, QEMU 7.2 misses writes during a migration if the size of the RAM is a
 # multiple of 256 KiB, and the guest then crashes. See journal/qemu-runtime.md.
 _EMULATION_RAM_REDUCTION_KIB = 8
+# Shutting it down fails a migration. In QEMU 7.2, "migrate_cancel" can run while the final save
+# deactivates the disks, and the guest then resumes without them, which aborts QEMU.
+_MIGRATION_CHANNEL = {"instances": [{"type": "migration"}]}
 _FATAL_STATUSES = ("internal-error", "shutdown")  # Only a reset leaves these run states.
 _STATUS_DELAY_S = 0.5  # Keeps the query out of a migration's pause.
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.002, 0.5
@@ -276,7 +279,7 @@ class MachineTable(GuestTable):
         while machine.state == "running" and not machine.deleting:
             await self.poller.wait_until_running()
             try:
-                machine.monitor.post("migrate_cancel")
+                machine.monitor.post("yank", _MIGRATION_CHANNEL)
                 migration = await machine.monitor.execute("query-migrate")
                 await machine.monitor.execute("cont")
                 if migration.get("status", "completed") in ENDED_STATUSES:
