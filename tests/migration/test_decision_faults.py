@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from hitless_cloud.services.checks import GUESTS_QUERY
 from hitless_lab.guest.protocol import Operation
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
@@ -175,6 +176,9 @@ async def test_handoff_names_an_abort_that_waits_and_admits_the_conductor(
         result = await source.switch_release(2)
         assert result.state == "failed"
         assert f"{expected_cause} and no conductor has committed the abort" in result.detail
+        assert expected_cause.encode() in await source.client.query(
+            source.name, "hypervisor", GUESTS_QUERY
+        )
         await migration.advance("aborted")
         await connection.call(Operation.ECHO)
         assert (await source.switch_release(2)).state == "succeeded"

@@ -103,7 +103,7 @@ class LocalRuntime:
         return (*reports, *self._migrations.get_reports())
 
     async def find_problems(self) -> list[str]:
-        return []
+        return self._migrations.list_stall_causes()
 
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         self._adopted = True

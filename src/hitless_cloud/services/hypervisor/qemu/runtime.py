@@ -73,7 +73,7 @@ class QemuRuntime(LocalRuntime):
             await asyncio.wait(self._replacements.values(), timeout=CHECK_TIMEOUT_S)
         # A guest's pause lasts beyond "cont", and the host's maintenance must include all of it.
         await asyncio.sleep(self._warm_up_deadline - time.monotonic())
-        return [
+        return await super().find_problems() + [
             f"guest {machine.spec.guest_id} still runs in a QEMU process of another release: "
             + self._failures.get(machine, "its replacement has not finished")
             for machine in self._list_outdated_machines()
