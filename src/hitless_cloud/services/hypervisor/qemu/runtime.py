@@ -35,7 +35,11 @@ from hitless_cloud.services.hypervisor.qemu.priority import (
     boost_process,
     restore_process,
 )
-from hitless_cloud.services.hypervisor.qemu.sending import Sender, receive_state
+from hitless_cloud.services.hypervisor.qemu.sending import (
+    Sender,
+    find_idle_queue_index,
+    receive_state,
+)
 from hitless_cloud.services.hypervisor.runtime import RuntimeContext
 from hitless_cloud.services.messages import GuestSpec
 
@@ -139,18 +143,28 @@ class QemuRuntime(LocalRuntime):
         attempt_count = 0
         try:
             while attempt_count < _MAX_ATTEMPT_COUNT:
+                idle_index = await self._wait_for_boot(machine)
                 async with self._slots, machine.lock:
                     if self._quiescing.is_set() or not self._is_outdated(machine):
                         return
                     if machine.state == "running" and not machine.migration_state:
                         attempt_count += 1
-                        if await self._attempt_replacement(machine):
+                        if await self._attempt_replacement(machine, idle_index):
                             return
                 await wait_for_event(self._quiescing, _RETRY_INTERVAL_S)
         finally:
             del self._replacements[machine]
 
-    async def _attempt_replacement(self, machine: VirtualMachine) -> bool:
+    async def _wait_for_boot(self, machine: VirtualMachine) -> int | None:
+        """Without a slot, which guests that never receive would each keep for the whole wait."""
+        async with machine.lock:
+            is_ready = machine.state == "running" and not machine.migration_state
+            if is_ready and not self._quiescing.is_set() and self._is_outdated(machine):
+                with contextlib.suppress(OSError):  # The attempt reports it.
+                    return await find_idle_queue_index(machine)
+        return None
+
+    async def _attempt_replacement(self, machine: VirtualMachine, idle_index: int | None) -> bool:
         await self._migrations.end_arrival(machine.spec.guest_id)
         # Otherwise the guest may be queued behind the start or the translation of another process.
         boost_process(machine.pid, machine.pidfd)
@@ -159,7 +173,7 @@ class QemuRuntime(LocalRuntime):
             spool = self._get_spool(read_pid(spare.pidfd))
             try:
                 await asyncio.to_thread(spool.create)
-                spare = await self._move_guest(machine, spare, spool)
+                spare = await self._move_guest(machine, spare, spool, idle_index)
             finally:
                 spool.delete()
                 self._machines.discard_emulator(machine, spare)
@@ -173,10 +187,15 @@ class QemuRuntime(LocalRuntime):
         return True
 
     async def _move_guest(
-        self, machine: VirtualMachine, emulator: Emulator, spool: PacketSpool
+        self,
+        machine: VirtualMachine,
+        emulator: Emulator,
+        spool: PacketSpool,
+        idle_index: int | None,
     ) -> Emulator:
         """Continue the guest in `emulator`, and return the process that it has left."""
         sender = Sender(self._machines, machine, PAUSE_TIMEOUT_S)
+        sender.idle_queue_index = idle_index
         output, source = socket.socketpair()
         try:
             with output, source:

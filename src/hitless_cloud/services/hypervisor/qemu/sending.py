@@ -88,6 +88,26 @@ async def receive_state(
         yield outcome
 
 
+async def find_idle_queue_index(machine: VirtualMachine) -> int | None:
+    """Wait for a guest that is booting. Return its receive queue's index if that never moves."""
+    deadline, delay_s = time.monotonic() + _RECEIVING_TIMEOUT_S, _DRAIN_TIMEOUT_S
+    index = (await _query_receive_queue(machine))["last-avail-idx"]
+    while time.monotonic() < deadline:
+        machine.inbound.send_frame(PADDING_FRAME)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, _RECEIVING_INTERVAL_S)
+        if (await _query_receive_queue(machine))["last-avail-idx"] != index:
+            return None
+        if not (await machine.monitor.execute("query-status"))["running"]:  # `Sender` wakes it.
+            return None
+    return int(index)
+
+
+async def _query_receive_queue(machine: VirtualMachine) -> Any:
+    arguments = {"path": NETWORK_DEVICE_PATH, "queue": 0}
+    return await machine.monitor.execute("x-query-virtio-queue-status", arguments)
+
+
 class Sender:
     """One attempt. It ends with `cancel`, or with the guest in another QEMU process."""
 
@@ -95,6 +115,7 @@ class Sender:
         self, table: MachineTable, machine: VirtualMachine, pause_timeout_s: float
     ) -> None:
         self.pause_start_time = 0.0
+        self.idle_queue_index: int | None = None  # From `find_idle_queue_index`.
         self._table = table
         self._machine = machine
         self._pause_timeout_s = pause_timeout_s
@@ -204,6 +225,8 @@ class Sender:
         """Wait for a guest that is booting. One that never receives has no packets to lose."""
         deadline = time.monotonic() + _RECEIVING_TIMEOUT_S
         while not await self._align_log() and time.monotonic() < deadline:
+            if self._first_index == self.idle_queue_index:
+                return
             await asyncio.sleep(_RECEIVING_INTERVAL_S)
 
     async def _align_log(self) -> bool:
@@ -227,8 +250,7 @@ class Sender:
         return int((await self._query_queue_status())["last-avail-idx"])
 
     async def _query_queue_status(self) -> Any:
-        arguments = {"path": NETWORK_DEVICE_PATH, "queue": 0}
-        return await self._machine.monitor.execute("x-query-virtio-queue-status", arguments)
+        return await _query_receive_queue(self._machine)
 
     def _handle_event(self, name: str, data: dict[str, Any]) -> None:
         self._outcome.handle_event(name, data)
