@@ -11,7 +11,7 @@ The disk or the conductor, whichever is first, makes it durable.
 
 **Rejected.** Syncing the decision in the pause: a stalled disk then lengthens each pause, and the window stays. A timeout for the abort's sync: it could repeat the guest.
 
-**Cost.** One more sync before the pause, and one inside a pause that is aborted after its checkpoint. If the disk fails and no conductor answers, that guest waits.
+**Cost.** One more sync before the pause, and one inside a pause that is aborted after its checkpoint. If the disk fails and no conductor answers, that guest [waits](abort-waits-without-a-cause.md).
 A migration whose source loses power in its last round, or at any time with QEMU, ends as switched, with an exited guest. A host must not return with a disk image from the middle of a migration.
 
 ## The migration link fails
