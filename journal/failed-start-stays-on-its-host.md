@@ -21,12 +21,16 @@ waits up to 5 s for the conductor instead. A guest that returned to the same hos
 network agent now reports a guest's rules again when it starts.
 
 **Cost.** Each scheduler scans `guests` once a second. While the storage is down, a new server changes its host
-about every 16 s, and reads `pending` in between. If the agent is replaced between the two steps, the server ends
-as `exited` without having run. A server with the administrator's `host` stays.
+about every 16 s, and reads `pending` in between. A silent storage link adds up to 15 s, in attempts that time out.
+ A server with the administrator's `host` stays.
 
-**Open.** That replacement has two round trips to a conductor to fall into, and longer if none answers. Taking `exited` for
-`not-started` would run a guest twice that had launched and exited.
-`test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_server` is expected to fail.
+**Second fix.** An agent that was replaced between the two steps, or a host that lost power there, reported `exited`. An agent now asks
+the hypervisor in the same way before it reports any guest that it does not find, and marks that report `absent`. For a `pending` row
+the conductor takes it for the second step. A conductor of 0.2.0 acknowledges and ignores `not-started`, so the agent repeats it every 5 s.
+
+**Open.** An agent of 0.2.0 or 0.1.0 sends no marker, so a rollback that falls between the two steps (two round trips to a conductor)
+still ends the server. Taking its `exited` for `not-started` would run a guest twice that had launched and exited.
+`test_rollback_of_an_agent_that_gives_a_guest_back_loses_no_server` is expected to fail.
 
 **Tests.** `test_guest_that_its_host_does_not_start_moves_to_another` and its neighbours in
 `tests/control/test_tenant_limits.py`, and `test_guest_that_does_not_start_is_given_back` in

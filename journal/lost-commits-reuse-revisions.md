@@ -44,11 +44,17 @@ has migrated to one of them, only its export's lock protects the volume. A PUT o
 second before the rebase, and now gets 503. Deleting an unlisted guest detached a volume that a restored server also
 had; it now returns to that server.
 
-**Open.** A guest whose migration was lost reads `exited` until its real host has reported it. Holding that report back
-needs the first host to repeat it later, which was not built. `test_guest_whose_migration_was_lost_does_not_read_exited`
-is expected to fail.
+**Third fix, from a model-run review.** Each case was first reproduced in a test.
 
-If the control services restart with the restored database, as from snapshots of whole machines, and
+- A guest whose migration was lost read `exited`, a final state, until its real host had reported. An agent now marks the report
+  of a guest that its hypervisor does not have, and `store/unverified_exits.py` defers that exit until every host has ruled the guest
+  out. Cost: beside a silent host, a guest that a power loss has ended reads `running`. A first host whose agent is older than 0.2.1
+  sends no marker, and a reachable one that does not report is waited for only 15 s.
+- A PATCH tested only the tick, which a forced election need not lose, and a PUT of rules tested only the timeline. Both test both now.
+  Cost: a PATCH reads the control file.
+- A guest that was adopted on its own host lost its `applied_rules_revision`, which no agent reports twice. It now gets a new revision.
+
+**Open.** If the control services restart with the restored database, as from snapshots of whole machines, and
 no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte
 what a power loss at the time of the copy would have left, so no test on the control nodes can tell the two apart.
 Raising all revisions after every full restart would, but a checker of A1 counts each revision as one write.

@@ -6,15 +6,18 @@
 **Cause.** [A refusal is stored](refused-write-runs-later.md) under its key with a derived hash, so that a delayed attempt
 cannot take effect. The older API takes that row for another request's.
 
-**Fix.** A 404 for a UUID is not stored. No attempt can succeed with an ID that is gone, so it needs no fence, and each
-repeat gets 404 from either API. Such a key can now be used for another request, as in 0.2.0. A model-run test of
-this fix showed that it breaks T3 for a client that reuses a key. It stays, since the stored 404 misled clients that do not.
+**Fix.** A 404 for a UUID is stored under the key plus a suffix that no client can send. The older API does not find that row, and
+answers 404 by itself, since no attempt can succeed with an ID that is gone. The new one looks it up in each write, which costs one
+index probe.
+
+**Failed attempt.** The first fix stored no such 404. A model-run test (fixes-6/04) showed that its key was then accepted for another
+request, after which the first one's repeat got a 409. The older APIs still accept that key.
 
 **Open.** A stored `conflict` still reads as `idempotency_key_reused` there: a 409 without an effect, with the wrong code.
 The older API can only replay a row as a success or refuse it with that code. A row that it does not see would not
 fence its own delayed attempts during an upgrade, which can erase a volume. That is worse, so the row stays.
 
-**Tests.** `test_repeat_of_a_404_gets_it_again_after_a_rollback` in `tests/control/test_delayed_requests.py`, and its
-counterpart for a conflict, which is expected to fail, as is `test_key_of_a_404_is_refused_for_another_request`.
+**Tests.** `test_repeat_of_a_404_gets_it_again_after_a_rollback` in `tests/control/test_delayed_requests.py`,
+`test_key_of_a_404_is_refused_for_another_request`, and the first one's counterpart for a conflict, which is expected to fail.
 
 **Reruns.** record/01 passed.

@@ -9,11 +9,13 @@ import pytest
 
 from hitless.rpc.peer import RemoteError
 from hitless_cloud.services.checks import GUESTS_QUERY
+from hitless_cloud.services.compute import agent as compute_agent
 from hitless_cloud.services.compute import guest as guest_controller
 from hitless_cloud.services.compute.agent import ComputeAgent
 from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
+    ABSENT_MARKER,
     NOT_STARTED_MARKER,
     REVISION_STEP,
     START_FAILED_MARKER,
@@ -219,6 +221,29 @@ async def test_guest_that_does_not_start_is_given_back(host, monkeypatch, is_lau
     await wait_until(lambda: host.list_reports()[1:] == [expected])
 
 
+async def test_successor_waits_for_a_start_that_its_predecessor_requested(host):
+    host.launching_guests = {"guest": build_report("running")}
+
+    host.set_desired("running")
+
+    assert (await wait_until(host.list_reports))[0] == build_report("running")
+    await wait_until(lambda: host.connected_guest_ids == {"guest"})
+
+
+async def test_return_of_a_guest_is_repeated_while_it_is_listed(host, monkeypatch):
+    """A conductor of 0.2.0 acknowledges and ignores it."""
+    monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
+    monkeypatch.setattr(compute_agent, "_RETURN_INTERVAL_S", 0.01, raising=False)
+    host.start_error = RemoteError("internal", "no space left on device")
+    host.set_desired("starting")
+    await wait_until(host.list_reports)
+
+    host.set_desired("running")
+
+    marker = MigrationReport(NOT_STARTED_MARKER, "finished")
+    await wait_until(lambda: [item.migration for item in host.list_reports()].count(marker) > 1)
+
+
 async def test_no_further_attempt_delays_the_return_of_a_guest(host, monkeypatch):
     monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
     monkeypatch.setattr(guest_controller, "_RETURN_TIMEOUT_S", 3600)
@@ -252,7 +277,10 @@ async def test_absence_deletes_nothing(host):
 
 async def test_lost_guest_is_reported_and_not_launched_again(host):
     host.set_desired("running")
-    await host.wait_for_report("exited")
+    marker = MigrationReport(ABSENT_MARKER, "finished")
+    await wait_until(
+        lambda: host.list_reports() == [GuestReport("guest", "exited", migration=marker)]
+    )
     assert host.requests == []
     assert "guest guest is absent in the hypervisor" in await query_problems(
         host.compute, GUESTS_QUERY

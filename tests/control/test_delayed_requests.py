@@ -2,13 +2,16 @@
 
 import asyncio
 import hashlib
+import math
+import time
 import uuid
+from types import SimpleNamespace
 
 import asyncpg
 import pytest
 
-from hitless.database.config import OutcomeUnknownError
-from hitless_cloud.services.api import administration, servers
+from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from hitless_cloud.services.api import administration, draining, operation, servers, tenant_queues
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_tenant_token, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -142,7 +145,7 @@ async def test_update_returns_the_rules_that_committed_before_it(cloud):
         update = asyncio.create_task(cloud.client.patch(f"/v1/servers/{server_id}", json={}))
         await wait_until(lambda: cloud.database.fetch("SELECT FROM pg_locks WHERE NOT granted"))
         sql = f"WITH {servers._REPLACE_RULES_SQL} TABLE result"
-        await connection.execute(sql, "alice", server_id, "[]")
+        await connection.execute(sql, "alice", server_id, "[]", 0)
 
     assert (await update).json()["rules_revision"] == 2
 
@@ -172,16 +175,18 @@ async def test_repeat_of_a_conflict_gets_it_again_after_a_rollback(cloud):
         assert keys == []
 
 
-@mark_known_issue("refusal-after-rollback")
 async def test_key_of_a_404_is_refused_for_another_request(cloud):
-    response = await cloud.client.delete(f"/v1/volumes/{uuid.uuid4()}", headers=KEY)
-    assert response.status_code == 404
+    path = f"/v1/volumes/{uuid.uuid4()}"
+    first = await cloud.client.delete(path, headers=KEY)
+    assert first.status_code == 404
 
     response = await cloud.client.post("/v1/groups", json={}, headers=KEY)
 
-    assert response.status_code in (201, 409)
-    with expect_known_issue():
-        assert response.status_code == 409
+    assert get_error(response) == (409, "idempotency_key_reused")
+    assert (await cloud.client.get("/v1/groups")).json()["items"] == []
+    response = await cloud.client.delete(f"/v1/volumes/{uuid.uuid4()}", headers=KEY)
+    assert get_error(response) == (409, "idempotency_key_reused")
+    assert (await cloud.client.delete(path, headers=KEY)).content == first.content
 
 
 async def test_collision_with_the_same_tenant_is_no_conflict(cloud, monkeypatch):
@@ -197,3 +202,41 @@ async def test_collision_with_the_same_tenant_is_no_conflict(cloud, monkeypatch)
     ]
 
     assert list(map(get_error, responses)) == [(503, "unavailable"), (409, "conflict")]
+
+
+async def test_waits_of_a_request_share_one_deadline(cloud, monkeypatch):
+    """The queue takes the whole timeout, so no retry follows in a planned switchover."""
+    clock, admit_request, attempts = [0.0], tenant_queues.TenantQueues.admit_request, []
+    monkeypatch.setattr(
+        draining, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + clock[0])
+    )
+    monkeypatch.setattr(draining.DrainMonitor, "_check_cordon", lambda _: asyncio.sleep(0))
+
+    def admit_late(*arguments):
+        clock[0] += draining.SWITCHOVER_TIMEOUT_S
+        cloud.api._drain._switchover_expected_until = math.inf
+        return admit_request(*arguments)
+
+    async def fail_read(*arguments):
+        attempts.append(arguments)
+        raise DatabaseUnavailableError("the primary is moving")
+
+    monkeypatch.setattr(tenant_queues.TenantQueues, "admit_request", admit_late)
+    monkeypatch.setattr(operation.Call, "read_page", fail_read)
+
+    response = await cloud.client.get("/v1/servers")
+
+    assert (get_error(response), len(attempts)) == ((503, "unavailable"), 1)
+
+
+async def test_plan_of_a_write_for_a_small_table_uses_the_index_of_the_keys(cloud):
+    """Autovacuum first analyzes a table after 50 rows."""
+    sql = operation.render_write("result AS (SELECT '' AS body)", 0)
+    async with cloud.database.transaction() as connection:
+        await connection.execute(f"""
+            INSERT INTO idempotency_keys SELECT 'alice', generate_series(1, 50), '', '';
+            ANALYZE idempotency_keys; SET LOCAL plan_cache_mode = force_generic_plan;
+            PREPARE write AS {sql}""")
+        plan = str(await connection.fetch("EXPLAIN EXECUTE write ('alice', 'key', '')"))
+
+    assert "idempotency_keys_pkey" in plan

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from hitless_cloud.services.messages import (
+    ABSENT_MARKER,
     UNLISTED_MARKER,
     VOLUME_USAGE_MARKER,
     VolumeUsage,
@@ -326,15 +327,98 @@ async def test_volume_of_an_unlisted_guest_returns_to_its_server(cloud, host, mo
     assert volume["server_id"] == server["id"]
 
 
-@mark_known_issue("lost-commits-reuse-revisions")
-async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch):
-    await cloud.add_node("host-1")  # Runs the guest, and has not reported yet.
+async def report_absent_guest(cloud, host, monkeypatch):
+    """Return the guest's spec, and a host that has not reported since the lost commits."""
+    other = await cloud.add_node("host-1")
     guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
     await save_tables(cloud)
     await lose_commits(cloud, monkeypatch)
+    await report_volume_usage(host)
+    await report_guest(host, guest_id, "exited", ABSENT_MARKER, "finished")
+    return spec, other
 
-    await report_guest(host, guest_id, "exited")
 
-    server = (await cloud.client.get(f"/v1/servers/{guest_id}")).json()
-    with expect_known_issue():
-        assert server["status"] != "exited"
+async def get_checked_status(cloud, server_id):
+    await cloud.api.history.check_history()
+    return (await cloud.client.get(f"/v1/servers/{server_id}")).json()["status"]
+
+
+async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+
+    statuses = [await get_checked_status(cloud, spec.guest_id)]
+    await report_volume_usage(other, spec.volume.volume_id)
+    statuses.append(await get_checked_status(cloud, spec.guest_id))
+    await report_unlisted_guest(other, spec)
+    await report_volume_usage(other)
+    statuses.append(await get_checked_status(cloud, spec.guest_id))
+
+    assert statuses == ["running"] * 3
+    assert (await cloud.get_placement(spec.guest_id))["host"] == "host-1"
+
+
+@pytest.mark.parametrize("is_host_older", [False, True])
+async def test_absent_guest_exits_once_no_other_host_has_it(
+    cloud, host, monkeypatch, is_host_older
+):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0 if is_host_older else 3600)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+
+    if not is_host_older:
+        await report_volume_usage(other)
+
+    sql = "SELECT state = 'exited' FROM guests WHERE id = $1"
+    await wait_until(lambda: cloud.database.fetch_value(sql, spec.guest_id))
+
+
+async def test_absent_guest_of_an_intact_database_exits_at_once(cloud, host):
+    guest_id = await cloud.run_server(host)
+
+    await report_guest(
+        await cloud.add_node("host-1"), guest_id, "exited", ABSENT_MARKER, "finished"
+    )
+    assert (await cloud.get_placement(guest_id))["status"] == "running"
+    await report_guest(host, guest_id, "exited", ABSENT_MARKER, "finished")
+    assert (await cloud.get_placement(guest_id))["status"] == "exited"
+
+
+async def test_update_gets_no_revision_between_a_forced_election_and_the_rebase(
+    manual_checks, cloud
+):
+    """The lost commits have no tick that this API has seen."""
+    path = f"/v1/servers/{(await cloud.create_server())['id']}"
+    await save_tables(cloud)
+    lost = (await cloud.client.patch(path, json={})).json()
+    await restore_tables(cloud)
+
+    assert (await cloud.client.patch(path, json={})).status_code == 503
+    await cloud.api.history.check_history()
+    assert (await cloud.client.patch(path, json={})).json()["revision"] > lost["revision"]
+
+
+async def test_rules_get_no_revision_between_a_physical_restore_and_the_rebase(
+    manual_checks, cloud
+):
+    path, _ = await lose_update(cloud)
+
+    assert (await cloud.client.put(f"{path}/rules", json={"rules": []})).status_code == 503
+
+
+async def test_guest_that_is_adopted_on_its_own_host_gets_a_new_report_of_its_rules(
+    cloud, host, monkeypatch
+):
+    """A network agent reports each revision of a port once."""
+    guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
+    await cloud.database.execute("UPDATE guests SET state = 'starting'")
+    await save_tables(cloud)
+    await restore_tables(cloud)
+    await wait_for_rebase(cloud)
+    [reported] = (await host.call(WatchPorts(-1))).ports
+
+    await report_unlisted_guest(host, spec)
+
+    [port] = (await host.call(WatchPorts(-1))).ports
+    assert port.rules_revision > reported.rules_revision

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ from hitless_cloud.services import limits
 from hitless_cloud.services.api import servers, tenant_queues
 from hitless_cloud.services.api.operation import MAX_PAGE_BYTES, ApiError
 from hitless_cloud.services.messages import (
+    ABSENT_MARKER,
     NOT_STARTED_MARKER,
     START_FAILED_MARKER,
     GuestSpec,
@@ -93,14 +95,14 @@ async def test_queue_admits_a_burst_and_refuses_a_lasting_backlog():
     queues, is_released = tenant_queues.TenantQueues(), asyncio.Event()
 
     async def run_request(tenant):
-        async with queues.admit_request(tenant):
+        async with queues.admit_request(tenant, time.monotonic() + 60):
             await is_released.wait()
 
     burst = [asyncio.create_task(run_request("alice")) for _ in range(tenant_queues.BURST_COUNT)]
     await asyncio.sleep(0)
     with pytest.raises(ApiError, match="tenant alice has 100 lists"):
         await run_request("alice")
-    async with queues.admit_request("bob"):
+    async with queues.admit_request("bob", time.monotonic() + 60):
         is_released.set()
     await asyncio.gather(*burst)
     await run_request("alice")
@@ -283,26 +285,30 @@ async def test_large_body_is_not_parsed_before_its_turn(cloud, monkeypatch):
     assert get_error(response) == (429, "rate_limited")
 
 
-@mark_known_issue("stored-responses-unbounded")
-async def test_small_updates_do_not_store_a_large_server_each(cloud):
-    server = await cloud.create_server(rules=[{"protocol": "icmp"}] * limits.MAX_RULE_COUNT)
-    for _ in range(10):
-        (await cloud.client.patch(f"/v1/servers/{server['id']}", json={})).raise_for_status()
-
-    sql = "SELECT sum(octet_length(body)) FROM idempotency_keys"
-    byte_count = await cloud.database.fetch_value(sql)
-    with expect_known_issue():
-        assert byte_count < 3 * len(json.dumps(server))
-
-
-@mark_known_issue("failed-start-stays-on-its-host")
 async def test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_server(cloud):
     host = await cloud.add_node("host-0")
     server_id = (await cloud.create_server())["id"]
     await cloud.schedule_guests()
     await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
 
-    await report_guest(host, server_id, "exited")  # The next agent finds no process.
+    placements = []
+    for _ in ("first report", "its repeat after the next placement"):
+        await report_guest(host, server_id, "exited", ABSENT_MARKER, "finished")
+        placements.append(await cloud.get_placement(server_id))
+        await cloud.schedule_guests()
+
+    expected = [("pending", None), ("starting", "host-0")]
+    assert [(item["status"], item["host"]) for item in placements] == expected
+
+
+@mark_known_issue("failed-start-stays-on-its-host")
+async def test_rollback_of_an_agent_that_gives_a_guest_back_loses_no_server(cloud):
+    host = await cloud.add_node("host-0")
+    server_id = (await cloud.create_server())["id"]
+    await cloud.schedule_guests()
+    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+
+    await report_guest(host, server_id, "exited")  # The agent of 0.2.0 finds no process.
 
     placement = await cloud.get_placement(server_id)
     with expect_known_issue():

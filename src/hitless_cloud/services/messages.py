@@ -22,6 +22,9 @@ VOLUME_USAGE_MARKER = "volume-usage"
 # the guest's row is `pending` on that host, and so is listed as "running", which no agent launches.
 # The second answers that listing: the guest has no process, and may be placed again.
 START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
+# In the "exited" report of a guest that is listed as "running", and that the hypervisor never had
+# or has lost. It may have been given back, or have migrated in lost commits.
+ABSENT_MARKER = "absent"
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 

@@ -22,10 +22,11 @@ from hitless.rpc.rate_limit import RateLimiter
 from hitless_cloud.compat.membership import Membership, VersionState
 from hitless_cloud.services.api.access import AccessControl
 from hitless_cloud.services.api.batches import StatementBatches
-from hitless_cloud.services.api.draining import DrainMonitor
+from hitless_cloud.services.api.draining import DrainMonitor, compute_request_deadline
 from hitless_cloud.services.api.openapi import build_document
 from hitless_cloud.services.api.operation import ERROR_STATUSES, ApiError, ApiOperation, Call, Gate
 from hitless_cloud.services.api.resources import Error, ErrorDetail, IdempotencyKey
+from hitless_cloud.services.api.response_quota import ResponseQuota
 from hitless_cloud.services.api.tenant_queues import LARGE_BODY_BYTES, TenantQueues
 
 MAX_BODY_BYTES = 320 << 10  # Holds the most rules, indented. HAProxy has the same limit.
@@ -101,6 +102,7 @@ class Application:
         self._database = database
         self._batches = StatementBatches(database)
         self._queues = TenantQueues()
+        self.quota = ResponseQuota(database)
         self._membership = membership
         self.access = AccessControl(database, admin_token)
         self._drain = drain
@@ -147,10 +149,10 @@ class Application:
                 self._drain.last_request_time = time.monotonic()
 
     async def _run_operation(self, operation: ApiOperation, request: Request) -> str:
-        tenant, is_admin = "", False
+        tenant, is_admin, deadline = "", False, compute_request_deadline()
         if operation.access != "public":
             tenant, is_admin = await self._drain.retry_during_switchover(
-                lambda: self.access.identify_caller(request.headers)
+                lambda: self.access.identify_caller(request.headers), deadline
             )
             if operation.access == "admin" and not is_admin:
                 raise ApiError("forbidden", f"{operation.path} needs the administrator's token")
@@ -162,7 +164,9 @@ class Application:
             resource_id = _convert_input(resource_id, operation.id_type, "not_found", "path")
         parameters = dict(request.query_params) if request.scope["query_string"] else {}
         query = _convert_input(parameters, operation.query_type, "invalid_request", "query")
+        remaining_s = deadline - time.monotonic()
         content = b"" if operation.method == "GET" else await _read_body(request)
+        deadline = time.monotonic() + remaining_s  # The client's upload is no wait of the API.
         # A small response of another route of the resource says nothing about this one.
         size_key = resource_id and (operation.path, resource_id)
         is_large = len(content) > LARGE_BODY_BYTES or self._queues.is_large(size_key)
@@ -173,7 +177,7 @@ class Application:
                 if operation.gate is not None:
                     _check_gate(operation.gate, state)
                 fields = (state.cap, tenant, is_admin, path, resource_id, query, *write)
-                call = Call(self._database, self._batches, *fields)
+                call = Call(self._database, self._batches, self.quota, deadline, *fields)
                 body = await operation.handler(call)
             self._queues.record_size(size_key, len(body))
             return body
@@ -181,9 +185,10 @@ class Application:
         if operation.access == "public":  # A health check reports an outage at once.
             return await call_handler(_parse_write(operation, request, content))
         is_queued = (operation.is_expensive or is_large) and not is_admin
-        async with self._queues.admit_request(tenant) if is_queued else contextlib.nullcontext():
+        admission = self._queues.admit_request(tenant, deadline) if is_queued else None
+        async with admission or contextlib.nullcontext():
             write = _parse_write(operation, request, content)  # A refused body costs no parsing.
-            return await self._drain.retry_during_switchover(lambda: call_handler(write))
+            return await self._drain.retry_during_switchover(lambda: call_handler(write), deadline)
 
 
 class _Endpoint:

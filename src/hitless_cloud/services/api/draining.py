@@ -14,13 +14,17 @@ POLL_INTERVAL_S = 0.5
 _RETRY_INTERVAL_S = 0.05
 # Also covers the time in which clients leave this node's proxy, after it stops using this API.
 QUIET_PERIOD_S = 2.5
-SWITCHOVER_TIMEOUT_S = 3.5  # Of a request that waits for the next primary; the proxy waits 4 s.
+SWITCHOVER_TIMEOUT_S = 3.5  # Of all the waits of one request together; the proxy waits 4 s.
 
 _DRAIN_SQL = """
 SELECT name, drain_route_revision, applied_route_revision FROM node_state JOIN nodes USING (name)
 WHERE role = 'control' AND NOT removed AND drain_route_revision IS NOT NULL"""
 _REPORT_SQL = """
 UPDATE node_state SET applied_route_revision = $2 WHERE name = $1 AND applied_route_revision < $2"""
+
+
+def compute_request_deadline() -> float:
+    return time.monotonic() + SWITCHOVER_TIMEOUT_S
 
 
 class DrainMonitor:
@@ -41,9 +45,10 @@ class DrainMonitor:
                 await self._check_cordon()
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def retry_during_switchover(self, attempt: Callable[[], Awaitable[T]]) -> T:
+    async def retry_during_switchover(
+        self, attempt: Callable[[], Awaitable[T]], deadline: float
+    ) -> T:
         """Repeat an `attempt` that had no effect. In an unplanned outage it is refused at once."""
-        deadline = time.monotonic() + SWITCHOVER_TIMEOUT_S
         while True:
             try:
                 return await attempt()

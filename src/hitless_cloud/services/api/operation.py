@@ -7,6 +7,7 @@ import asyncio
 import dataclasses
 import functools
 import hashlib
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal
 from uuid import UUID
@@ -20,6 +21,7 @@ from hitless.protocol.escaping import escape_json
 from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api.batches import StatementBatches
 from hitless_cloud.services.api.resources import ErrorDetail, NoParameters, PageQuery
+from hitless_cloud.services.api.response_quota import ResponseQuota
 
 ERROR_STATUSES = {
     "invalid_request": 400,
@@ -41,20 +43,29 @@ ERROR_STATUSES = {
 
 MAX_PAGE_BYTES = 320 << 10  # Holds the largest server, and fits the proxy's buffer.
 _Execute = Callable[..., Awaitable[list[asyncpg.Record]]]
-_RESOLUTION_TIMEOUT_S = 3.5  # Of a write with an unknown outcome; the proxy waits 4 s.
+# No client's key has a space, so an older API does not find a row whose key ends with this.
+_HIDDEN_KEY_SUFFIX = " 404"
+_HIDDEN_KEY = f"${{key_index}}::text || '{_HIDDEN_KEY_SUFFIX}'"
 
 # The response is stored by the statement that has the effect. A repeated key violates the primary
-# key, which rolls the second effect back.
+# key, which rolls the second effect back. So does a key that has a hidden row. For an equality, a
+# plan that was cached while the table was small would read all of it.
 _IDEMPOTENT_WRITE_SQL = f"""
 WITH {{expressions}}
 INSERT INTO idempotency_keys (tenant, key, request_hash, body)
-SELECT $1::text, ${{key_index}}, ${{hash_index}}, body FROM result RETURNING body, {BARRIER_CALL}"""
-_STORED_RESPONSE_SQL = (
-    "SELECT request_hash, body FROM idempotency_keys WHERE tenant = $1 AND key = $2"
-)
+SELECT $1::text, coalesce((
+    SELECT key FROM (
+        SELECT tenant, key FROM idempotency_keys WHERE (tenant, key) >= ($1, {_HIDDEN_KEY})
+        ORDER BY tenant, key LIMIT 1
+    ) successor WHERE (tenant, key) = ($1, {_HIDDEN_KEY})
+), ${{key_index}}), ${{hash_index}}, body FROM result RETURNING body, {BARRIER_CALL}"""
+_STORED_RESPONSE_SQL = f"""
+SELECT request_hash, body FROM idempotency_keys
+WHERE tenant = $1 AND key IN ($2, $2::text || '{_HIDDEN_KEY_SUFFIX}')"""
 # A stored refusal makes each delayed attempt with its key violate the primary key too.
 _STORE_REFUSAL_SQL = f"""
-INSERT INTO idempotency_keys (tenant, key, request_hash, body) VALUES ($1, $2, $3, $4)
+INSERT INTO idempotency_keys (tenant, key, request_hash, body)
+SELECT $1::text, $2::text || $3::text, $4, $5 WHERE NOT EXISTS ({_STORED_RESPONSE_SQL})
 ON CONFLICT DO NOTHING RETURNING {BARRIER_CALL}"""
 _KEY_CONSTRAINT = "idempotency_keys_pkey"
 
@@ -99,6 +110,8 @@ class Call:
 
     database: Database
     batches: StatementBatches
+    quota: ResponseQuota
+    deadline: float  # Of the monotonic clock. No wait for the database's return goes beyond it.
     cap: int
     tenant: str
     is_admin: bool
@@ -158,13 +171,15 @@ class Call:
         execute = self.batches.update_resource if is_batched else self.database.execute_with_barrier
         sql = render_write(expressions, len(arguments))
         write_once = functools.partial(self._write_once, execute, sql, arguments, explain_refusal)
-        deadline = asyncio.get_running_loop().time() + _RESOLUTION_TIMEOUT_S
+        if not self.is_admin and self.quota.is_exhausted(self.tenant):
+            message = f"tenant {self.tenant} has exceeded its quota of stored responses"
+            return await self._resolve_refusal(ApiError("rate_limited", message))
         try:
             return await write_once()
         except OutcomeUnknownError:
             # The key makes a repeat safe, and a planned switchover ends within the deadline.
             try:
-                async with asyncio.timeout_at(deadline):
+                async with asyncio.timeout(self.deadline - time.monotonic()):
                     return await retry_until_answered(write_once)
             except TimeoutError:
                 pass
@@ -186,6 +201,7 @@ class Call:
                 sql, self.tenant, *arguments, self.idempotency_key, self.request_hash
             ):
                 body: str = rows[0]["body"]
+                self._record_response(body)
                 return body
         except (asyncpg.UniqueViolationError, asyncpg.ForeignKeyViolationError) as error:
             if error.constraint_name == _KEY_CONSTRAINT:
@@ -194,29 +210,36 @@ class Call:
             refusal = ApiError("addresses_exhausted", str(error))
         return await self._resolve_refusal(refusal or await explain_refusal(self))
 
+    def _record_response(self, body: str) -> None:
+        if not self.is_admin:
+            self.quota.record_response(self.tenant, body)
+
     async def _resolve_refusal(self, refusal: ApiError) -> str:
         """Return or raise the key's stored outcome, which `refusal` becomes if it must fence."""
         key = (self.tenant, self.idempotency_key)
         # An API that stores no refusals would replay a row with `request_hash` as a success.
         refusal_hash = hashlib.sha256(b"refused\n" + self.request_hash).digest()
-        # No attempt succeeds with a UUID that is gone, and an older API would misread the row.
-        is_permanent = refusal.code == "not_found" and not isinstance(self.resource_id, str)
-        if not (refusal.is_retryable or is_permanent):
+        if not refusal.is_retryable:
+            # No attempt succeeds with a UUID that is gone, and an older API would misread the row.
+            is_permanent = refusal.code == "not_found" and not isinstance(self.resource_id, str)
+            suffix = _HIDDEN_KEY_SUFFIX if is_permanent else ""
             content = msgspec.json.encode(ErrorDetail(refusal.code, str(refusal))).decode()
             if await self.database.execute_with_barrier(
-                _STORE_REFUSAL_SQL, *key, refusal_hash, content
+                _STORE_REFUSAL_SQL, *key, suffix, refusal_hash, content
             ):
+                self._record_response(content)
                 raise refusal
         if not (rows := await self.database.fetch(_STORED_RESPONSE_SQL, *key)):
-            raise refusal if refusal.is_retryable or is_permanent else build_collision_error()
-        body: str = rows[0]["body"]
-        if rows[0]["request_hash"] == refusal_hash:
-            stored = msgspec.json.decode(body, type=ErrorDetail)
+            raise refusal if refusal.is_retryable else build_collision_error()
+        # Two requests that share a key can each have a row, if they were concurrent.
+        bodies: dict[bytes, str] = {row["request_hash"]: row["body"] for row in rows}
+        if self.request_hash in bodies:
+            return bodies[self.request_hash]
+        if refusal_hash in bodies:
+            stored = msgspec.json.decode(bodies[refusal_hash], type=ErrorDetail)
             raise ApiError(stored.code, stored.message)
-        if rows[0]["request_hash"] != self.request_hash:
-            message = f"Idempotency-Key {self.idempotency_key!r} belongs to another request"
-            raise ApiError("idempotency_key_reused", message)
-        return body
+        message = f"Idempotency-Key {self.idempotency_key!r} belongs to another request"
+        raise ApiError("idempotency_key_reused", message)
 
     def build_not_found_error(self) -> ApiError:
         return ApiError("not_found", f"{self.path} does not exist")

@@ -25,10 +25,9 @@ from hitless_cloud.services.api.volumes import explain_unusable_volume, find_rec
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_PENDING_SERVER_COUNT, MAX_VOLUME_SIZE_GB
 from hitless_cloud.services.store.history import (
-    HAS_DIVERGED_SQL,
     IS_RECOVERING_SQL,
-    TICK_SQL,
     HistoryMonitor,
+    build_continuity_sql,
 )
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
@@ -89,7 +88,7 @@ _GET_RULES_SQL = f"SELECT {render_json(_RULE_COLUMNS)} FROM guests WHERE {_LIVE_
 _REPLACE_RULES_SQL = f"""
 g AS (
     UPDATE guests SET rules = $3, rules_revision = rules_revision + 1
-    WHERE {_LIVE_GUEST} AND NOT {HAS_DIVERGED_SQL} RETURNING *
+    WHERE {_LIVE_GUEST} AND {build_continuity_sql("$4")} RETURNING *
 ), result AS (
     SELECT {render_json(_RULE_COLUMNS)} AS body, advance_revisions(ARRAY[host, spare_host], NULL)
     FROM g
@@ -144,7 +143,7 @@ class _Statements:
         self.update = f"""
             s AS (
                 UPDATE servers SET revision = revision + 1, name = coalesce($3, name), {updates}
-                WHERE {LIVE_SERVERS} AND id = $2 AND {TICK_SQL} >= $6
+                WHERE {LIVE_SERVERS} AND id = $2 AND {build_continuity_sql("$6")}
                 RETURNING {select_list}
             ), g AS (SELECT * FROM guests WHERE id = (SELECT id FROM s) FOR SHARE),
             result AS (SELECT {_SERVER_JSON} AS body FROM s, g)"""
@@ -186,7 +185,7 @@ class Servers:
             ApiOperation(
                 "PUT",
                 f"{path}/rules",
-                replace_rules,
+                self.replace_rules,
                 rule_set,
                 200,
                 resources.RulesUpdate,
@@ -234,6 +233,15 @@ class Servers:
             sql,
             *(call.resource_id, *values, self._history.seen_tick),
             is_batched=True,
+            explain_refusal=_explain_refused_update,
+        )
+
+    async def replace_rules(self, call: Call) -> str:
+        """Replace all security rules of a server."""
+        rules = msgspec.json.encode(call.body.rules).decode()
+        return await call.write(
+            _REPLACE_RULES_SQL,
+            *(call.resource_id, rules, self._history.seen_tick),
             explain_refusal=_explain_refused_update,
         )
 
@@ -288,14 +296,6 @@ async def delete_server(call: Call) -> str:
 async def get_rules(call: Call) -> str:
     """Get a server's security rules, and whether its host enforces them."""
     return await call.read(_GET_RULES_SQL, call.resource_id)
-
-
-async def replace_rules(call: Call) -> str:
-    """Replace all security rules of a server."""
-    rules = msgspec.json.encode(call.body.rules).decode()
-    return await call.write(
-        _REPLACE_RULES_SQL, call.resource_id, rules, explain_refusal=_explain_refused_update
-    )
 
 
 async def read_server_column(call: Call, column: str) -> str:

@@ -9,6 +9,7 @@ from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.http_server import HttpServer
 from hitless.rpc.tls import create_https_context
+from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api import administration, groups, volumes
 from hitless_cloud.services.api.application import Application
 from hitless_cloud.services.api.draining import DrainMonitor
@@ -43,11 +44,12 @@ class Api(ControlBase):
         application = Application(
             operations, self.database, self.membership, admin_token, self._drain
         )
-        self._access = application.access
+        self._access, self._quota = application.access, application.quota
         self._server = HttpServer(application.router, create_https_context(self.config.tls))
 
     async def prepare(self) -> None:
         await super().prepare()
+        await retry_until_answered(self._quota.create_table)
         self.tasks.spawn(self._access.refresh_tokens())
         await self.membership.state_known.wait()
         with contextlib.suppress(ConnectionError):
@@ -58,6 +60,7 @@ class Api(ControlBase):
         gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.
         self.tasks.spawn(self._servers.notify_schedulers(self.database))
         self.tasks.spawn(self._drain.follow_cordon())
+        self.tasks.spawn(self._quota.follow_usage())
         self._server.start(adopt_listener(self.context, stored, self.control.api_listen))
 
     async def stop(self) -> None:

@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import dataclasses
+import time
 from collections.abc import AsyncIterator
 
-from hitless_cloud.services.api.draining import SWITCHOVER_TIMEOUT_S
 from hitless_cloud.services.api.operation import ApiError
 
 CONCURRENCY = 2
@@ -39,7 +39,7 @@ class TenantQueues:
                 del self._large_resource_ids[next(iter(self._large_resource_ids))]
 
     @contextlib.asynccontextmanager
-    async def admit_request(self, tenant: str) -> AsyncIterator[None]:
+    async def admit_request(self, tenant: str, deadline: float) -> AsyncIterator[None]:
         queue = self._queues.setdefault(tenant, _Queue(asyncio.Semaphore(CONCURRENCY)))
         if queue.request_count >= MAX_REQUEST_COUNT and queue.admitted_count >= BURST_COUNT:
             raise _build_refusal(tenant, queue)
@@ -48,7 +48,7 @@ class TenantQueues:
         try:
             async with contextlib.AsyncExitStack() as stack:
                 try:
-                    async with asyncio.timeout(SWITCHOVER_TIMEOUT_S):
+                    async with asyncio.timeout(deadline - time.monotonic()):
                         await stack.enter_async_context(queue.slots)
                 except TimeoutError:
                     raise _build_refusal(tenant, queue) from None

@@ -22,6 +22,7 @@ from hitless_cloud.services.compute.guest_specs import GuestSpecFiles
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import WatchGuests
 from hitless_cloud.services.messages import (
+    NOT_STARTED_MARKER,
     REVISION_STEP,
     VOLUME_USAGE_MARKER,
     GuestReport,
@@ -40,6 +41,7 @@ _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
 # Two recoveries of one backup differ only by the microseconds between them.
 _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
+_RETURN_INTERVAL_S = 5.0
 
 
 class ComputeAgent(AgentBase):
@@ -268,7 +270,18 @@ class ComputeAgent(AgentBase):
     async def _send_report(self) -> None:
         if not (self._unreported or self._unreported_volume_ids):
             self._report_due.clear()
-            await self._report_due.wait()
+            # An older conductor acknowledges and ignores a guest's return, and lists it on.
+            returned = {
+                guest_id: report
+                for guest_id, report in self._published.items()
+                if report.migration
+                and report.migration.migration_id == NOT_STARTED_MARKER
+                and self._controllers[guest_id].spec.state == "running"
+            }
+            if not returned:
+                await self._report_due.wait()
+            elif not await wait_for_event(self._report_due, _RETURN_INTERVAL_S):
+                self._unreported |= dict(returned.items() & self._published.items())
             return
         reports, volume_ids = dict(self._unreported), set(self._unreported_volume_ids)
         await self.link.call(ReportGuests(tuple(reports.values()), tuple(volume_ids)))

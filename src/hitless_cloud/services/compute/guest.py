@@ -22,6 +22,7 @@ from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
 from hitless_cloud.services.messages import (
+    ABSENT_MARKER,
     NOT_STARTED_MARKER,
     START_FAILED_MARKER,
     GuestReport,
@@ -155,8 +156,14 @@ class GuestController:
         # The watch can lag, so only a fresh listing shows that a guest is absent.
         observed = self._get_observed() or (await self._host.fetch_guests()).get(spec.guest_id)
         if observed is None:
-            self._publish(GuestReport(spec.guest_id, "exited"))
-            return
+            if not await self._is_launched(spec):  # The previous agent's start can still run.
+                marker = MigrationReport(ABSENT_MARKER, "finished")
+                self._publish(GuestReport(spec.guest_id, "exited", migration=marker))
+                return
+            observed = (await self._host.fetch_guests()).get(spec.guest_id)
+            observed = observed or GuestReport(spec.guest_id, "exited")
+            if observed.state == "running":
+                await self._host.network.call(ConnectPort(spec.guest_id))
         self._publish(msgspec.structs.replace(observed, migration=None))
         if observed.state == "running" and self._host.attachments is not None:
             await self._host.attach_volume(spec, "writer")

@@ -20,7 +20,7 @@ from hitless.database.client import Connection, Database
 from hitless_cloud.compat import cap
 from hitless_cloud.compat.registry import VERSION_CHANNEL
 from hitless_cloud.services.messages import REVISION_STEP
-from hitless_cloud.services.store import unverified_volumes
+from hitless_cloud.services.store import unverified_exits, unverified_volumes
 from hitless_cloud.services.store.ledger import change_ledger
 from hitless_cloud.services.store.migrations import UNROUTED
 
@@ -55,7 +55,8 @@ CREATE TABLE IF NOT EXISTS history_clock (
 );
 INSERT INTO history_clock (tick) SELECT base_revision FROM database_history
 WHERE NOT EXISTS (SELECT FROM history_clock);
-{unverified_volumes.CREATE_TABLES_SQL}"""
+{unverified_volumes.CREATE_TABLES_SQL};
+{unverified_exits.CREATE_TABLE_SQL}"""
 
 # Each check commits a tick, so a restore of an earlier copy shows, whatever else it has lost.
 TICK_SQL = "(SELECT tick FROM history_clock)"
@@ -74,7 +75,9 @@ SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timel
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
         EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable,
     {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes,
-    {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL} AS waits_for_older_hosts
+    {unverified_exits.HAS_VERIFIED_EXITS_SQL} AS has_verified_exits,
+    {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL}
+        OR {unverified_exits.WAITS_FOR_OLDER_HOSTS_SQL} AS waits_for_older_hosts
 FROM database_history"""
 _SAVE_TIMELINE_SQL = f"UPDATE database_history SET timeline = {_TIMELINE} WHERE NOT {_HAS_DIVERGED}"
 
@@ -110,6 +113,11 @@ WITH ended AS (
     UPDATE database_history SET is_recovering = false
     WHERE is_recovering AND base_revision = $1 RETURNING 1)
 SELECT DISTINCT host FROM guests, ended WHERE state = 'starting'"""
+
+
+def build_continuity_sql(seen_tick_sql: str) -> str:
+    """Return the condition that no rebase is due, given `HistoryMonitor.seen_tick`."""
+    return f"({TICK_SQL} >= {seen_tick_sql} AND NOT {HAS_DIVERGED_SQL})"
 
 
 async def rebase_revisions(database: Database, private_network: str, seen_revision: int) -> None:
@@ -193,13 +201,23 @@ class HistoryMonitor:
             await self._advance_recovery(status["base_revision"], status["are_hosts_reachable"])
         elif status["has_verified_volumes"]:
             await unverified_volumes.release_verified_volumes(self._database)
+        if status["has_verified_exits"]:
+            await self._confirm_exits(ignores_reachable_hosts=False)
         if status["waits_for_older_hosts"] and not status["is_recovering"]:
             self._report_deadline = min(self._report_deadline, time.monotonic() + REPORT_TIMEOUT_S)
             if time.monotonic() >= self._report_deadline:
                 await unverified_volumes.release_starting_volumes(self._database)
+                await self._confirm_exits(ignores_reachable_hosts=True)
         else:
             self._report_deadline = math.inf
         await self._advance_tick()
+
+    async def _confirm_exits(self, *, ignores_reachable_hosts: bool) -> None:
+        async with self._database.transaction() as connection, change_ledger(connection) as change:
+            if not await connection.fetchval(f"SELECT {IS_RECOVERING_SQL}"):
+                await unverified_exits.confirm_exits(
+                    change, ignores_reachable_hosts=ignores_reachable_hosts
+                )
 
     async def _advance_tick(self) -> None:
         seen_tick = self.seen_tick

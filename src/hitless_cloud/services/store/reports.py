@@ -8,6 +8,7 @@ import asyncpg
 
 from hitless.database.client import Database
 from hitless_cloud.services.messages import (
+    ABSENT_MARKER,
     NOT_STARTED_MARKER,
     START_FAILED_MARKER,
     GuestReport,
@@ -16,7 +17,7 @@ from hitless_cloud.services.messages import (
     ReportPorts,
     ReportRoutes,
 )
-from hitless_cloud.services.store import ledger, migrations, routes
+from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
 from hitless_cloud.services.store.ledger import LedgerChange
 
 # A report can arrive after a later one, so a state only advances.
@@ -165,6 +166,7 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     await _record_guests(change, batch.guests)
     if batch.migrations:
         await _record_failed_starts(change, batch.guests)
+        await _record_absent_guests(change, batch.guests)
         await migrations.apply_reports(change, batch.migrations)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
@@ -181,7 +183,9 @@ async def _record_guests(
     change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
     states = [
-        (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
+        (*key, guest.state)
+        for key, guest in guests.items()
+        if guest.state in ("running", "exited") and _get_marker(guest) != ABSENT_MARKER
     ]
     for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
         change.notified_hosts.add(host)
@@ -198,14 +202,29 @@ async def _record_guests(
     await ledger.delete_guests(change, [row[0] for row in rows])
 
 
+def _get_marker(guest: GuestReport) -> str:
+    return guest.migration.migration_id if guest.migration else ""
+
+
+async def _record_absent_guests(
+    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
+) -> None:
+    if absent := [key for key, guest in guests.items() if _get_marker(guest) == ABSENT_MARKER]:
+        await unverified_exits.defer_exits(change, absent)
+        if not await change.connection.fetchval(f"SELECT {history.IS_RECOVERING_SQL}"):
+            await unverified_exits.confirm_exits(change)
+
+
 async def _record_failed_starts(
     change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
-    markers = {key: item.migration.migration_id for key, item in guests.items() if item.migration}
+    markers = {key: _get_marker(guest) for key, guest in guests.items()}
     failed = [key for key, marker in markers.items() if marker == START_FAILED_MARKER]
     for row_hosts in await _run_for_rows(change, _WITHDRAW_STARTS_SQL, failed):
         change.notified_hosts.update(row_hosts)
-    unstarted = [key for key, marker in markers.items() if marker == NOT_STARTED_MARKER]
+    unstarted = [
+        key for key, marker in markers.items() if marker in (NOT_STARTED_MARKER, ABSENT_MARKER)
+    ]
     if rows := await _run_for_rows(change, _RELEASE_UNSTARTED_SQL, unstarted):
         await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)
         change.notified_hosts.update(row["host"] for row in rows)

@@ -25,11 +25,13 @@ from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 _log = logging.getLogger(__name__)
 
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.
+# A network agent reports each `rules_revision` once, and the guest may stay on its host.
 _MOVE_SQL = f"""
-UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied_rules_revision = 0
+UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied_rules_revision = 0,
+    rules_revision = g.rules_revision + 1
 FROM guests previous
 WHERE g.id = $1 AND previous.id = $1 AND g.migration_id IS NULL AND (
-    g.state IN ('pending', 'exited')
+    g.state IN ('pending', 'exited') OR (g.id, g.host) IN (TABLE unverified_exits)
     OR (g.state = 'starting' AND (
         (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
 RETURNING previous.host"""
@@ -92,6 +94,8 @@ def _decode_spec(report: GuestReport, network: NetworkConfig) -> GuestSpec | Non
 async def _move_guest(change: LedgerChange, guest_id: uuid.UUID, host: str) -> bool:
     rows = await change.connection.fetch(_MOVE_SQL, guest_id, host)
     change.notified_hosts.update(row["host"] for row in rows)
+    if rows:
+        await change.connection.execute("DELETE FROM unverified_exits WHERE id = $1", guest_id)
     return bool(rows)
 
 

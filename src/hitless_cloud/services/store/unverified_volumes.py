@@ -30,8 +30,10 @@ ON CONFLICT DO NOTHING"""
 
 _HOSTS = "unverified_hosts JOIN nodes USING (name) WHERE NOT removed"
 UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
+SILENT_HOSTS_SQL = f"{UNREPORTED_HOSTS_SQL} EXCEPT SELECT node FROM member_status WHERE reachable"
+REPORTED_VOLUME_IDS_SQL = f"ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS})"
 _VERIFIED_VOLUMES = f"""unverified_volumes WHERE NOT EXISTS ({UNREPORTED_HOSTS_SQL})
-    AND id <> ALL (ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS}))"""
+    AND id <> ALL ({REPORTED_VOLUME_IDS_SQL})"""
 HAS_VERIFIED_VOLUMES_SQL = f"EXISTS (SELECT FROM {_VERIFIED_VOLUMES})"
 _RELEASE_SQL = """
 WITH released AS (DELETE FROM {} RETURNING id)
@@ -41,8 +43,7 @@ SELECT DISTINCT host FROM guests WHERE state = 'starting' AND volume_id IN (TABL
 # Such a guest runs elsewhere only if it has migrated, and then that host has its export's lock.
 _STARTING_VOLUMES = f"""unverified_volumes held
 WHERE EXISTS (SELECT FROM guests WHERE volume_id = held.id AND state = 'starting')
-  AND id <> ALL (ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS}))
-  AND NOT EXISTS ({UNREPORTED_HOSTS_SQL} EXCEPT SELECT node FROM member_status WHERE reachable)"""
+  AND id <> ALL ({REPORTED_VOLUME_IDS_SQL}) AND NOT EXISTS ({SILENT_HOSTS_SQL})"""
 WAITS_FOR_OLDER_HOSTS_SQL = f"""CASE WHEN EXISTS (TABLE unverified_volumes)
     THEN EXISTS (SELECT FROM {_STARTING_VOLUMES}) END"""
 

@@ -1,0 +1,46 @@
+"""Defers the exit of a guest that its host does not have, while another host may run it.
+
+The lost commits may have held its migration, and tenants take `exited` for final.
+"""
+
+import uuid
+from collections.abc import Sequence
+
+from hitless_cloud.services.store.ledger import LedgerChange
+from hitless_cloud.services.store.unverified_volumes import (
+    REPORTED_VOLUME_IDS_SQL,
+    SILENT_HOSTS_SQL,
+    UNREPORTED_HOSTS_SQL,
+)
+
+CREATE_TABLE_SQL = "CREATE TABLE IF NOT EXISTS unverified_exits (id uuid PRIMARY KEY, host text)"
+_DEFER_SQL = """
+INSERT INTO unverified_exits
+SELECT id, host FROM guests JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
+WHERE state = 'running' ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
+
+_EXITS = f"""unverified_exits e WHERE NOT EXISTS ({{}}) AND NOT EXISTS (
+    SELECT FROM guests WHERE id = e.id AND volume_id = ANY ({REPORTED_VOLUME_IDS_SQL}))"""
+_VERIFIED_EXITS = _EXITS.format(UNREPORTED_HOSTS_SQL)
+# An older agent reports only after its upgrade, and an absent guest blocks a drain for that.
+_UNOPPOSED_EXITS = _EXITS.format(SILENT_HOSTS_SQL)
+HAS_VERIFIED_EXITS_SQL = f"EXISTS (SELECT FROM {_VERIFIED_EXITS})"
+WAITS_FOR_OLDER_HOSTS_SQL = f"""CASE WHEN EXISTS (TABLE unverified_exits)
+    THEN EXISTS (SELECT FROM {_UNOPPOSED_EXITS}) END"""
+_CONFIRM_SQL = """
+WITH confirmed AS (DELETE FROM {} RETURNING id, host)
+UPDATE guests g SET state = 'exited' FROM confirmed
+WHERE (g.id, g.host) = (confirmed.id, confirmed.host) AND state = 'running'
+RETURNING g.host, g.spare_host"""
+
+
+async def defer_exits(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
+    """Each of `guests` is the reporting host and the guest's ID."""
+    await change.connection.execute(_DEFER_SQL, *map(list, zip(*guests, strict=True)))
+
+
+async def confirm_exits(change: LedgerChange, *, ignores_reachable_hosts: bool = False) -> None:
+    exits_sql = _UNOPPOSED_EXITS if ignores_reachable_hosts else _VERIFIED_EXITS
+    for host, spare_host in await change.connection.fetch(_CONFIRM_SQL.format(exits_sql)):
+        change.notified_hosts.add(host)
+        change.changed_hosts.add(spare_host)
