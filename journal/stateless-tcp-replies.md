@@ -23,7 +23,11 @@ a release that dropped every packet; three lab tests in CI showed it. Port 60999
 a host does not know their addresses. `test_defects_of_a_running_cloud_are_reported` failed too, because the new record denied the
 flow that its planted defect was to admit. It now empties that record as well.
 
-**Open.** Case 1 for that port and for a guest without the marker, and case 2 for wider ranges.
+**Fixed for port 60999.** Only the gate's own packet is exempt now: an ACK without payload or options, with sequence number 1 and
+acknowledgement number 0. No sender can deliver data or a reset with it. It costs one more rule for each guest
+(`test_port_of_the_gate_admits_only_its_probe`).
+
+**Open.** Case 1 for a guest without the marker, and case 2 for wider ranges.
 
 - For a guest that has run under a filter that recorded nothing, no fix exists on the host. Its idle connection looks
   exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade. Only the

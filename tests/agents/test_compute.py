@@ -233,7 +233,7 @@ async def test_successor_waits_for_a_start_that_its_predecessor_requested(host):
 async def test_return_of_a_guest_is_repeated_while_it_is_listed(host, monkeypatch):
     """A conductor of 0.2.0 acknowledges and ignores it."""
     monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
-    monkeypatch.setattr(compute_agent, "_RETURN_INTERVAL_S", 0.01, raising=False)
+    monkeypatch.setattr(compute_agent, "_RETURN_INTERVAL_S", 0.01)
     host.start_error = RemoteError("internal", "no space left on device")
     host.set_desired("starting")
     await wait_until(host.list_reports)

@@ -7,6 +7,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from hitless.linux.packets import TCP_ACK, build_tcp_segment
+from hitless_cloud.driver.probes.packets import _build_probe
 from hitless_cloud.services.hypervisor.messages import GuestList
 from hitless_cloud.services.local import LocalClient
 from hitless_cloud.services.messages import GuestReport, ReportPorts
@@ -173,8 +175,24 @@ def test_new_guest_gets_segments_only_from_its_peers(overlay, protocols):
     host.switch_agent(host.prepare_agent(2))
 
     assert not is_stray_segment_admitted(overlay)
-    assert is_stray_segment_admitted(overlay, 60999)  # The gate's probe.
     assert is_delivered(*outbound)
+
+
+def test_port_of_the_gate_admits_only_its_probe(overlay):
+    guest, sender = overlay.guests[0], overlay.client.open_raw_socket("raw")
+    create_guest_again(overlay)
+    capture = guest.open_raw_socket("tcp")
+    ends = (CLIENT_ADDRESS, 11000), (guest.floating_address, 60999)
+    strays = [(2, 0, TCP_ACK, 1024), (1, 1, TCP_ACK, 1024), (1, 0, 0x14, 1024)]
+    strays.append((1, 0, TCP_ACK, 1024, b"data"))
+    probe = _build_probe("ack", *ends)
+
+    for packet in *(build_tcp_segment(*ends, *fields) for fields in strays), probe:
+        sender.sendto(packet, (guest.floating_address, 0))
+
+    received = capture.recv(100)
+    assert (len(received), received[20:36]) == (len(probe), probe[20:36])
+    assert not is_received(capture)
 
 
 @pytest.mark.parametrize("cause", ["overflow", "rollback", "migration", "flush"])

@@ -2,9 +2,12 @@
 
 import time
 
+import pytest
 from msgspec.structs import replace
 
 from hitless_cloud.services.messages import ReportRoutes
+from hitless_cloud.services.network import gateway as gateway_agent
+from hitless_cloud.services.network import host as host_agent
 from hitless_cloud.services.network import peers
 from tests.agents.overlay import Guest, list_paths
 from tests.agents.support import Conductor
@@ -119,3 +122,43 @@ def test_removed_node_stays_withdrawn_while_its_only_peer_is_cordoned(overlay, m
     block_until(lambda: not has_health_addresses(removed), 10)
     first.conductor.update_state(draining=True)
     assert_stable(lambda: has_health_addresses(first) and not has_health_addresses(removed), 2)
+
+
+@pytest.mark.parametrize("is_source_listing", [False, True])
+def test_node_without_a_conductor_follows_a_guest_that_its_host_no_longer_lists(
+    overlay, monkeypatch, is_source_listing
+):
+    """No migration waits for a cordoned node, which forwards once its peer has died."""
+    monkeypatch.setattr(host_agent, "_GUEST_LIST_INTERVAL_S", 0)
+    monkeypatch.setattr(gateway_agent, "_UNLISTED_TIMEOUT_S", 0)
+    (first, second), (source, destination) = overlay.gateways, overlay.hosts
+    guest = overlay.guests[0]
+    lists, add_guests = [], first.agent._add_unknown_guests
+    monkeypatch.setattr(first.agent, "_add_unknown_guests", lambda x: lists.append(add_guests(x)))
+
+    def get_routed_host():
+        return first.call(first.agent.guest_table.read)[f"{guest.address}/32"][0].tunnel_destination
+
+    cordon_first_gateway(overlay)
+    block_until(lambda: source.tunnel_address in first.agent._listing_hosts, 15)
+    first.agent.link.get_heartbeat_age_s = lambda: 60
+    cut_link(second, "tunnel")
+    wait_for_uplinks(overlay, first)
+    overlay.route_through(11)
+    port, other = source.conductor.state.ports
+    source.conductor.update_state(ports=(replace(port, deleted=True), other))
+    source.configure(f"link delete {guest.interface}")
+    guest.attach(destination)
+    destination.conductor.update_state(ports=(port, *destination.conductor.state.ports))
+
+    block_until(lambda: overlay.client.is_answered(guest.floating_address), 15)
+    if is_source_listing:  # The conductor's route prevails.
+        source.conductor.update_state(ports=(port, other))
+        monkeypatch.setattr(gateway_agent, "_UNLISTED_TIMEOUT_S", 3600)
+    else:
+        first.agent.link.get_heartbeat_age_s = lambda: 1
+        first.conductor.update_state(routes=())
+    block_until(lambda: get_routed_host() == source.tunnel_address)
+    list_count = len(lists)
+    block_until(lambda: len(lists) > list_count + 4 or not is_source_listing)
+    assert get_routed_host() == source.tunnel_address

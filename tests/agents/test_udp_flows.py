@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.linux.packets import compute_checksum
 from hitless_cloud.services.messages import Route
 from hitless_cloud.services.network import udp_flows
@@ -140,3 +141,22 @@ def test_expired_flows_do_not_count_against_the_limit(overlay, is_set_older):
 def test_flows_of_another_guest_are_refused():
     with pytest.raises(ValueError, match=r"is no flow of 10\.128\.0\.2"):
         udp_flows.import_flows("10.128.0.2", [(socket.inet_aton("10.128.0.3") + bytes(12), 1000)])
+
+
+def test_export_repeats_a_dump_that_a_resize_has_reordered(overlay, monkeypatch):
+    """The kernel resumes a dump at an index, so a new order repeats some keys and omits others."""
+    guest, dump, damaged_dumps = overlay.guests[0], NftablesNetlink._dump, []
+    fill_flows(guest)
+    expected = dict(overlay.hosts[0].call(udp_flows.export_flows, guest.address))
+
+    def dump_during_resize(netlink, request):
+        messages = dump(netlink, request)
+        if b"udp_flows" in request.payload and request.payload not in damaged_dumps:
+            damaged_dumps.append(request.payload)
+            return messages[:1] * len(messages)
+        return messages
+
+    monkeypatch.setattr(NftablesNetlink, "_dump", dump_during_resize)
+    flows = dict(overlay.hosts[0].call(udp_flows.export_flows, guest.address))
+
+    assert len(flows) == len(expected) == FLOW_LIMIT

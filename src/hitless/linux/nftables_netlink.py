@@ -30,6 +30,7 @@ _HEADER_SIZE = 4  # nfgenmsg.
 _TABLE_DORMANT, _SET_ANONYMOUS, _SET_MAP = 0x1, 0x1, 0x8
 _HOOK_NAMES = {0: "prerouting", 1: "input", 2: "forward", 3: "output", 4: "postrouting"}
 _VERDICT_NAMES = {0: "drop", 1: "accept", -3: "jump", -4: "goto"}
+_MAX_DUMP_COUNT = 3
 _MAX_ELEMENT_COUNT = 1000  # In one message, whose attributes have 16-bit lengths.
 _BATCH_HEADER = struct.pack("!BBH", 0, 0, _SUBSYSTEM)
 
@@ -203,9 +204,15 @@ class NftablesNetlink:
             re.escape(timeout_header),
             re.escape(expiration_header),
         )
-        messages = self._dump(_build_message(_GET_ELEMENTS, table, pack_text(2, name)))
-        items = re.findall(pattern, b"".join(item[3] for item in messages), re.DOTALL)
-        return {key: int.from_bytes(time_ms) for key, time_ms in items}
+        keys: dict[bytes, int] = {}
+        for _ in range(_MAX_DUMP_COUNT):  # A resize omits as many elements as it repeats.
+            messages = self._dump(_build_message(_GET_ELEMENTS, table, pack_text(2, name)))
+            items = re.findall(pattern, b"".join(item[3] for item in messages), re.DOTALL)
+            dumped = {key: int.from_bytes(time_ms) for key, time_ms in items}
+            keys |= dumped
+            if len(dumped) == len(items):
+                break
+        return keys
 
     def add_keys(self, table: Table, name: str, keys: Sequence[tuple[bytes, int]]) -> None:
         """Add keys with their milliseconds to live, in one transaction for each thousand."""

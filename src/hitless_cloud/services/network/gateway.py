@@ -50,6 +50,7 @@ HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
 TRAFFIC_SETTLE_S = 2 * MAX_DETECTION_S
 ISOLATION_TIMEOUT_S = 2.5  # Without a conductor for this long, the node takes routes from hosts.
+_UNLISTED_TIMEOUT_S = 12.0  # Over two of a host's intervals between its lists of guests.
 _PROBED_HOST_COUNT = 3  # In each round, beside the peers.
 _REQUIRED_KEYS = ("public_interface", "public_health_address", "public_gateway")
 _log = logging.getLogger(__name__)
@@ -96,7 +97,10 @@ class GatewayNetworkAgent(NetworkAgent):
         self._routed_overlay_index = self.settings.overlay_index  # The one in `_routes`.
         self._deleted_destinations: set[str] = set()
         self._changed_destinations: set[str] = set()
-        self._unconfirmed_addresses: set[str] = set()  # Of the routes that are from hosts.
+        self._replaced_routes: dict[str, Route] = {}  # By address, where a host's list prevails.
+        # By address, since when only hosts other than the routed one have listed it.
+        self._disputed_since: dict[str, float] = {}
+        self._listing_hosts: set[str] = set()  # An agent older than 0.2.1 sends no list.
         self._host_addresses: set[str] = set()  # Tunnel addresses.
         self._link_problem = ""  # Why this node cannot forward, whatever its routes.
         self._draining = False
@@ -174,10 +178,10 @@ class GatewayNetworkAgent(NetworkAgent):
                 f"revision {state.revision} is older than the installed {self.revision}"
             )
         is_newer = state.revision > self.revision or self._is_provisional
-        if not (is_newer or self._unconfirmed_addresses):
+        if not (is_newer or self._replaced_routes):
             return
-        while self._unconfirmed_addresses:  # The reply has those that are right.
-            self._set_route(Route(self._unconfirmed_addresses.pop(), "", ""))
+        while self._replaced_routes:  # The reply has those that have changed.
+            self._set_route(self._replaced_routes.popitem()[1])
         if is_newer:
             for route in state.routes:
                 self._set_route(route)
@@ -281,15 +285,29 @@ class GatewayNetworkAgent(NetworkAgent):
         return True
 
     def _add_unknown_guests(self, guest_lists: Mapping[str, bytes]) -> None:
-        """A known guest keeps its route: after a migration its source forwards for this node."""
         for tunnel_address, content in guest_lists.items():
             for address in decode_guest_list(content):
-                if address in self._floating_addresses:
-                    continue
-                if self._derive_route(address, tunnel_address):
-                    self._unconfirmed_addresses.add(address)
+                self._follow_listed_guest(address, tunnel_address)
         if self._changed_destinations:
             self.converge(rules_changed=True)
+
+    def _follow_listed_guest(self, address: str, tunnel_address: str) -> None:
+        """A route stays while its host lists the guest, as a migration's forwarding source does."""
+        next_hops, now = self._routes.get(f"{address}/32"), time.monotonic()
+        routed_host = next_hops[0].tunnel_destination if next_hops else ""
+        replaced = self._replaced_routes.get(address)
+        if replaced and replaced.tunnel_address == tunnel_address:
+            self._set_route(self._replaced_routes.pop(address))
+        elif routed_host != tunnel_address:
+            if routed_host and (
+                routed_host not in self._listing_hosts
+                or now < self._disputed_since.setdefault(address, now) + _UNLISTED_TIMEOUT_S
+            ):
+                return
+            route = Route(address, self._floating_addresses.get(address, ""), routed_host)
+            if self._derive_route(address, tunnel_address):
+                self._replaced_routes.setdefault(address, route)
+        self._disputed_since.pop(address, None)
 
     def _resolve_interfaces(self) -> None:
         """An interface has a new index once it is created again."""
@@ -346,8 +364,11 @@ class GatewayNetworkAgent(NetworkAgent):
             is_healthy=is_usable and not self._draining,
             is_standby=is_usable and self._draining,
         )
+        self._listing_hosts |= guest_lists.keys() & self._host_addresses
         if self.revision >= 0 and is_isolated:
             self._add_unknown_guests(guest_lists)
+        else:
+            self._disputed_since.clear()
         if self.failure:
             return
         was_healthy, previous = self._is_healthy(), (self._superseded, self._link_problem)

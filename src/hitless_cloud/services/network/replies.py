@@ -73,6 +73,10 @@ _SERVER_MARKER = "0 . 0"
 _STATELESS_MARKER, _STATELESS_MARKER_KEY = "0 . 1", bytes.fromhex("00000000 00010000")
 _MAX_PRESUMED_PORT_COUNT = 64
 _SEGMENT = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
+# Every field that could affect a connection is constant, and it has no payload.
+_GATE_PROBE = (
+    f"tcp dport {GATE_PROBE_PORT} tcp flags == ack tcp sequence 1 tcp ackseq 0 ip length 40"
+)
 _ECHO_REPLY = "icmp type echo-reply"
 _HANDSHAKE_TIMEOUT = f"timeout {HANDSHAKE_TIMEOUT_S}s"
 
@@ -346,7 +350,8 @@ def _list_reply_rules(prefix: str, port: Port) -> list[str]:
     is_requested = f"{_format_echo('saddr')} @{EXCEPTIONS}{port.address} "
     peers = f"@{TCP_PEERS}{port.address}"
     return [
-        f"{_SEGMENT} tcp dport != {GATE_PROBE_PORT} ip saddr . th sport != {peers}"
+        f"{_GATE_PROBE} accept",
+        f"{_SEGMENT} ip saddr . th sport != {peers}"
         f" {_COMPLETE_MARKER} {peers} goto {prefix}departed",
         f"ip protocol icmp {quoted_source} jump {prefix}errors",
         f"{_ECHO_REPLY} {'' if port.incoming else is_requested}accept",
