@@ -6,6 +6,7 @@ import uuid
 import msgspec
 import pytest
 
+from hitless_cloud.compat import cap
 from hitless_cloud.services.messages import (
     ABSENT_MARKER,
     UNLISTED_MARKER,
@@ -422,3 +423,38 @@ async def test_guest_that_is_adopted_on_its_own_host_gets_a_new_report_of_its_ru
 
     [port] = (await host.call(WatchPorts(-1))).ports
     assert port.rules_revision > reported.rules_revision
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_guest_returns_from_a_source_that_is_powered_off(
+    cloud, host, monkeypatch, is_removed
+):
+    other = await cloud.add_node("host-1")
+    guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
+    path = f"/v1/volumes/{spec.volume.volume_id}"
+    await save_tables(cloud)
+    await host.close()
+    await cloud.run_operation(cap.mark_exited, [host.registration.incarnation])
+    await lose_commits(cloud, monkeypatch)
+    if is_removed:
+        await cloud.run_operation(operations.remove_host, "host-0", powered_off=True)
+        assert get_error(await cloud.client.delete(path)) == (503, "unavailable")
+
+    await report_unlisted_guest(other, spec)
+
+    placement = await cloud.get_placement(guest_id)
+    assert (placement["host"], placement["status"]) == ("host-1", "running")
+    assert get_error(await cloud.client.delete(path)) == (409, "conflict")
+
+
+async def test_no_host_takes_a_running_guest_from_a_reachable_one(cloud, host, monkeypatch):
+    guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+    await cloud.database.execute("UPDATE heartbeats SET received_at = now() + interval '1 hour'")
+
+    await report_unlisted_guest(await cloud.add_node("host-1"), spec)
+
+    assert (await cloud.get_placement(guest_id))["host"] == "host-0"

@@ -10,6 +10,7 @@ from hitless.orchestrator.driver import Move
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest, Role, SchemaStep
 from hitless.protocol.node_api import NodeUnreachableError, StepOutcome
+from hitless.protocol.stored_processes import STORED_PROCESSES_QUERY
 from hitless_cloud.compat import cap
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
@@ -62,7 +63,7 @@ class BuiltinHarness:
     async def query(self, node, component, name, argument=b""):
         if node not in self._links:
             raise NodeUnreachableError(f"{node} is stopped")
-        return msgspec.msgpack.encode(CheckReply(()))
+        return msgspec.msgpack.encode([] if name == STORED_PROCESSES_QUERY else CheckReply(()))
 
     async def get_status(self, node):
         raise NodeUnreachableError(f"{node} has no node agent")

@@ -45,6 +45,7 @@ from hitless_cloud.driver.leftover_members import LeftoverMembers
 from hitless_cloud.driver.probes.collector import ProbeCollector
 from hitless_cloud.driver.probes.gate import GuestGate
 from hitless_cloud.driver.probes.measurements import METRICS
+from hitless_cloud.driver.running_guests import find_guest_blocker
 from hitless_cloud.driver.schema_runner import SchemaRunner
 from hitless_cloud.failover.client import AgentClient, SwitchoverError
 from hitless_cloud.services.store import ledger, operations
@@ -321,8 +322,11 @@ class BuiltinDriver:
             if role == "network" and not await connection.fetch(_OTHER_GATEWAYS_SQL, node):
                 detail = "no other network node is reachable and uncordoned to take its traffic"
                 return Blocker("insufficient_capacity", node, detail)
-            if await operations.is_drained(connection, node):
-                return None
+            is_drained = await operations.is_drained(connection, node)
+        if is_drained and role == "host":
+            return await find_guest_blocker(self._nodes, self._database, node)
+        if is_drained:
+            return None
         reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
         return Blocker(reason, node, f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s")
 

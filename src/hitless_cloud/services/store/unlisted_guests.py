@@ -24,6 +24,10 @@ from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 _log = logging.getLogger(__name__)
 
+# Such a host, even a removed one, has not confirmed any of its guests since the lost commits.
+_SILENT_HOSTS_SQL = """
+SELECT name FROM unverified_hosts WHERE volume_ids IS NULL
+EXCEPT SELECT node FROM member_status WHERE reachable"""
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.
 # A network agent reports each `rules_revision` once, and the guest may stay on its host.
 _MOVE_SQL = f"""
@@ -31,10 +35,16 @@ UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied
     rules_revision = g.rules_revision + 1
 FROM guests previous
 WHERE g.id = $1 AND previous.id = $1 AND g.migration_id IS NULL AND (
-    g.state IN ('pending', 'exited') OR (g.id, g.host) IN (TABLE unverified_exits)
+    g.state IN ('pending', 'exited', 'lost') OR (g.id, g.host) IN (TABLE unverified_exits)
+    OR (g.state = 'running' AND g.host <> $2 AND g.host IN ({_SILENT_HOSTS_SQL}))
     OR (g.state = 'starting' AND (
         (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
 RETURNING previous.host"""
+# The removal of its recorded host has detached the volume of a `lost` guest.
+_RESTORE_GUEST_SQL = """
+WITH cancelled AS (DELETE FROM unverified_exits WHERE id = $1)
+UPDATE volumes SET server_id = $1
+WHERE id = (SELECT volume_id FROM guests WHERE id = $1) AND server_id IS NULL AND NOT deleted"""
 
 _INSERT_TENANT_SQL = f"""
 INSERT INTO tenants VALUES ('{UNLISTED_TENANT}', uuid_send(gen_random_uuid()))
@@ -95,7 +105,7 @@ async def _move_guest(change: LedgerChange, guest_id: uuid.UUID, host: str) -> b
     rows = await change.connection.fetch(_MOVE_SQL, guest_id, host)
     change.notified_hosts.update(row["host"] for row in rows)
     if rows:
-        await change.connection.execute("DELETE FROM unverified_exits WHERE id = $1", guest_id)
+        await change.connection.execute(_RESTORE_GUEST_SQL, guest_id)
     return bool(rows)
 
 

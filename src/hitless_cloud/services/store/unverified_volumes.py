@@ -19,14 +19,11 @@ CREATE TABLE IF NOT EXISTS unverified_hosts (
     volume_ids uuid[]  -- Those of its unlisted guests. NULL until it has reported them.
 )"""
 
-# A volume that is deleted with its server can have no other one.
+# Even a volume that is deleted with its server is detached by the removal of its recorded host.
 HOLD_VOLUMES_SQL = """
 INSERT INTO unverified_hosts SELECT name FROM nodes WHERE role = 'host' AND NOT removed
 ON CONFLICT (name) DO UPDATE SET volume_ids = NULL;
-INSERT INTO unverified_volumes
-SELECT v.id FROM volumes v LEFT JOIN guests g ON g.id = server_id
-WHERE NOT v.deleted AND (NOT delete_with_server OR g.state IN ('pending', 'starting'))
-ON CONFLICT DO NOTHING"""
+INSERT INTO unverified_volumes SELECT id FROM volumes WHERE NOT deleted ON CONFLICT DO NOTHING"""
 
 _HOSTS = "unverified_hosts JOIN nodes USING (name) WHERE NOT removed"
 UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
