@@ -14,6 +14,7 @@ import msgspec
 import pytest
 
 from hitless.linux import libc
+from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.checks import FLOWS_QUERY
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import (
@@ -146,6 +147,9 @@ class Node(Namespace):
     def close(self):
         self.stop_agent()
         super().close()
+        for store in self.files.stores.values():  # libnftables aborts on a descriptor above 1023.
+            while store:
+                close_descriptors(store.popitem()[1].descriptors)
 
 
 class Guest(Namespace):
