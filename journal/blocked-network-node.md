@@ -12,10 +12,14 @@ security rules.
 
 **Fix.** A thread with its own socket does the renewals and the route changes. A revision counts as applied only after it.
 
-**Open.** An agent's start, a withdrawal and a repair still wait for the RTNL on the event loop, so "did not answer start in
-30 s" can recur. All [nine later runs](pauses-at-full-size.md#the-trace) of `morrow.toml` created their guests and upgraded
+**Second fix.** A successor's start had one write left, the renewal of addresses that it already held. That goes to the thread too, so
+neither an upgrade nor a restart within the addresses' 6 s needs the RTNL to start.
+
+**Open.** A withdrawal, a return and a repair still wait for it on the event loop. A thread would keep the heartbeats going, but not the node in
+service: the addresses expire after 6 s without the RTNL, and a withdrawal would queue behind the thread's route changes. A first start must create
+the overlay, for which the kernel has no other way. All [nine later runs](pauses-at-full-size.md#the-trace) of `morrow.toml` created their guests and upgraded
 every host, but their agents' logs were not read.
 
 **Cost.** One thread, and a thread switch for each batch of routes.
 
-**Tests.** `tests/agents/test_blocked_kernel.py`; its second test is the expected failure.
+**Tests.** `tests/agents/test_blocked_kernel.py`; its last test, of a withdrawal, is the expected failure.

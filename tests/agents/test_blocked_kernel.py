@@ -4,6 +4,7 @@ import threading
 
 from hitless.linux.netlink import RTM_NEWADDR, RTM_NEWROUTE, Netlink
 from hitless_cloud.services.messages import ReportRoutes, Route
+from hitless_cloud.services.network import gateway as gateway_agent
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import block_until
 
@@ -35,17 +36,39 @@ def test_routes_and_health_addresses_are_written_beside_the_event_loop(overlay, 
     assert gateway.query_problems() == ()
 
 
-@mark_known_issue("blocked-network-node")
-def test_start_writes_nothing_on_the_event_loop(overlay, monkeypatch):
-    gateway, execute_batch, threads = overlay.gateways[0], Netlink.execute_batch, set()
+def record_writing_threads(monkeypatch):
+    execute_batch, threads = Netlink.execute_batch, set()
 
     def record_thread(netlink, messages):
         if messages:
             threads.add(threading.current_thread())
         return execute_batch(netlink, messages)
 
-    successor = gateway.prepare_agent(2)
     monkeypatch.setattr(Netlink, "execute_batch", record_thread)
+    return threads
+
+
+def test_start_writes_nothing_on_the_event_loop(overlay, monkeypatch):
+    gateway = overlay.gateways[0]
+    successor = gateway.prepare_agent(2)
+    monkeypatch.setattr(gateway_agent, "HEALTH_LIFETIME_S", 3600)
+    gateway.call(gateway.agent._write_health_addresses, gateway.agent.netlink, True)
+    threads = record_writing_threads(monkeypatch)
+
     gateway.switch_agent(successor)
+
+    block_until(lambda: threads.intersection(successor._writer._threads))  # The first renewal.
+    assert gateway.call(threading.current_thread) not in threads
+
+
+@mark_known_issue("blocked-network-node", strict=False)
+def test_withdrawal_writes_nothing_on_the_event_loop(overlay, monkeypatch):
+    gateway, peer = overlay.gateways
+    threads = record_writing_threads(monkeypatch)
+
+    gateway.conductor.update_state(draining=True)
+    peer.conductor.update_state()
+
+    block_until(lambda: ReportRoutes(6) in gateway.conductor.reports)
     with expect_known_issue():
         assert gateway.call(threading.current_thread) not in threads

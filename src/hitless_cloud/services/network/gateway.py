@@ -17,6 +17,7 @@ from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, Netlink, build_addre
 from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, RouteTable
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
+from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.messages import ReportRoutes, Route, WatchRoutes
 from hitless_cloud.services.network.agent import (
@@ -108,6 +109,7 @@ class GatewayNetworkAgent(NetworkAgent):
         self._is_last_resort = False  # No peer forwards, so this node does even if it is draining.
         self._is_provisional = False  # The view is from the kernel, not from a conductor.
         self._announced_draining: bool | None = None
+        self._renewal_due = asyncio.Event()
         self._reported_revision = -1
         self._traffic_settled_at = 0.0
 
@@ -336,7 +338,8 @@ class GatewayNetworkAgent(NetworkAgent):
         ]
 
     async def _renew_health(self) -> None:
-        await asyncio.sleep(HEALTH_LIFETIME_S / 3)
+        await wait_for_event(self._renewal_due, HEALTH_LIFETIME_S / 3)
+        self._renewal_due.clear()
         is_healthy = self._is_healthy()
         if not self.failure and (is_healthy or self._find_health_problems()):
             await asyncio.get_running_loop().run_in_executor(
@@ -415,7 +418,10 @@ class GatewayNetworkAgent(NetworkAgent):
             self._traffic_settled_at = time.monotonic() + TRAFFIC_SETTLE_S
 
     def _announce_health(self) -> None:
-        self._write_health_addresses(self.netlink, self._is_healthy())
+        if self._find_health_problems():
+            self._write_health_addresses(self.netlink, self._is_healthy())
+        else:  # So a successor's start does not wait for the RTNL.
+            self._renewal_due.set()
         self._announced_draining = self._draining
 
     def _write_health_addresses(self, netlink: Netlink, is_healthy: bool) -> None:
