@@ -53,8 +53,14 @@ had; it now returns to that server.
 - A PATCH tested only the tick, which a forced election need not lose, and a PUT of rules tested only the timeline. Both test both now.
   Cost: a PATCH reads the control file.
 - A guest that was adopted on its own host lost its `applied_rules_revision`, which no agent reports twice. It now gets a new revision.
+- A held server started a second time beside a host whose compute agent was stopped (core3/04), because any reachable member made that host
+  count as an older one. Now each of its components must be reachable.
 
-**Open.** If the control services restart with the restored database, as from snapshots of whole machines, and
+**Open.** Beside a reachable host of 0.2.0 or 0.1.0, a server that was `starting` still starts after 15 s, although it may have moved there. Its export's lock
+helps only once the guest has used the volume. Holding it was tried, and blocked the drain for the upgrade that lets that host report.
+`test_older_host_holds_a_starting_guest_that_it_may_run` is expected to fail.
+
+If the control services restart with the restored database, as from snapshots of whole machines, and
 no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte
 what a power loss at the time of the copy would have left, so no test on the control nodes can tell the two apart.
 Raising all revisions after every full restart would, but a checker of A1 counts each revision as one write.

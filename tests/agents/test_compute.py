@@ -15,10 +15,12 @@ from hitless_cloud.services.compute.agent import ComputeAgent
 from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
+    ABORTED_CODE,
     ABSENT_MARKER,
     NOT_STARTED_MARKER,
     REVISION_STEP,
     START_FAILED_MARKER,
+    UNLISTED_COPY_MARKER,
     UNLISTED_MARKER,
     VOLUME_USAGE_MARKER,
     Acknowledgement,
@@ -363,3 +365,25 @@ async def test_destination_that_cannot_reach_the_storage_aborts(host, monkeypatc
     assert report.migration.status == "aborted"
     assert host.nbd_address in report.migration.detail
     assert host.requests == []
+
+
+async def test_unlisted_copy_is_discarded_once_the_conductor_calls_it_aborted(host, monkeypatch):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    host.guests["guest"] = build_report("incoming", "listening")
+    host.set_desired("running", "preparing", incoming=True)
+    await host.wait_for_report("incoming", "listening")
+    await host.compute.stop()
+    host.conductor.update_state(guests=())
+    await host.start_compute_agent(1)
+    marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail="m")
+    await wait_until(lambda: [item.migration for item in host.list_reports()].count(marker) > 1)
+    assert (list(host.guests), host.list_modes()) == (["guest"], ["standby"])
+
+    async def refuse_report(request):
+        if request.reply_type is Acknowledgement:
+            raise RemoteError(ABORTED_CODE, "m")
+        return await host.conductor.answer(request)
+
+    host.compute.link.call = refuse_report
+
+    await wait_until(lambda: not host.guests and not host.list_modes())

@@ -458,3 +458,36 @@ async def test_no_host_takes_a_running_guest_from_a_reachable_one(cloud, host, m
     await report_unlisted_guest(await cloud.add_node("host-1"), spec)
 
     assert (await cloud.get_placement(guest_id))["host"] == "host-0"
+
+
+async def hold_starting_guest(cloud, host, monkeypatch):
+    """Return whether it is held after the timeout for `host-1`, which does not report."""
+    await cloud.create_server(host="host-0")
+    for _ in ("placed", "routed"):
+        await cloud.schedule_guests()
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+    await report_volume_usage(host)
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
+    await cloud.api.history.check_history()
+    return not await get_guests(host)
+
+
+async def test_host_with_a_stopped_agent_holds_a_starting_guest(cloud, host, monkeypatch):
+    await cloud.add_node("host-1")
+    await cloud.database.execute("""
+        INSERT INTO members SELECT (jsonb_populate_record(
+            m, '{"incarnation": "host-1:stopped", "component": "compute_agent"}')).*
+        FROM members m WHERE node = 'host-1' """)
+
+    assert await hold_starting_guest(cloud, host, monkeypatch)
+
+
+@mark_known_issue("lost-commits-reuse-revisions", strict=False)
+async def test_older_host_holds_a_starting_guest_that_it_may_run(cloud, host, monkeypatch):
+    await cloud.add_node("host-1")
+
+    is_held = await hold_starting_guest(cloud, host, monkeypatch)
+
+    with expect_known_issue():
+        assert is_held

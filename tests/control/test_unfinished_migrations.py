@@ -6,11 +6,18 @@ from unittest import mock
 import pytest
 
 from hitless.orchestrator.driver import Move, ReservationRefusedError
+from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.compute.guest import GuestController
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest
-from hitless_cloud.services.messages import ReportPorts, WatchPorts, WatchRoutes
+from hitless_cloud.services.messages import (
+    ABORTED_CODE,
+    UNLISTED_COPY_MARKER,
+    ReportPorts,
+    WatchPorts,
+    WatchRoutes,
+)
 from hitless_cloud.services.store import operations
 from tests.control.test_migrations import Fleet
 from tests.support.control_plane import get_guests, report_guest
@@ -167,3 +174,23 @@ async def test_refused_move_names_the_guest_and_the_removed_host(cloud, create_d
     await cloud.database.execute("DELETE FROM heartbeats")  # As in a failover.
     moves = [other_move, Move("member", member_id, "source", "free")]
     assert await driver.reserve(moves, cordon=None, owner="test")
+
+
+async def test_returned_destination_learns_that_its_copy_is_aborted(cloud, fleet):
+    migration_id = await cloud.database.fetch_value("SELECT id FROM migrations")
+    other = await cloud.add_node("other")
+
+    async def report_copy(link, detail=migration_id):
+        marker = UNLISTED_COPY_MARKER, "finished"
+        await report_guest(link, fleet.guest_id, "incoming", *marker, detail=detail)
+
+    await remove_host(cloud, "destination", powered_off=False)
+    await report_copy(fleet.destination)  # The source may still switch.
+    for status in "aborted", "finished":
+        await report_guest(fleet.source, fleet.guest_id, "running", migration_id, status)
+    await report_copy(other)
+    await report_copy(fleet.destination, "lost with its commit")
+
+    with pytest.raises(RemoteError) as error:
+        await report_copy(fleet.destination)
+    assert error.value.code == ABORTED_CODE

@@ -25,6 +25,9 @@ START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
 # In the "exited" report of a guest that is listed as "running", and that the hypervisor never had
 # or has lost. It may have been given back, or have migrated in lost commits.
 ABSENT_MARKER = "absent"
+# In the report of an incoming guest that the desired state does not list; `detail` is its
+# migration's ID. A conductor answers with the error ABORTED_CODE if that migration has ended so.
+UNLISTED_COPY_MARKER, ABORTED_CODE = "unlisted-copy", "migration_aborted"
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 

@@ -20,10 +20,12 @@ from hitless_cloud.services.checks import CONVERGENCE_TIMEOUT_S, GUESTS_QUERY, a
 from hitless_cloud.services.compute.guest import GuestController
 from hitless_cloud.services.compute.guest_specs import GuestSpecFiles
 from hitless_cloud.services.compute.host import HostServices
-from hitless_cloud.services.hypervisor.messages import WatchGuests
+from hitless_cloud.services.hypervisor.messages import DeleteGuest, WatchGuests
 from hitless_cloud.services.messages import (
+    ABORTED_CODE,
     NOT_STARTED_MARKER,
     REVISION_STEP,
+    UNLISTED_COPY_MARKER,
     VOLUME_USAGE_MARKER,
     GuestReport,
     HostState,
@@ -41,7 +43,7 @@ _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
 # Two recoveries of one backup differ only by the microseconds between them.
 _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
-_RETURN_INTERVAL_S = 5.0
+_RETURN_INTERVAL_S = _UNLISTED_COPY_INTERVAL_S = 5.0
 
 
 class ComputeAgent(AgentBase):
@@ -72,6 +74,7 @@ class ComputeAgent(AgentBase):
             self._clean_storage,
             self._report_unlisted_guests,
             self._report_volume_usage,
+            self._discard_aborted_copies,
         ):
             self.tasks.spawn(repeat_forever(iteration))
 
@@ -155,7 +158,7 @@ class ComputeAgent(AgentBase):
                     controller.repeat_requests()
                 if revision < 0 or previous_guests.get(guest_id) != guests.get(guest_id):
                     controller.schedule()
-            if revision < 0:
+            if revision < 0 or previous_guests.keys() - guests.keys() - self._controllers.keys():
                 self._cleanup_due.set()
             self._comparison_due.set()
             revision = listing.revision
@@ -187,6 +190,27 @@ class ComputeAgent(AgentBase):
 
     def _is_listed(self, guest_id: str) -> bool:
         return guest_id in self._controllers and not self._controllers[guest_id].retired
+
+    async def _discard_aborted_copies(self) -> None:
+        """A migration finishes without a destination that is removed, and that can return."""
+        await asyncio.sleep(_UNLISTED_COPY_INTERVAL_S)
+        await self._state_known.wait()
+        for guest_id, copy in (self._host.guests or {}).items():
+            if copy.state != "incoming" or not copy.migration or self._is_listed(guest_id):
+                continue
+            detail = copy.migration.migration_id
+            marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail=detail)
+            try:
+                await self.link.call(
+                    ReportGuests((msgspec.structs.replace(copy, migration=marker),))
+                )
+            except RemoteError as error:
+                if error.code != ABORTED_CODE:
+                    raise
+                # The watch can lag, and another migration can have brought the guest since.
+                is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
+                if is_unchanged and not self._is_listed(guest_id):
+                    await self._host.hypervisor.call(DeleteGuest(guest_id))
 
     async def _report_volume_usage(self) -> None:
         """Only a database that has lost commits waits for this. An older conductor ignores it."""

@@ -98,6 +98,11 @@ class AgentRequests:
                     content = guest.migration.detail if guest.migration else ""
                     await unverified_volumes.record_volume_usage(self._database, node, content)
                     return Acknowledgement()
+                for guest in _list_marked_guests(report, messages.UNLISTED_COPY_MARKER):
+                    migration_id = guest.migration.detail if guest.migration else ""
+                    if await unlisted_guests.is_copy_aborted(self._database, node, migration_id):
+                        raise RemoteError(messages.ABORTED_CODE, f"{migration_id!r} is aborted")
+                    return Acknowledgement()
                 if await is_already_recorded(self._database, node, report):
                     return Acknowledgement()
         except ValueError as error:

@@ -73,7 +73,7 @@ _STATUS_SQL = f"""
 SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timeline,
     base_revision, is_recovering, CASE WHEN is_recovering THEN NOT EXISTS (
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
-        EXCEPT SELECT node FROM member_status WHERE reachable) END AS are_hosts_reachable,
+        EXCEPT {unverified_volumes.RESPONSIVE_NODES_SQL}) END AS are_hosts_reachable,
     {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes,
     {unverified_exits.HAS_VERIFIED_EXITS_SQL} AS has_verified_exits,
     {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL}

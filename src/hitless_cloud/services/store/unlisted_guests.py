@@ -20,14 +20,16 @@ from hitless_cloud.services.store.ledger import (
     change_ledger,
     update_routes,
 )
-from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
+from hitless_cloud.services.store.unverified_volumes import (
+    RESPONSIVE_NODES_SQL,
+    build_unverified_sql,
+)
 
 _log = logging.getLogger(__name__)
 
 # Such a host, even a removed one, has not confirmed any of its guests since the lost commits.
-_SILENT_HOSTS_SQL = """
-SELECT name FROM unverified_hosts WHERE volume_ids IS NULL
-EXCEPT SELECT node FROM member_status WHERE reachable"""
+_SILENT_HOSTS_SQL = f"""
+SELECT name FROM unverified_hosts WHERE volume_ids IS NULL EXCEPT {RESPONSIVE_NODES_SQL}"""
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.
 # A network agent reports each `rules_revision` once, and the guest may stay on its host.
 _MOVE_SQL = f"""
@@ -65,6 +67,8 @@ INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id)
 VALUES ($1, '{UNLISTED_TENANT}', '', $2, $3, $4)
 ON CONFLICT (id) DO UPDATE SET server_id = $4, delete_with_server = false WHERE NOT volumes.deleted
 """
+_ABORTED_COPY_SQL = """
+SELECT FROM migrations WHERE id = $1 AND destination = $2 AND phase = 'aborted' AND finished"""
 
 
 async def adopt_guest(
@@ -83,6 +87,13 @@ async def adopt_guest(
                 change.notified_hosts.add(host)
     outcome = "it is in GET /admin/guests now" if is_adopted else "it stays unlisted"
     _log.warning("%s runs guest %s without a placement; %s", host, guest_id, outcome)
+
+
+async def is_copy_aborted(database: Database, host: str, migration_id: str) -> bool:
+    """The copy of a migration that the database has lost may still become the guest."""
+    if "\0" in migration_id:
+        raise ValueError(f"migration_id {migration_id!r} contains NUL")
+    return bool(await database.fetch(_ABORTED_COPY_SQL, migration_id, host))
 
 
 def _decode_spec(report: GuestReport, network: NetworkConfig) -> GuestSpec | None:

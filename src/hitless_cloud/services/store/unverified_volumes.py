@@ -27,7 +27,11 @@ INSERT INTO unverified_volumes SELECT id FROM volumes WHERE NOT deleted ON CONFL
 
 _HOSTS = "unverified_hosts JOIN nodes USING (name) WHERE NOT removed"
 UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
-SILENT_HOSTS_SQL = f"{UNREPORTED_HOSTS_SQL} EXCEPT SELECT node FROM member_status WHERE reachable"
+# A report needs the host's compute agent, its hypervisor and its storage agent.
+RESPONSIVE_NODES_SQL = """SELECT node FROM (
+    SELECT node, bool_or(reachable) AS reachable FROM member_status GROUP BY node, component
+) components GROUP BY node HAVING bool_and(reachable)"""
+SILENT_HOSTS_SQL = f"{UNREPORTED_HOSTS_SQL} EXCEPT {RESPONSIVE_NODES_SQL}"
 REPORTED_VOLUME_IDS_SQL = f"ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS})"
 _VERIFIED_VOLUMES = f"""unverified_volumes WHERE NOT EXISTS ({UNREPORTED_HOSTS_SQL})
     AND id <> ALL ({REPORTED_VOLUME_IDS_SQL})"""
@@ -37,7 +41,7 @@ WITH released AS (DELETE FROM {} RETURNING id)
 SELECT DISTINCT host FROM guests WHERE state = 'starting' AND volume_id IN (TABLE released)"""
 
 # An older agent reports only after its upgrade, and a `starting` guest blocks a drain for that.
-# Such a guest runs elsewhere only if it has migrated, and then that host has its export's lock.
+# If such a guest has moved to that agent's host, only its export's lock protects the volume.
 _STARTING_VOLUMES = f"""unverified_volumes held
 WHERE EXISTS (SELECT FROM guests WHERE volume_id = held.id AND state = 'starting')
   AND id <> ALL ({REPORTED_VOLUME_IDS_SQL}) AND NOT EXISTS ({SILENT_HOSTS_SQL})"""
