@@ -1,5 +1,8 @@
 """The database interface that a release must keep for the driver."""
 
+from unittest import mock
+
+import msgspec
 import pytest
 
 from hitless.orchestrator.driver import BlockedError, CloudVersion, Move
@@ -27,7 +30,9 @@ async def test_driver_needs_no_column_outside_the_interface(cloud, create_driver
     await cloud.add_node("destination")
     guest_id = await cloud.run_server(source)
     await cloud.add_node("network", "network")
-    driver = await create_driver(1)
+    driver = await create_driver(
+        1, mock.Mock(query=mock.AsyncMock(return_value=msgspec.msgpack.encode([])))
+    )
     await driver.get_host("source")  # Prepares its statement before the views exist.
     views = "".join(map(format_view, {relation for relation, *_ in interface.list_columns()}))
     bundle = extend_step(EXPAND, CREATE_SCHEMA_SQL + views + PIN_FUNCTIONS_SQL)
