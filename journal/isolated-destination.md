@@ -6,16 +6,17 @@
 
 **Cause.** The host's agent knew that no network node answered, and told nobody.
 
-**Fix.** When no health address answers, the agent also pings the nodes' tunnel addresses, which answer even on a withdrawn
-node. After about 2 s without any reply it fails the check `flows`, and refuses `ConnectPort` for incoming guests, which
-aborts their migration before the copy.
+**First fix.** The agent counted silent rounds of its probes, and after about 2 s failed the check `flows` and refused
+`ConnectPort` for incoming guests, which aborts their migration before the copy. network/10 passed once, and later failed in
+2 of 2 runs. The upgrade replaces that host's agent before it drains the other host. The successor began with a count of zero,
+so for 2 s the gate passed and guests were accepted. The test had used one agent throughout.
 
-**Cost.** No guest migrates while all network nodes are down. New servers are still placed on such a host, since the
-heartbeat's format has no field for this.
+**Fix.** The check and each incoming guest ping the network nodes' health and tunnel addresses, and need a reply within
+about 1 s. No state is kept.
 
-**Test.** `test_host_that_reaches_no_network_node_refuses_incoming_guests` in `tests/agents/test_gateway_prober.py`.
+**Cost.** About 1 ms for each check and each migration. No guest migrates, and no host passes its gate, while all network
+nodes are down. New servers are still placed on such a host, since the heartbeat's format has no field for this.
 
-**Reruns.** network/10 passed when the fix was made.
+**Tests.** The last two of `tests/agents/test_gateway_prober.py`.
 
-**Open again.** On later code it failed in 2 of 2 runs: `node check` names the host, but the upgrade still moves the guests there.
-The cause is not known, and no fix has been tried. The test above passes, so it does not cover this.
+**Reruns.** network/10 passes: the upgrade pauses at that host's gate, and no guest moves.

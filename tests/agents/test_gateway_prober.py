@@ -55,3 +55,17 @@ def test_host_that_reaches_no_network_node_refuses_incoming_guests(overlay):
     host.execute("nft", "delete table netdev test")
     block_until(lambda: host.query_problems() == ())
     connect_port(incoming)
+
+
+def test_replaced_agent_knows_at_once_that_it_reaches_no_network_node(overlay, monkeypatch):
+    """An upgrade checks a host, and migrates guests to it, right after it replaces the agent."""
+    host, (resident, incoming, _) = overlay.hosts[0], overlay.guests
+    host.conductor.update_state(ports=(resident.build_port(), incoming.build_port(incoming=True)))
+    overlay.wait_until_applied()
+    cut_link(host, "tunnel")
+    monkeypatch.setattr(GatewayProber, "get_interval_s", lambda _: 3600)  # Before its first round.
+    host.switch_agent(host.prepare_agent(2))
+
+    with pytest.raises(RemoteError, match="no network node answers"):
+        host.run(host.agent._connect_port(None, ConnectPort(incoming.guest_id)))
+    assert "no network node answers" in "".join(host.query_problems())

@@ -1,5 +1,6 @@
 """Pings that choose a host's next hops, and that test a network node's own links."""
 
+import asyncio
 import contextlib
 import socket
 from collections.abc import Collection
@@ -12,7 +13,7 @@ CONFIRMATION_INTERVAL_S = 0.1  # After a miss, until the node answers or is drop
 MAX_MISSED_PROBES = 3
 MAX_DETECTION_S = 2 * PROBE_INTERVAL_S + (MAX_MISSED_PROBES - 1) * CONFIRMATION_INTERVAL_S
 MAX_MISSED_LINK_PROBES = 4
-_MAX_SILENT_ROUND_COUNT = 6  # About 2 s.
+_REPLY_TIMEOUTS_S = (0.001, 0.01, 0.1, 0.3, 0.6)  # Of each round of `is_isolated`.
 _SOL_RAW, _ICMP_FILTER, _ONLY_ECHO_REPLIES = 255, 1, ~1  # A mask of the types to discard.
 _ECHO_REQUEST = bytes.fromhex("0800 8f93 686c 0000")  # Type, code, checksum, identifier, sequence.
 _ECHO_REPLY = bytes.fromhex("0000 9793 686c 0000")
@@ -29,6 +30,16 @@ class _Prober:
     def close(self) -> None:
         self._socket.close()
 
+    async def wait_for_reply(self, addresses: set[str]) -> bool:
+        """Ping `addresses` for about 1 s, and return whether any has answered."""
+        for timeout_s in _REPLY_TIMEOUTS_S:
+            for address in addresses:
+                self._send_request(address)
+            await asyncio.sleep(timeout_s)
+            if addresses & self._receive_replies():
+                return True
+        return False
+
     def _send_request(self, address: str) -> None:
         with contextlib.suppress(OSError):  # Counts as a missed probe.
             self._socket.sendto(_ECHO_REQUEST, (address, 0))
@@ -41,6 +52,16 @@ class _Prober:
                 if packet.endswith(_ECHO_REPLY):
                     addresses.add(address)
         return addresses
+
+
+async def is_isolated(gateways: Collection[Gateway]) -> bool:
+    """Return whether none of `gateways` answers now, even on its tunnel address.
+
+    Earlier probes cannot tell: an agent that has just replaced another has none.
+    """
+    addresses = {a for item in gateways for a in (item.health_address, item.tunnel_address)}
+    with contextlib.closing(_Prober()) as prober:
+        return bool(addresses) and not await prober.wait_for_reply(addresses)
 
 
 class LinkProber(_Prober):
@@ -100,11 +121,6 @@ class GatewayProber(_Prober):
     def __init__(self) -> None:
         super().__init__()
         self._missed_counts: dict[str, int] = {}
-        self._silent_round_count = 0
-
-    def is_isolated(self) -> bool:
-        """Return whether no gateway answers at all, even on its tunnel address."""
-        return self._silent_round_count >= _MAX_SILENT_ROUND_COUNT
 
     def get_interval_s(self) -> float:
         """Return the time until the next round."""
@@ -128,12 +144,6 @@ class GatewayProber(_Prober):
             missed_counts[address] = 0 if address in answered else previous_count + 1
             self._send_request(address)
         self._missed_counts = missed_counts
-        addresses = {a for item in gateways for a in (item.health_address, item.tunnel_address)}
-        is_silent = addresses and addresses.isdisjoint(answered)
-        self._silent_round_count = self._silent_round_count + 1 if is_silent else 0
-        if self._silent_round_count > 1:
-            for gateway in gateways:
-                self._send_request(gateway.tunnel_address)
         live = {
             gateway.tunnel_address
             for gateway in gateways

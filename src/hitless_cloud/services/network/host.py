@@ -34,7 +34,7 @@ from hitless_cloud.services.network.agent import (
 from hitless_cloud.services.network.generation import Generation
 from hitless_cloud.services.network.guard import build_recording_commands
 from hitless_cloud.services.network.guest_sets import SAVE_INTERVAL_S, GuestSets
-from hitless_cloud.services.network.health import GatewayProber
+from hitless_cloud.services.network.health import GatewayProber, is_isolated
 from hitless_cloud.services.network.layout import FlowLayout, build_host_base
 from hitless_cloud.services.network.messages import SOCKET_NAME, ConnectPort, ListPorts, PortList
 from hitless_cloud.services.network.peers import send_guest_list
@@ -228,8 +228,6 @@ class HostNetworkAgent(NetworkAgent):
         problems = compare_routes(self.guest_table.read(), self._build_guest_routes())
         if not self._uplinks:
             return [*problems, "no network node is known"]
-        if self._prober.is_isolated():
-            problems.append(self._describe_isolation())
         return problems + compare_routes(self._uplink_table.read(), self._build_uplink_routes())
 
     async def report_state(self) -> None:
@@ -294,6 +292,10 @@ class HostNetworkAgent(NetworkAgent):
             if port := (self._ports_in_sets or {}).get(address):
                 await self._sets.save_flows_slowly(port)
 
+    async def _find_problems(self) -> list[str]:
+        problems = [self._describe_isolation()] if await is_isolated(self.gateways) else []
+        return problems + await super()._find_problems()
+
     def _describe_isolation(self) -> str:
         interface = self.config.network.tunnel_interface
         return f"no network node answers the pings of {self.context.node} on {interface}"
@@ -352,7 +354,7 @@ class HostNetworkAgent(NetworkAgent):
             if not await self.converged.wait(deadline - time.monotonic()):
                 message = f"guest {request.guest_id} has no port or no interface on this host"
                 raise RemoteError("unavailable", message)
-        if self._prober.is_isolated() and request.guest_id in self._list_incoming_ids():
+        if request.guest_id in self._list_incoming_ids() and await is_isolated(self.gateways):
             raise RemoteError("unavailable", self._describe_isolation())
         return Acknowledgement()
 
