@@ -38,8 +38,9 @@ async def test_events_arrive_signed_and_in_order_across_failures(database_config
     database = Database(database_config)
     store = JournalStore(database)
     await store.create_tables()
+    term = types.SimpleNamespace(epoch=0)
     leadership = types.SimpleNamespace(
-        database=database, store=store, has_tables=asyncio.Event(), get_term=lambda: True
+        database=database, store=store, has_tables=asyncio.Event(), get_term=lambda: term
     )
     leadership.has_tables.set()
     sender = asyncio.create_task(WebhookSender(webhook, leadership).run())
@@ -75,3 +76,36 @@ async def test_failed_delivery_names_its_tls_cause_and_not_its_url(tmp_path):
         with pytest.raises(httpx.HTTPError) as caught:
             await client.post(url)
     assert _describe_tls_cause(caught.value) == ": certificate has expired"
+
+
+async def test_delivery_that_outlasts_a_restore_hides_no_later_event(database_config, tmp_path):
+    for name in ("url", "secret"):
+        (tmp_path / name).write_text("unused")
+    database = Database(database_config)
+    await (store := JournalStore(database)).create_tables()
+    terms, delivered, is_restored = [types.SimpleNamespace(epoch=0)], [], asyncio.Event()
+    leadership = types.SimpleNamespace(
+        database=database, store=store, has_tables=asyncio.Event(), get_term=lambda: terms[-1]
+    )
+    leadership.has_tables.set()
+    webhook = Webhook("pager", str(tmp_path / "url"), str(tmp_path / "secret"))
+    sender = WebhookSender(webhook, leadership)
+
+    async def deliver(notification):
+        delivered.append(notification.event)
+        await is_restored.wait()
+
+    sender._deliver = deliver
+    task = asyncio.create_task(sender.run())
+    await wait_until(lambda: database.fetch("TABLE webhook_cursors"))
+    journal = [records.StepStarted("step"), records.Resumed(0)]
+    await store.append(0, [records.Entry(i, 0, 0, item) for i, item in enumerate(journal, 1)])
+    await wait_until(lambda: delivered)
+    await database.execute("DELETE FROM journal")
+    await database.execute("UPDATE leader_lease SET epoch = 7")
+    terms.append(types.SimpleNamespace(epoch=7))
+    await store.append(7, [records.Entry(1, 0, 7, records.OperationFinished("finalized"))])
+    is_restored.set()
+    await wait_until(lambda: delivered == ["resumed", "finalized"], timeout_s=30)
+    task.cancel()
+    await database.close()

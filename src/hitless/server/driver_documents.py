@@ -10,10 +10,10 @@ import msgspec
 
 from hitless.database.client import Connection
 from hitless.drivers.state import CREATE_TABLE_SQL
+from hitless.drivers.state import RESTORED_EPOCH as RESTORED_EPOCH
 from hitless.orchestrator.state import JournalState
 
 DocumentRow = tuple[str, int, str]  # Table, epoch and JSON.
-RESTORED_EPOCH = 0
 _TABLES_SQL = """
 SELECT relname::text FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid
 WHERE relkind = 'r' AND relnamespace = current_schema()::regnamespace

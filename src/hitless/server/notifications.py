@@ -20,7 +20,7 @@ from hitless.protocol.escaping import encode_json
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.tls import create_anonymous_context
 from hitless.server.config import Webhook
-from hitless.server.leadership import Leadership
+from hitless.server.leadership import Leadership, Term
 
 MAX_AGE_S = 3600.0  # An older event is dropped, so that one failure cannot hold the queue forever.
 _POLL_INTERVAL_S = 0.5
@@ -29,7 +29,11 @@ _DELIVERY_TIMEOUT_S = 30.0  # The timeouts of httpx apply to each read.
 _CURSOR_SQL = """
 INSERT INTO webhook_cursors SELECT $1, coalesce(max(sequence), 0) FROM journal
 ON CONFLICT (name) DO UPDATE SET name = $1 RETURNING sequence"""
-_ADVANCE_SQL = "UPDATE webhook_cursors SET sequence = greatest(sequence, $2) WHERE name = $1"
+# A delivery can outlast a restore, after which its sequence belongs to another entry.
+_ADVANCE_SQL = """
+UPDATE webhook_cursors SET sequence = greatest(sequence, $2)
+WHERE name = $1 AND (SELECT epoch FROM leader_lease) = $3
+AND (SELECT xmin = transaction_id FROM restore_marker)"""
 _log = structlog.get_logger("webhook")
 
 EventName = Literal["paused", "resumed", "ready_to_finalize", "finalized", "rolled_back"]
@@ -80,16 +84,18 @@ class WebhookSender:
         await self._leadership.has_tables.wait()
         while True:
             with contextlib.suppress(ConnectionError):
+                term = self._leadership.get_term()
                 [(sequence,)] = await self._leadership.database.execute(_CURSOR_SQL, self._name)
-                while self._leadership.get_term() is not None:
-                    sequence = await self._send_page(sequence)
+                while term is not None and self._leadership.get_term() is term:
+                    sequence = await self._send_page(sequence, term)
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def _send_page(self, sequence: int) -> int:
+    async def _send_page(self, sequence: int, term: Term) -> int:
         page = await self._leadership.store.read_page(sequence)
         for notification in filter(None, map(build_notification, page)):
             await self._deliver(notification)
-            await self._leadership.database.execute(_ADVANCE_SQL, self._name, notification.id)
+            arguments = (self._name, notification.id, term.epoch)
+            await self._leadership.database.execute(_ADVANCE_SQL, *arguments)
         await asyncio.sleep(_POLL_INTERVAL_S)
         return page[-1].sequence if page else sequence
 
