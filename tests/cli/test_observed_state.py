@@ -6,18 +6,20 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
+import click
 import httpx
 import pytest
 from starlette.applications import Starlette
 from structlog.testing import capture_logs
 
-from hitless.cli import upgrade
+from hitless.cli import host, upgrade
 from hitless.cli.durations import Window
+from hitless.cli.session import exit_blocked
 from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.manual import ManualOperations
 from hitless.rpc.rate_limit import RateLimiter
-from hitless.server import routing, upgrade_routes
+from hitless.server import fleet_routes, routing, upgrade_routes
 from hitless.server.client import ApiError, OperatorClient
 from hitless.server.config import ClientConfig, User
 from hitless_lab.simulator.driver import SimulatedDriver
@@ -39,6 +41,7 @@ class Transport(httpx.ASGITransport):
         term = SimpleNamespace(
             epoch=1,
             orchestrator=orchestrator,
+            manual=ManualOperations(orchestrator),
             driver=orchestrator.environment.driver,
             forecaster=SimpleNamespace(add_to_status=identity, add_to_plan=identity),
             run_command=lambda command: command,
@@ -46,7 +49,8 @@ class Transport(httpx.ASGITransport):
         config = SimpleNamespace(name="a", url="", users=(User(ACTOR, "operator", TOKEN_SHA256),))
         leadership = SimpleNamespace(config=config, get_term=lambda: term, bundles=Mock())
         limiter = RateLimiter(1e6)
-        routes = [routing.create_route(e, leadership, limiter) for e in upgrade_routes.ENDPOINTS]
+        endpoints = (*upgrade_routes.ENDPOINTS, *fleet_routes.ENDPOINTS)
+        routes = [routing.create_route(e, leadership, limiter) for e in endpoints]
         super().__init__(Starlette(routes=routes))
         self._interruptions = {}
 
@@ -236,3 +240,46 @@ async def test_audit_log_has_a_command_with_an_invalid_token():
         assert [(line["path"], line["refusal"]) for line in lines] == [
             ("/v1/rollback", "unauthenticated")
         ]
+
+
+@pytest.mark.parametrize(
+    ("command", "opposite"),
+    [("uncordon", "cordon"), ("uncordon", "drain"), ("cordon", "uncordon"), ("defer", "undefer")],
+)
+@on_virtual_loop
+async def test_delayed_host_command_does_not_revert_a_later_one(command, opposite):
+    async with Cloud() as cloud:
+        transport, name = Transport(cloud), cloud.hosts[0]
+
+        async def get_host_status():
+            return (await ManualOperations(cloud.orchestrator).list_hosts())[0]
+
+        async def run_opposite():
+            async with create_client(Transport(cloud)) as client:
+                await client.run_host_action(name, opposite)
+            expected.append(await get_host_status())
+
+        expected, options = [], {"undo": False} if command == "defer" else {}
+        transport.lose_reply(f"/v1/hosts/{name}/{command}", run_opposite)
+        with pytest.raises(ApiError, match="since this command began"):
+            await run_cli(transport, getattr(host, f"{command}_host"), name=name, **options)
+        assert [await get_host_status()] == expected
+
+
+async def test_check_without_a_release_names_the_option_that_an_older_leader_needs():
+    def refuse_null(request):
+        if request.url.path == "/v1/leader":
+            return httpx.Response(200)
+        message = "invalid body: Expected `str`, got `null` - at `$.release`"
+        return httpx.Response(400, json={"code": "invalid_request", "message": message})
+
+    with pytest.raises(click.UsageError, match="pass --to"):
+        await run_cli(
+            httpx.MockTransport(refuse_null), upgrade.check_release, release=None, as_json=False
+        )
+
+
+def test_blocked_command_does_not_advise_a_resume(capsys):
+    with pytest.raises(click.exceptions.Exit):
+        exit_blocked([Blocker("step_failed", "web-1", "web.drain of release 1 failed")])
+    assert "then try again" in capsys.readouterr().err

@@ -164,3 +164,17 @@ async def test_pause_during_the_last_contract_step_holds(start_servers, fleet, t
         await page.click("#confirm")
         await wait_for_state(servers.client, "finalized")
     assert started_path.read_text() == "\n"
+
+
+async def test_rollback_dialog_chooses_no_window_when_the_present_one_ends(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    async with open_page(servers.urls[0]) as page:
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#rollback")
+        await servers.client.change_policy(PolicyChange(window_s=0))
+        await expect(page.locator("dialog")).not_to_contain_text("Keep its end")
+        await expect(page.locator("[name=window]:invalid")).to_have_value("")
+        await page.select_option("[name=window]", "7200")
+        await page.click("#confirm")
+        await wait_for_state(servers.client, "rolled_back")
+    assert (await servers.client.get_status()).window_end > time.time() + 3600

@@ -5,7 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from hitless.orchestrator.driver import Member
 from hitless.orchestrator.environment import Environment
+from hitless.orchestrator.gates import describe_unreachable
 from hitless.orchestrator.state import JournalState
 from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, StepOutcome
@@ -70,3 +72,16 @@ async def test_refusal_of_a_working_agent_keeps_its_cause():
 async def test_adoption_of_a_host_reports_the_outcome_of_the_restored_node():
     """Before it repeats the switch of a host, a leader asks whether the step has started."""
     assert await create_nodes(60, FAILURE).observe("host-0", "step") == FAILURE
+
+
+async def test_blocker_gives_no_cloud_service_a_release_of_hitless():
+    async def list_members(*, unreachable_only):
+        return [Member("host-0", "compute_agent", "", "4", reachable=False, acknowledged=True)]
+
+    recorder, driver = (
+        SimpleNamespace(state=JournalState()),
+        SimpleNamespace(list_members=list_members),
+    )
+    cloud = Environment(None, recorder, driver, None, {}, None, None, None, {})
+    [blocker] = describe_unreachable(await create_environment(None, cloud).driver.list_members())
+    assert "hitless" not in blocker.detail

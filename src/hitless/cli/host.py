@@ -50,7 +50,7 @@ async def list_hosts(client: OperatorClient, as_json: bool) -> None:
 @pass_client
 async def cordon_host(client: OperatorClient, name: str) -> None:
     """Keep new guests off a host."""
-    await client.run_host_action(name, "cordon")
+    await client.run_host_action(name, "cordon", await client.get_status())
     click.echo(f"{name} is cordoned.")
 
 
@@ -59,7 +59,7 @@ async def cordon_host(client: OperatorClient, name: str) -> None:
 @pass_client
 async def uncordon_host(client: OperatorClient, name: str) -> None:
     """Remove the cordon of `host cordon`, `host drain` or a failed node update."""
-    await client.run_host_action(name, "uncordon")
+    await client.run_host_action(name, "uncordon", await client.get_status())
     owners = [
         owner for item in await client.list_hosts() if item.name == name for owner in item.cordons
     ]
@@ -74,7 +74,7 @@ async def uncordon_host(client: OperatorClient, name: str) -> None:
 @pass_client
 async def drain_host(client: OperatorClient, name: str) -> None:
     """Cordon a host and migrate its guests away."""
-    await client.run_host_action(name, "drain")
+    await client.run_host_action(name, "drain", await client.get_status())
     click.echo(f"{name} is empty and cordoned. Next: hitless host uncordon {name}")
 
 
@@ -114,7 +114,7 @@ def _format_pool_usage(hosts: list[Host]) -> list[str]:
 @pass_client
 async def defer_host(client: OperatorClient, name: str, undo: bool) -> None:
     """Skip a host for now. It still blocks activation."""
-    await client.run_host_action(name, "undefer" if undo else "defer")
+    await client.run_host_action(name, "undefer" if undo else "defer", await client.get_status())
     if undo:
         status = await client.get_status()
         is_planned = status.started_at is not None and status.finished_at is None

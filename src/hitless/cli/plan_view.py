@@ -69,7 +69,10 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
             lines += ["", *format_blockers(expected, title="Expected to pause")]
     if plan.blockers:
         title = "Blocked" if plan.direction == "upgrade" else "Already failing"
-        lines += ["", *format_blockers(describe_blockers(plan.blockers), title=title)]
+        lines += [
+            "",
+            *format_blockers(describe_blockers(plan.blockers, is_pause=False), title=title),
+        ]
     counts = collections.Counter(node.strategy for node in plan.nodes)
     summary = (
         f"Plan: {counts['switch']} to switch in place, {counts['partial_drain']} to drain in part,"

@@ -53,7 +53,7 @@ def pass_client(command: AsyncCommand) -> Callable[..., None]:
 
 
 def exit_blocked(blockers: Iterable[Blocker]) -> NoReturn:
-    print_lines(format_blockers(describe_blockers(blockers)), err=True)
+    print_lines(format_blockers(describe_blockers(blockers, is_pause=False)), err=True)
     raise click.exceptions.Exit(EXIT_BLOCKED)
 
 

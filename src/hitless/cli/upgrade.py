@@ -18,7 +18,7 @@ from hitless.orchestrator.plan import Direction, Plan
 from hitless.orchestrator.policy import Policy
 from hitless.orchestrator.status import Status
 from hitless.protocol.escaping import encode_json
-from hitless.server.client import OperatorClient
+from hitless.server.client import ApiError, OperatorClient
 from hitless.server.messages import ApplyRequest, PolicyChange, RollbackRequest
 
 Decorator = Callable[[Callable[..., None]], Callable[..., None]]
@@ -156,7 +156,12 @@ async def _follow(client: OperatorClient, status: Status, detach: bool, wait: bo
 @pass_client
 async def check_release(client: OperatorClient, release: str | None, as_json: bool) -> None:
     """Run the preflight only."""
-    reply = await client.check(release)
+    try:
+        reply = await client.check(release)
+    except ApiError as error:
+        if release is None and error.code == "invalid_request":
+            raise click.UsageError("the leader runs hitless 0.2.0 or older; pass --to") from None
+        raise
     if as_json:
         print_json(reply)
     if reply.blockers:

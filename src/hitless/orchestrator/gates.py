@@ -9,6 +9,7 @@ from hitless.orchestrator.calls import call_with_retry, run_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.survey import is_on_release
+from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeStatus
 
@@ -33,7 +34,10 @@ def describe_unreachable(members: Iterable[Member]) -> list[Blocker]:
         Blocker(
             "member_unreachable",
             f"{member.node}/{member.component}",
-            f"registered with release {member.release}, and sends no heartbeat",
+            # In a self-upgrade, `release` stands for the node agent's and not for this member's.
+            "is registered, and sends no heartbeat"
+            if is_hitless_release(member.release)
+            else f"registered with release {member.release}, and sends no heartbeat",
         )
         for member in members
         if not member.reachable

@@ -13,6 +13,7 @@ from hitless.orchestrator.gates import check_members
 from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER, find_node, get_node_status
 from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.orchestrator.manifest_checks import find_component_blockers
+from hitless.orchestrator.observed import Observed, require_no_later_opposite
 from hitless.orchestrator.status import HostState, HostStatus
 from hitless.orchestrator.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
@@ -55,20 +56,23 @@ class ManualOperations:
             )
         return statuses
 
-    async def cordon_host(self, host: str, *, actor: str) -> None:
-        await self._record_host_command("host cordon", host, actor)
+    async def cordon_host(self, host: str, *, actor: str, observed: Observed | None = None) -> None:
+        await self._record_host_command("host cordon", host, actor, observed)
         async with self._record_refusal("host cordon", host, actor):
             await self._driver.cordon(host, OPERATOR_CORDON_OWNER)
 
-    async def uncordon_host(self, host: str, *, actor: str) -> None:
-        await self._record_host_command("host uncordon", host, actor)
+    async def uncordon_host(
+        self, host: str, *, actor: str, observed: Observed | None = None
+    ) -> None:
+        await self._record_host_command("host uncordon", host, actor, observed)
         async with self._record_refusal("host uncordon", host, actor):
             for owner in (OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER):
                 await self._driver.uncordon(host, owner)
 
-    async def drain_host(self, host: str, *, actor: str) -> None:
+    async def drain_host(self, host: str, *, actor: str, observed: Observed | None = None) -> None:
         """Return once `host` is empty. It stays cordoned, also after a failure."""
         await self._require_host(host)
+        require_no_later_opposite(self._recorder.state, "host drain", host, observed)
         await self._jobs.run_request("drain", host, actor=actor)
 
     async def rebalance_hosts(self, *, actor: str) -> None:
@@ -100,9 +104,13 @@ class ManualOperations:
         """Return once `node` has no pending reboot."""
         await self._jobs.run_request("reboot", node, actor=actor)
 
-    async def defer_host(self, host: str, *, deferred: bool, actor: str) -> None:
+    async def defer_host(
+        self, host: str, *, deferred: bool, actor: str, observed: Observed | None = None
+    ) -> None:
         """An undo returns once the host is current, or the operation is able to switch it."""
         await (self._require_host(host) if deferred else find_node(self._environment, host))
+        command = "host defer" if deferred else "host defer --undo"
+        require_no_later_opposite(self._recorder.state, command, host, observed)
         await self._set_deferred(host, deferred, actor)
         if not deferred:
             await self.update_node(host, actor=actor)
@@ -220,6 +228,9 @@ class ManualOperations:
         if await self._driver.get_host(host) is None:
             raise NotFoundError(f"no host is named {host!r}")
 
-    async def _record_host_command(self, command: str, host: str, actor: str) -> None:
+    async def _record_host_command(
+        self, command: str, host: str, actor: str, observed: Observed | None
+    ) -> None:
         await self._require_host(host)
+        require_no_later_opposite(self._recorder.state, command, host, observed)
         await self._recorder.record(records.ManualCommand(command, host), actor)

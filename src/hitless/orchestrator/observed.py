@@ -5,6 +5,14 @@ from typing import NamedTuple
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.state import JournalState, Operation
 
+_OPPOSITE_COMMANDS = {
+    "host cordon": ("host uncordon",),
+    "host drain": ("host uncordon",),
+    "host uncordon": ("host cordon", "host drain"),
+    "host defer": ("host defer --undo",),
+    "host defer --undo": ("host defer",),
+}
+
 
 class Observed(NamedTuple):
     """The fields of a status."""
@@ -27,6 +35,17 @@ def require_operation(state: JournalState, observed: Observed | None) -> None:
     raise RefusedError(
         f"the operation has changed since this command began: {current}; see `hitless status`"
     )
+
+
+def require_no_later_opposite(
+    state: JournalState, command: str, host: str, observed: Observed | None
+) -> None:
+    """A request can arrive after its own retry, and after the operator's next command."""
+    for opposite in _OPPOSITE_COMMANDS[command]:
+        if observed and state.command_sequences.get((opposite, host), 0) > observed.sequence:
+            raise RefusedError(
+                f"`{opposite}` has run for {host} since this command began; see `hitless host list`"
+            )
 
 
 def get_successor(state: JournalState, observed: Observed | None) -> Operation | None:

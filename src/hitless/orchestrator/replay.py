@@ -26,6 +26,9 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             _start_operation(state, record, entry)
         case records.HostDeferred(node, deferred):
             (state.deferred_hosts.add if deferred else state.deferred_hosts.discard)(node)
+            if entry.actor:
+                command = "host defer" if deferred else "host defer --undo"
+                state.command_sequences[command, node] = entry.sequence
             if deferred:
                 _drop_canary(state, node, entry.time)
         case records.MigrationStarted(move):
@@ -52,12 +55,14 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             operation.rollback_requested_by = actor
         case records.ManualCommand("rollback refused") if operation:
             operation.rollback_requested_by = None
+        case records.ManualCommand("host cordon" | "host uncordon" | "host drain" as command, node):
+            state.command_sequences[command, node] = entry.sequence
         case records.ManualCommand("node switch", node):
             state.manually_switched_nodes.add(node)
         case records.ManualCommand(records.LIMIT_FORMAT, version):
             state.max_format_version = int(version)
         case records.ManualCommand(records.RESTORE_DRIVER_STATE):
-            state.has_stale_driver_state = True
+            state.has_stale_driver_state, state.has_complete_driver_state = True, False
         case records.ManualCommand(records.DROP_REBOOT, node):
             state.pending_reboots.pop(node, None)
         case records.ManualCommand(records.END_ROLLBACK) if operation:

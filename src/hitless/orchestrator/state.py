@@ -153,6 +153,8 @@ class JournalState:
     # They lacked the target when the upgrade started, and are untouched or rolled back.
     unchanged_nodes: set[str] = dataclasses.field(default_factory=set)
     requested_removals: set[str] = dataclasses.field(default_factory=set)  # With no known result.
+    # By command and host: the sequence of the operator's latest one, such as "host cordon".
+    command_sequences: dict[tuple[str, str], int] = dataclasses.field(default_factory=dict)
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
@@ -172,6 +174,7 @@ class JournalState:
     is_restored: bool = False  # Until a recovery has compared the cloud with the journal.
     discarded_operation: Operation | None = None  # That was unfinished at the restore's backup.
     has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
+    has_complete_driver_state: bool = False  # An operation has ended since it was last stale.
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
 

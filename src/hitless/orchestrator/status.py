@@ -40,6 +40,12 @@ REMEDIES: dict[PauseReason, str] = {
     "journal_restored": "Run `hitless resume` to finish the operation. It needs the bundles of both"
     " releases.",
 }
+# For the blockers of a command or a job, which `resume` does not end.
+_UNPAUSED_REMEDIES: dict[PauseReason, str] = {
+    "step_failed": "Fix the cause (a node's log has more), then try again.",
+    "guest_probe_failed": "Check the guests, then try again.",
+    "signal_failed": "Correct the cause, then try again.",
+}
 _ROLLBACK_REMEDIES = dict.fromkeys(
     ("signal_failed", "step_failed", "api_unhealthy", "guest_probe_failed"),
     " If the release is at fault, run `hitless rollback`.",
@@ -54,9 +60,11 @@ class BlockerStatus(msgspec.Struct, frozen=True):
 
 
 def describe_blockers(
-    blockers: Iterable[Blocker], *, can_roll_back: bool = False
+    blockers: Iterable[Blocker], *, can_roll_back: bool = False, is_pause: bool = True
 ) -> tuple[BlockerStatus, ...]:
     def get_remedy(reason: PauseReason) -> str:
+        if not is_pause:
+            return _UNPAUSED_REMEDIES.get(reason, REMEDIES[reason])
         return REMEDIES[reason] + (_ROLLBACK_REMEDIES.get(reason, "") if can_roll_back else "")
 
     return tuple(

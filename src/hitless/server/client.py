@@ -168,9 +168,11 @@ class OperatorClient:
     async def get_inventory(self) -> list[Host]:
         return await self.request("GET", "/v1/inventory", list[Host])
 
-    async def run_host_action(self, host: str, action: HostAction) -> None:
+    async def run_host_action(
+        self, host: str, action: HostAction, observed: Status | None = None
+    ) -> None:
         """Return once the action is complete: for "drain", once the host is empty."""
-        await self.request("POST", _format_path("hosts", host, action), dict)
+        await self.request("POST", _format_path("hosts", host, action), dict, None, observed)
 
     async def rebalance_hosts(self) -> None:
         await self.request("POST", "/v1/rebalance", dict)

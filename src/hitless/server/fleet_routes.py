@@ -22,17 +22,20 @@ async def get_inventory(call: Call) -> list[Host]:
 
 async def cordon_host(call: Call) -> None:
     """Keep new guests off the host."""
-    await call.term.manual.cordon_host(call.get_path_parameter("host"), actor=call.actor)
+    host = call.get_path_parameter("host")
+    await call.term.manual.cordon_host(host, actor=call.actor, observed=call.get_observed())
 
 
 async def uncordon_host(call: Call) -> None:
     """Remove the operator's cordon."""
-    await call.term.manual.uncordon_host(call.get_path_parameter("host"), actor=call.actor)
+    host = call.get_path_parameter("host")
+    await call.term.manual.uncordon_host(host, actor=call.actor, observed=call.get_observed())
 
 
 async def drain_host(call: Call) -> None:
     """Cordon the host, and reply once its guests have migrated."""
-    await call.term.manual.drain_host(call.get_path_parameter("host"), actor=call.actor)
+    host = call.get_path_parameter("host")
+    await call.term.manual.drain_host(host, actor=call.actor, observed=call.get_observed())
 
 
 async def rebalance_hosts(call: Call) -> None:
@@ -43,13 +46,17 @@ async def rebalance_hosts(call: Call) -> None:
 async def defer_host(call: Call) -> None:
     """Let the other hosts go on. The deferred host still blocks activation."""
     host = call.get_path_parameter("host")
-    await call.term.manual.defer_host(host, deferred=True, actor=call.actor)
+    await call.term.manual.defer_host(
+        host, deferred=True, actor=call.actor, observed=call.get_observed()
+    )
 
 
 async def undefer_host(call: Call) -> None:
     """Return a deferred host to the plan, or update it if no plan will. It has to answer."""
     host = call.get_path_parameter("host")
-    await call.term.manual.defer_host(host, deferred=False, actor=call.actor)
+    await call.term.manual.defer_host(
+        host, deferred=False, actor=call.actor, observed=call.get_observed()
+    )
 
 
 async def postpone_reboot(call: Call) -> None:

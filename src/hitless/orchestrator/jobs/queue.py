@@ -61,7 +61,7 @@ class JobQueue:
         """The stalled jobs that an operation waits for are among its own blockers."""
         waiting = {request.node: item for request, item in self._observed.waiting.items()}
         stalled = {} if self._state.get_unfinished_operation() else self._observed.stalled
-        statuses = list(describe_blockers(flatten_blockers(waiting | stalled)))
+        statuses = list(describe_blockers(flatten_blockers(waiting | stalled), is_pause=False))
         for node, blockers in self._state.job_failures.items():
             reboot = self._state.pending_reboots.get(node)
             command = "host reboot" if reboot and not reboot.is_automatic else "node update"

@@ -15,10 +15,15 @@ let confirmation = null; // { name, snapshot, isSending }
 const describeParagraph = (text) => describeElement("p", {}, text);
 const describeField = (label, control) => describeElement("label", {}, label, control);
 
+const isWindowClosing = (status) =>
+  status.window_end <= status.time || status.blockers.some(({ reason }) => reason === "window_closing");
+
+// If the window ends under the open dialog, its first option stays, or the browser would select the next.
 function describeWindowField(status) {
-  const isClosing = status.window_end <= status.time || status.blockers.some(({ reason }) => reason === "window_closing");
-  return describeField(`Window (its end is ${formatTime(status.window_end)})`, describeElement("select", { name: "window" },
-    !isClosing && describeElement("option", { key: "", value: "" }, "Keep its end"),
+  const isClosing = isWindowClosing(status);
+  const hasFirstOption = !(isClosing && isWindowClosing(confirmation.snapshot.status));
+  return describeField(`Window (its end is ${formatTime(status.window_end)})`, describeElement("select", { name: "window", required: isClosing ? "" : undefined },
+    hasFirstOption && describeElement("option", { key: "", value: "" }, isClosing ? "Choose a new end" : "Keep its end"),
     WINDOW_HOURS.map((hours) => describeElement("option", { key: hours, value: hours * 3600 }, `End in ${formatCount(hours, "hour")}`))));
 }
 
