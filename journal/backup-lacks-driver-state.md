@@ -11,10 +11,13 @@
   An attempt that was sent is joined under its step ID, so its node reports the outcome.
 - **Cost:** Two synced writes on every node for each schema step, and one on a node for each cordon and uncordon.
   Recovery waits for every node that is not deferred. The node API has two more methods, which an older agent refuses.
-- **Still open:** An upgrade that hitless 0.2.0 ran has left no copy, so its steps cannot be known. Recovery then infers the
-  expansions from switched nodes, refuses a rollback if every node runs the new release, and says so in its pause.
-  It cannot see an upgrade of 0.2.0 that had only expanded the schema. `test_without_replicas_no_step_is_repeated`
-  is expected to fail.
+- **Upgrades that 0.2.0 ran:** They left no copy. A leader whose journal has a finished operation since its last outdated
+  state now saves a copy on each node that lacks one or has an older one, within a minute. It does not during a
+  self-upgrade, whose rollback would leave copies that 0.2.0 does not maintain.
+- **Still open:** The database may be lost before that. No fix is possible then: 0.2.0's step logs on the nodes have random IDs and
+  outcomes, without the names of the steps. Recovery infers the expansions from switched nodes, refuses a rollback if every
+  node runs the new release, and says so in its pause. It cannot see an upgrade that had only expanded the schema.
+  `test_without_replicas_no_step_is_repeated` is expected to fail.
 - **Tests:** `tests/drivers/test_static_recovery.py`, `tests/node/test_replicas.py`,
   `tests/server/test_backup_of_drivers.py`, and `test_stale_driver_state_*` in `tests/orchestrator/test_release_history.py`.
 - **Reruns:** connectors/08 passes.

@@ -8,8 +8,8 @@
 | A backup from before the first upgrade made an intact state count as outdated. Without replicas, an expand step ran twice. | Any journal without an upgrade counted as possibly lost. | A restored journal says itself whether the state is outdated. |
 | Before the first upgrade, a node's old disk replaced its cordons at a takeover. | Every replica won over a state that was possibly lost. | A cordon's replica needs at least the node's revision, unless the nodes know an upgrade and the state is outdated. |
 
-**Cost.** On an empty database, a cordon from before the first upgrade can be missed if the inventory has grown since.
+**Cost.** These fixes caused two more bugs: [recovery-without-all-replicas.md](recovery-without-all-replicas.md).
 
-**Tests.** The last three of `tests/drivers/test_static_recovery.py`.
+**Tests.** Three in `tests/drivers/test_static_recovery.py`.
 
 **Reruns.** The four scripts pass.

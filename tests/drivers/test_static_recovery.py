@@ -5,10 +5,13 @@ import contextlib
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from hitless.database.client import Database
 from hitless.drivers.adapter import DriverAdapter
+from hitless.drivers.static.replicas import Replicas
+from hitless.orchestrator import recovery
 from hitless.orchestrator.clock import SystemClock
 from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.drain.planner import create_planner
@@ -16,6 +19,7 @@ from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.environment import RefusedError
 from hitless.orchestrator.manual import ManualOperations
 from hitless.orchestrator.policy import Policy
+from hitless.protocol.node_api import StaleEpochError
 from hitless.server import backup as backups
 from hitless.server.election import Candidate
 from hitless.server.store import JournalStore, PostgresJournal
@@ -53,7 +57,7 @@ class Server:
             bundles=self._fleet.bundles,
             create_drain_planner=create_planner,
         )
-        task = asyncio.create_task(self.leader.run())
+        task = self.task = asyncio.create_task(self.leader.run())
         self.stack.push_async_callback(asyncio.wait, [task])
         self.stack.callback(task.cancel)
         self.manual = ManualOperations(self.leader)
@@ -79,6 +83,20 @@ class Server:
         current, lease = await self.create_backup(), await self.store.get_lease()
         documents = backup.select_documents(current, {}, is_restore_pending=False)
         await backups.restore_backup(self.database, backup, lease, documents)
+        await self.start()
+
+    async def restart(self):
+        await self.stack.aclose()
+        await self.open_database()
+        await self.start()
+
+    async def return_old_disk(self, backup):
+        """The database has the content of `backup`, and no sign of a restore."""
+        await self.stack.aclose()
+        await self.open_database()
+        lease = await self.store.get_lease()
+        await backups.restore_backup(self.database, backup, lease, backup.documents)
+        await self.database.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
         await self.start()
 
     async def wait_for_recovery(self):
@@ -275,3 +293,178 @@ async def test_old_disk_changes_no_cordon_of_an_intact_database(fleet, server):
     path.write_bytes(content)
     await server.leader.environment.driver.recover_state(is_outdated=True)
     assert (await server.get_cordons())["node-0"] == ()
+
+
+@pytest.mark.parametrize("are_nodes_late", [False, True])
+async def test_database_with_an_old_disk_reopens_no_rollback(fleet, server, are_nodes_late):
+    await server.apply("ready_to_finalize")
+    snapshot = await server.create_backup()
+    await server.leader.finalize(actor="test")
+    await server.wait_for_state("finalized")
+    late_agents = fleet.agents.values() if are_nodes_late else ()
+    for agent in late_agents:
+        agent.kill_agent()
+    await server.return_old_disk(snapshot)
+    for agent in late_agents:
+        await agent.start()
+    with pytest.raises((StaleEpochError, BlockedError)):
+        await server.leader.environment.driver.list_members()
+    await server.restart()
+    await server.wait_for_state("finalized")
+    assert count_step_runs(fleet) == [1, 1, 1, 1]
+
+
+async def test_restore_of_an_empty_journal_after_an_empty_start_waits_for_the_nodes(fleet, server):
+    backup = await server.create_backup()
+    backup.entries.clear()
+    await server.apply("finalized", finalize=True)
+    for agent in fleet.agents.values():
+        agent.kill_agent()
+    await server.lose_database(None)
+    await server.restore_backup(backup)
+    await server.wait_for_state("paused")
+    for agent in fleet.agents.values():
+        await agent.start()
+    await server.wait_for_recovery()
+    assert (await server.leader.environment.driver.get_version()).contracted == "2"
+
+
+async def test_upgrade_is_not_adopted_before_its_replicas_are_read(fleet, server, monkeypatch):
+    """The nodes return between the first read of the replicas and the search for an upgrade."""
+    await server.apply("finalized", finalize=True)
+    load_schema = Replicas.load_schema
+
+    async def load_before_the_return(replicas):
+        monkeypatch.setattr(Replicas, "load_schema", load_schema)
+        result = await load_schema(replicas)
+        for agent in fleet.agents.values():
+            await agent.start()
+        return result
+
+    for agent in fleet.agents.values():
+        agent.kill_agent()
+    monkeypatch.setattr(Replicas, "load_schema", load_before_the_return)
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    assert server.leader.state.operation is None
+
+
+@pytest.mark.parametrize(("owner", "expected"), [("operator", "operator"), ("job", "failed")])
+async def test_cordon_of_a_deferred_node_is_recovered_when_it_returns(
+    fleet, server, owner, expected
+):
+    backup = await server.create_backup()
+    await server.leader.environment.driver.cordon("node-1", owner)
+    fleet.agents["node-1"].kill_agent()
+    await server.lose_database(backup)
+    await server.manual.defer_host("node-1", deferred=True, actor="test")
+    await server.wait_for_recovery()
+    await server.restart()
+    await fleet.agents["node-1"].start()
+    assert (await server.get_cordons())["node-1"] == (expected,)
+    await server.manual.uncordon_host("node-1", actor="test")
+    assert fleet.list_events("node-1")[-1] == "1 host.uncordon"
+
+
+async def test_state_of_an_upgrade_without_replicas_is_copied_by_the_next_leader(fleet, server):
+    """As after a self-upgrade from hitless 0.2.0."""
+    backup = await server.create_backup()
+    await server.apply("finalized", finalize=True)
+    await server.manual.cordon_host("node-1", actor="test")
+    await server.stack.aclose()
+    delete_replicas(fleet)
+    await server.restart()
+    await server.get_cordons()
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert server.leader.get_status().state == "idle"
+    assert (await server.get_cordons())["node-1"] == ("operator",)
+
+
+async def test_outdated_replica_is_replaced_before_it_can_outrank_a_backup(fleet, server):
+    """Hitless 0.2.0 changes the state, and leaves the replicas as they are."""
+    await server.apply("finalized", finalize=True)
+    await server.manual.cordon_host("node-0", actor="test")
+    path = Path(fleet.agents["node-0"].config.state_directory, "replica-static_cordons")
+    content = path.read_bytes()
+    await server.manual.uncordon_host("node-0", actor="test")
+    path.write_bytes(content)
+    await server.restart()
+    await server.get_cordons()
+    await server.lose_database(await server.create_backup())
+    await server.wait_for_recovery()
+    assert (await server.get_cordons())["node-0"] == ()
+
+
+async def test_contract_of_a_release_without_earlier_steps_is_finished(fleet, server):
+    step = fleet.bundles["2"].manifest.schema_steps[2]
+    keys = {"name": step.name, "phase": step.phase, "role": "host", "command": step.command}
+    bundle = fleet.add_bundle(
+        "3", omitted=["expand.undo"], upgrades_from=["1"], schema_steps=[keys]
+    )
+    driver = server.leader.environment.driver
+    for name in fleet.agents:
+        await fleet.switch_node(name, "3")
+    await driver.set_cap("3")
+    await driver.commit_contract(bundle)
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    if server.leader.get_status().needs_resume:
+        await server.leader.resume(actor="test")
+    assert server.leader.get_status().state != "idle"
+    await server.wait_for_state("finalized")
+    assert fleet.count_runs("drop") == 1
+
+
+async def test_unreachable_node_keeps_no_command_waiting_for_a_recovery(fleet, server, monkeypatch):
+    """A recovery holds the command lock, and a hung node makes it last for several timeouts."""
+    calls, load_schema = [], Replicas.load_schema
+    are_unreachable = recovery.UpgradeRecovery._are_unreachable
+    monkeypatch.setattr(recovery, "_RETRY_INTERVAL_S", 0.01)
+    monkeypatch.setattr(Replicas, "load_schema", lambda *a: calls.append("load") or load_schema(*a))
+    monkeypatch.setattr(
+        recovery.UpgradeRecovery,
+        "_are_unreachable",
+        lambda *arguments: calls.append("poll") or are_unreachable(*arguments),
+    )
+    fleet.agents["node-1"].kill_agent()
+    await server.restart()
+    await wait_until(lambda: calls.count("poll") > 3, timeout_s=60)
+    assert calls.count("load") == 1
+    await fleet.agents["node-1"].start()
+    await wait_until(lambda: calls.count("load") == 2, timeout_s=60)
+
+
+@pytest.mark.parametrize("first_manifest_keys", [{"commands": []}])
+async def test_role_without_commands_is_cordoned_although_no_replica_can_be_saved(
+    fleet, elect_leader, first_manifest_keys
+):
+    Path(fleet.agents["node-0"].config.state_directory, "replica-static_cordons").mkdir()
+    driver = await elect_leader()
+    assert (await driver.cordon("node-0", "operator")).cordons == ("operator",)
+    await driver.uncordon("node-0", "operator")
+    assert (await driver.get_host("node-0")).cordons == ()
+
+
+async def test_cordon_is_recovered_although_the_inventory_has_grown(fleet, server, monkeypatch):
+    await server.manual.cordon_host("node-1", actor="test")
+    nodes = [{"name": f"added-{n}", "role": "host", "agent_address": f"added:{n}"} for n in (1, 2)]
+    listed = msgspec.toml.decode(fleet.inventory_path.read_bytes())["nodes"]
+    fleet.inventory_path.write_bytes(msgspec.toml.encode({"nodes": nodes + listed}))
+    for node in nodes:  # That agent refuses the requests for another node.
+        monkeypatch.setitem(fleet.agents, node["name"], fleet.agents["node-0"])
+    await server.lose_database(None)
+    await server.leader.environment.driver.recover_state(is_outdated=True)
+    assert (await server.leader.environment.driver.get_host("node-1")).cordons == ("operator",)
+
+
+async def test_correction_is_adopted_although_its_name_sorts_first(fleet, server):
+    driver = server.leader.environment.driver
+    for node, release in (("node-0", "2.1"), ("node-1", "2.0")):
+        bundle = fleet.add_bundle(release, upgrades_from=["1", "2.1"][: 1 + (release == "2.0")])
+        await driver.advance_schema_step(bundle, bundle.manifest.schema_steps[0])
+        await fleet.switch_node(node, release)
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    status = server.leader.get_status()
+    assert (status.target_release, status.replaced_releases) == ("2.0", ("2.1",))

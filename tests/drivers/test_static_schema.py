@@ -179,3 +179,13 @@ async def test_retained_expansion_outlives_a_patch(fleet, elect_leader, first_ma
     await driver.commit_contract(patch)
     await advance_step(driver, bundle, "expand")
     assert fleet.count_runs("expand") == 1
+
+
+async def test_inherited_expansion_is_retained_for_both_bundles(fleet, elect_leader):
+    driver, first = await elect_leader(), fleet.create_bundle_without_undo()
+    corrected = fleet.add_bundle("2.1", omitted=["expand.undo"])
+    for bundle in (first, corrected):
+        await advance_step(driver, bundle, "expand")
+    await driver.undo_schema_step(corrected, corrected.manifest.schema_steps[0])
+    await advance_step(driver, first, "expand")
+    assert fleet.count_runs("expand") == 1

@@ -1,7 +1,7 @@
 """Completes a driver, so that its callers need not know which capabilities it has."""
 
 import asyncio
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NoReturn
 
 from hitless.drivers.capabilities import (
@@ -62,6 +62,9 @@ class DriverAdapter:
 
     async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
         return None
+
+    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+        pass
 
     async def record_baseline(self, node: str) -> bytes:
         return b""

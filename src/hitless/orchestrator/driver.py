@@ -5,7 +5,7 @@ outcome is then unknown), `BlockedError` for a named obstacle, and `StaleEpochEr
 was called with a newer epoch anywhere.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Literal, Protocol
 
 import msgspec
@@ -90,6 +90,7 @@ class RecoveredState(msgspec.Struct, frozen=True):
     started_releases: tuple[str, ...] = ()  # Uncontracted ones whose schema steps have started.
     has_unfinished_contract: bool = False  # The contracted release has contract steps left.
     blockers: tuple[Blocker, ...] = ()  # Nodes that may know more, and have not answered.
+    release_order: tuple[str, ...] = ()  # Of some uncontracted releases, by their latest use.
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -329,6 +330,12 @@ class Driver(
 
         It is called outside operations, if the journal is restored or has no upgrade. With
         `is_outdated`, the state may be a backup's, or the initial one of an empty database.
+        """
+
+    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+        """From now on no `recover_state` is due, so the driver itself has to notice an old disk.
+
+        It must not wait. While `is_complete`, the state may replace any older copy on a node.
         """
 
     async def record_baseline(self, node: str) -> bytes:

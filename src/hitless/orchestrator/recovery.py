@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hitless.orchestrator import lost_upgrade, records
 from hitless.orchestrator.bundles import BundleCatalog, build_local_bundle
+from hitless.orchestrator.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, RecoveredState
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.jobs.restored_reboots import list_postponed_undos, reconcile_reboots
@@ -56,16 +57,22 @@ class UpgradeRecovery:
 
     async def run(self) -> None:
         """Return once the journal has an unfinished operation, or the cloud is in none."""
+        if not self._needs_driver_recovery():
+            await self._driver.watch_state(self._is_driver_state_complete)
+        blockers: list[Blocker] = []
         while not self._state.get_unfinished_operation():
             finding = None
             try:
-                async with self._command_lock:
-                    blockers = await self._recover_driver()
+                if not await self._are_unreachable(blockers):
+                    async with self._command_lock:
+                        blockers = await self._recover_driver()
                 if blockers and self._state.is_restored:
                     raise BlockedError(*blockers)
                 if upgrade := await self._find_upgrade():
                     finding = Blocker("journal_restored", "journal", upgrade.describe())
                     self._blocker = self._blocker or finding
+                    if blockers:  # Only those nodes may know which of its steps have run.
+                        raise BlockedError(*blockers)
                 async with self._command_lock:
                     if not self._state.get_unfinished_operation():
                         await self._recover(upgrade)
@@ -84,6 +91,7 @@ class UpgradeRecovery:
                     self._blocker = Blocker("journal_restored", "journal", detail)
             await asyncio.sleep(_RETRY_INTERVAL_S)
         self._blocker, self._has_ended = None, True
+        await self._driver.watch_state(self._is_driver_state_complete)
 
     async def require_examined(self) -> None:
         """A new upgrade would bypass the checks against one that the restore has discarded.
@@ -112,10 +120,33 @@ class UpgradeRecovery:
             next_command="hitless release list",
         )
 
+    def _needs_driver_recovery(self) -> bool:
+        state = self._state
+        return not state.get_unfinished_operation() and (
+            state.is_restored or not state.cloud_release
+        )
+
+    def _is_driver_state_complete(self) -> bool:
+        """A self-upgrade may return to a version that would not keep the nodes' copies current."""
+        operation = self._state.get_unfinished_operation()
+        is_self = operation is not None and is_hitless_release(operation.newer_release)
+        return self._state.has_complete_driver_state and not is_self
+
+    async def _are_unreachable(self, blockers: list[Blocker]) -> bool:
+        """Whether all still hold. The timeouts of a hung node must not delay commands."""
+
+        async def get_status(node: str) -> None:
+            await call_with_retry(lambda: self._environment.nodes.get_status(node), node, 0)
+
+        nodes = {item.subject for item in blockers}
+        if not nodes or nodes & (self._state.deferred_hosts | self._state.removed_nodes):
+            return False
+        return not (await map_concurrently(get_status, nodes))[0]
+
     async def _recover_driver(self) -> list[Blocker]:
         """Return a blocker for each node that may know more than the driver."""
         state = self._state
-        if state.get_unfinished_operation() or (state.cloud_release and not state.is_restored):
+        if not self._needs_driver_recovery():
             return []
         # A journal without any upgrade may be in a database that has replaced a lost one.
         is_outdated = state.has_stale_driver_state or not state.is_restored
@@ -147,6 +178,9 @@ class UpgradeRecovery:
         unjournaled = lost_upgrade.list_unjournaled_releases(state, stored, version.contracted)
         unjournaled += self._recovered.started_releases if self._recovered else ()
         releases = [bundle.manifest.release for bundle in stored]
+        order = self._recovered.release_order if self._recovered else ()
+        if {*running, *unjournaled} <= set(order):  # Otherwise any of them may be the latest.
+            releases = [*(release for release in releases if release not in order), *order]
         upgrade = lost_upgrade.infer_cloud_upgrade(
             version, None if is_self else discarded, running, unjournaled, releases
         )

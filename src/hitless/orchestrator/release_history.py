@@ -23,6 +23,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
     if is_hitless_release(plan.target_release):
         return
     state.cloud_release, state.has_stale_driver_state = plan.target_release, False
+    state.has_complete_driver_state = True
     if operation.is_rollback:
         releases = (*plan.replaced_releases, operation.newer_release)
         state.rolled_back_releases.update(releases)

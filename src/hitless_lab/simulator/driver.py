@@ -108,6 +108,9 @@ class SimulatedDriver:
     async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
         return None
 
+    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+        pass
+
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
 

@@ -22,8 +22,9 @@ _OLD_STEP_ID_PREFIX = "static-"
 _OUTDATED_COMMAND = "(outdated)"  # Of a migrate step that has to run again.
 
 
-def create_attempt(command: str, node: str) -> SchemaAttempt:
-    return SchemaAttempt(command, node, f"schema-{uuid.uuid4().hex}", "sent")
+def create_attempt(command: str, node: str, bundle: Bundle) -> SchemaAttempt:
+    """The step ID ends with the bundle's digest, since a corrected release inherits the attempt."""
+    return SchemaAttempt(command, node, f"schema-{uuid.uuid4().hex}/{bundle.digest}", "sent")
 
 
 def list_attempts(state: State, bundle: Bundle, step: SchemaStep) -> list[SchemaAttempt]:
@@ -47,24 +48,32 @@ def set_attempt(
     for release in _list_releases(state, bundle):
         state.schema_attempts[release].pop(step.name, None)
     if attempt:
-        state.schema_attempts.setdefault(bundle.manifest.release, {})[step.name] = attempt
+        release = bundle.manifest.release  # It goes last, for `list_used_releases`.
+        own = state.schema_attempts.pop(release, {})
+        state.schema_attempts[release] = own | {step.name: attempt}
 
 
 def retain_attempt(state: State, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> None:
-    """The effect of `attempt` outlives the rollback, so the same bundle must not repeat it."""
+    """The effect of `attempt` outlives the rollback, so the same bundle must not repeat it.
+
+    Nor must the bundle from which `bundle` has inherited it.
+    """
     retained = state.schema_attempts.setdefault(_RETAINED_KEY, {})
-    retained[_compute_retained_key(bundle, step)] = attempt
+    for digest in {bundle.digest, attempt.step_id.partition("/")[2] or bundle.digest}:
+        retained[_compute_retained_key(digest, step)] = attempt
 
 
 def pop_retained_attempt(state: State, bundle: Bundle, step: SchemaStep) -> SchemaAttempt | None:
     retained = state.schema_attempts.get(_RETAINED_KEY, {})
-    return retained.pop(_compute_retained_key(bundle, step), None)
+    return retained.pop(_compute_retained_key(bundle.digest, step), None)
 
 
 def discard_retained_attempts(state: State, bundle: Bundle, undone_step: SchemaStep) -> None:
     """An undo may remove the effect of any other step, except the earlier ones of its bundle."""
     steps = bundle.manifest.schema_steps
-    keys = {_compute_retained_key(bundle, step) for step in steps[: steps.index(undone_step)]}
+    keys = {
+        _compute_retained_key(bundle.digest, step) for step in steps[: steps.index(undone_step)]
+    }
     if retained := state.schema_attempts.get(_RETAINED_KEY):
         state.schema_attempts[_RETAINED_KEY] = {
             key: retained[key] for key in keys & retained.keys()
@@ -81,9 +90,24 @@ def discard_attempts(state: State, bundle: Bundle, *, is_patch: bool) -> None:
         state.schema_attempts[_RETAINED_KEY] = retained
 
 
+def announce_contract(state: State, bundle: Bundle) -> None:
+    """Save its steps as due, so that a recovery can tell `bundle` from a patch release."""
+    for step in bundle.manifest.schema_steps:
+        if step.phase == "contract":
+            attempt = msgspec.structs.replace(create_attempt(step.name, "", bundle), state="failed")
+            state.schema_attempts[bundle.manifest.release].setdefault(step.name, attempt)
+
+
+def list_used_releases(state: State) -> list[str]:
+    """Return those that have run or inherited a step, in the order of their latest one."""
+    excluded = (state.version.contracted, _RETAINED_KEY)
+    return [release for release in state.schema_attempts if release not in excluded]
+
+
 def list_started_releases(state: State) -> list[str]:
-    releases = state.schema_attempts.keys() - {state.version.contracted, _RETAINED_KEY}
-    return sorted(release for release in releases if _has_current_attempt(state, release))
+    return sorted(
+        release for release in list_used_releases(state) if _has_current_attempt(state, release)
+    )
 
 
 def has_unfinished_contract(state: State, get_bundle: Callable[[str], Bundle]) -> bool:
@@ -156,6 +180,6 @@ def _list_releases(state: State, bundle: Bundle) -> list[str]:
     ]
 
 
-def _compute_retained_key(bundle: Bundle, step: SchemaStep) -> str:
+def _compute_retained_key(digest: str, step: SchemaStep) -> str:
     """The same command can do something else in another bundle, through files or programs."""
-    return f"{step.name}/{bundle.digest}"
+    return f"{step.name}/{digest}"

@@ -12,7 +12,13 @@ from collections.abc import Callable, Collection
 from hitless.drivers.static.commands import RoleAction, RoleCommands
 from hitless.drivers.static.fleet import Fleet, list_serving_components
 from hitless.drivers.static.replicas import Replicas
-from hitless.drivers.static.state import MAINTENANCE_OWNERS, NodeRecord, State, StateStore
+from hitless.drivers.static.state import (
+    MAINTENANCE_OWNERS,
+    NodeRecord,
+    State,
+    StateStore,
+    replace_maintenance_owners,
+)
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, NodeUnreachableError
 
@@ -43,12 +49,17 @@ class Cordons:
                 if is_needed:
                     _require_other_node(state, node, serving_peers)
                 state.set_cordons(node, _get_owners(state, node) | {owner})
-            await self._replicas.save_cordons(node, _get_owners(state, node))
+            await self._save_replica(node, _get_owners(state, node), has_command=bool(releases))
             release = await self._run_until_success(status, releases, "cordon")
             drains = self._commands.list_releases(status, "drain") if release else []
             # Any other staged release may be obsolete or rejected, and is only a substitute.
             if {release, *status.selected.values(), *self._list_operation_releases()} & set(drains):
                 await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
+
+    async def _save_replica(self, node: str, owners: set[str], *, has_command: bool) -> None:
+        """Without a command nothing else needs the node's disk, which may be full."""
+        with contextlib.suppress(*(() if has_command else (NodeRefusedError,))):
+            await self._replicas.save_cordons(node, owners)
 
     async def _run_until_success(
         self, status: NodeStatus, releases: list[str], action: RoleAction
@@ -99,7 +110,7 @@ class Cordons:
                 status = await self._fleet.get_status(node)
                 if releases := self._commands.list_releases(status, "uncordon"):
                     await self._commands.change_traffic(status, releases[0], "uncordon")
-                await self._replicas.save_cordons(node, ())
+                await self._save_replica(node, set(), has_command=bool(releases))
             else:  # The node stays cordoned, so it need not answer.
                 with contextlib.suppress(NodeUnreachableError, NodeRefusedError):
                     await self._replicas.save_cordons(node, owners - {owner})
@@ -118,6 +129,23 @@ class Cordons:
                 async with self._store.edit() as state:
                     state.revision = max(state.revision, replica.revision)
                     state.set_cordons(node, set(replica.owners))
+
+    async def compare_owners(self, node: str, *, is_complete: bool) -> None:
+        """Take a newer replica; with `is_complete`, replace an older one. Raises BlockedError."""
+        if self._locks[node].locked():  # That call may last for a drain, and saves the replica.
+            return
+        async with self._locks[node]:
+            replica = await self._replicas.load_cordons(node)
+            if (record := self._store.state.nodes.get(node)) is None:
+                return
+            owners, copied = set(record.cordons), set(replica.owners if replica else ())
+            if replica and copied != owners and replica.revision >= record.revision:
+                owners = (owners & copied) | replace_maintenance_owners(copied - owners)
+                async with self._store.edit() as state:
+                    state.revision = max(state.revision, replica.revision)
+                    state.set_cordons(node, owners)
+            if is_complete and copied != owners:
+                await self._replicas.save_cordons(node, owners)
 
 
 def _get_owners(state: State, node: str) -> set[str]:

@@ -10,7 +10,7 @@ from hitless.drivers.discovery import (
     convert_driver_config,
 )
 from hitless.drivers.state import DocumentStore
-from hitless.drivers.static.attempts import discard_attempts, list_outdated_steps
+from hitless.drivers.static.attempts import announce_contract, discard_attempts, list_outdated_steps
 from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
@@ -20,6 +20,7 @@ from hitless.drivers.static.recovery import StateRecovery
 from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.schema import SchemaRunner
 from hitless.drivers.static.state import NodeRecord, RemovedNodes, State, StateStore
+from hitless.drivers.static.watch import ReplicaWatch
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -74,6 +75,8 @@ class StaticDriver:
         self.recover_state = StateRecovery(
             self._store, self._fleet, self._cordons, self._replicas, context.get_bundle
         ).recover_state
+        self._watch = ReplicaWatch(self._store, self._cordons, self._replicas)
+        self.watch_state = self._watch.watch_state
         self._probe = HealthProbe(config) if config.health_url else None
         if self._probe:
             self.measure_api_latency = self._probe.measure_latency
@@ -121,6 +124,8 @@ class StaticDriver:
                 )
                 raise BlockedError(Blocker("step_failed", names[0], detail))
             discard_attempts(state, bundle, is_patch=self._is_patch(bundle))
+            if not self._is_patch(bundle):
+                announce_contract(state, bundle)
             state.version = CloudVersion(release, release, release)
         await self._replicas.save_schema()
 
@@ -160,6 +165,7 @@ class StaticDriver:
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         await self._schema.save_failures()  # An operation calls this every second.
         members = await self._fleet.list_members()
+        await self._watch.compare_due_nodes(self._fleet.reachable_nodes)
         return [member for member in members if not (unreachable_only and member.reachable)]
 
     async def list_removed_nodes(self) -> list[RemovedNode]:
@@ -181,10 +187,12 @@ class StaticDriver:
         await self._schema.undo_step(bundle, step)
 
     async def cordon(self, node: str, owner: str) -> Host | None:
+        await self._watch.compare_new_node(node)
         await self._cordons.cordon(node, owner)
         return await self.get_host(node)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        await self._watch.compare_new_node(node)
         await self._cordons.uncordon(node, owner)
 
     async def prepare_reboot(self, node: str) -> None:

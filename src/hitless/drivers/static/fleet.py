@@ -10,10 +10,9 @@ from collections.abc import Callable, Collection
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
-from hitless.drivers.static.state import MAINTENANCE_OWNERS, RemovedNodes, State, StateStore
+from hitless.drivers.static.state import RemovedNodes, State, StateStore, replace_maintenance_owners
 from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
-from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
@@ -30,6 +29,7 @@ class Fleet:
         nodes: NodeApi,
         get_bundle: Callable[[str], Bundle],
     ) -> None:
+        self.reachable_nodes: list[str] = []  # Whose agents answered the latest `list_members`.
         self._get_bundle = get_bundle
         self._path = inventory_path
         self._store = store
@@ -46,7 +46,11 @@ class Fleet:
         registered = {record.node for record in self._store.state.nodes.values()}
         if changed := [node for node in self._inventory.nodes if node not in registered]:
             async with self._store.edit() as state:
+                if state.revision == 0:
+                    state.set_first_nodes(changed)
                 for node in changed:
+                    if node.name in state.nodes and state.nodes[node.name].node == node:
+                        continue
                     is_new = node.name not in state.nodes
                     state.set_node(node)
                     if is_new and (owners := self._removed_store.state.cordons.get(node.name)):
@@ -74,7 +78,7 @@ class Fleet:
     async def list_members(self) -> list[Member]:
         names = [node.name for node in await self.list_nodes()]
         statuses = await self.request_statuses(names)
-        state, members = self._store.state, []
+        state, members, self.reachable_nodes = self._store.state, [], list(statuses)
         for name in filter(state.nodes.__contains__, names):
             if status := statuses.get(name):
                 members += describe_members(status)
@@ -99,8 +103,7 @@ class Fleet:
 
     async def _save_removed_cordons(self, name: str, owners: set[str]) -> None:
         """The effect of ROLE.cordon outlasts the removal, and a maintenance cannot undo it then."""
-        if owners & MAINTENANCE_OWNERS:
-            owners = (owners - MAINTENANCE_OWNERS) | {FAILURE_CORDON_OWNER}
+        owners = replace_maintenance_owners(owners)
         async with self._removed_store.edit() as removed:
             removed.cordons.pop(name, None)
             if owners:

@@ -26,10 +26,14 @@ class StateRecovery:
         self._cordons = cordons
         self._replicas = replicas
         self._get_bundle = get_bundle
+        self._initial_version = store.state.version
 
     async def recover_state(self, *, is_outdated: bool) -> RecoveredState:
         """The revisions of an outdated state say nothing about its age, so every replica wins."""
-        known_revision = -1 if is_outdated else self._store.state.revision
+        state, is_complete = self._store.state, not is_outdated
+        # A restore keeps the initial state of a server that has started on an empty database.
+        is_outdated |= state.version == self._initial_version and not state.schema_attempts
+        known_revision = -1 if is_outdated else state.revision
         statuses = await self._fleet.request_statuses(
             [node.name for node in await self._fleet.list_nodes()]
         )
@@ -59,8 +63,9 @@ class StateRecovery:
         blockers += flatten_blockers((await map_concurrently(recover_cordons, statuses))[1])
         state = self._store.state
         return RecoveredState(
-            is_complete=replica is not None or not is_outdated,
+            is_complete=replica is not None or is_complete,
             started_releases=tuple(attempts.list_started_releases(state)),
             has_unfinished_contract=attempts.has_unfinished_contract(state, self._get_bundle),
             blockers=tuple(dict.fromkeys(blockers)) if is_outdated else (),
+            release_order=tuple(attempts.list_used_releases(state)),
         )

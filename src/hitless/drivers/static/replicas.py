@@ -50,11 +50,7 @@ class Replicas:
 
     async def save_schema(self, required_node: str = "") -> None:
         """Skip each node that fails, except `required_node`."""
-        if not (self._latest and self._latest.describes_state(self._store.state)):
-            async with self._store.edit() as state:
-                state.revision += 1
-            self._latest = SchemaReplica(1, state.revision, state.version, state.schema_attempts)
-        replica = self._latest
+        replica = await self._get_current_schema()
 
         async def save_on_node(node: str) -> None:
             ignored = () if node == required_node else (NodeUnreachableError, NodeRefusedError)
@@ -66,23 +62,34 @@ class Replicas:
         names = [name for name in self._store.state.nodes if saved.get(name) != replica.revision]
         await map_concurrently(save_on_node, names)
 
+    async def save_node_schema(self, node: str) -> None:
+        await self._save(node, _SCHEMA_NAME, await self._get_current_schema())
+
     async def save_cordons(self, node: str, owners: Collection[str]) -> None:
         replica = CordonReplica(1, self._store.state.revision, frozenset(owners))
         await self._save(node, _CORDONS_NAME, replica)
 
     async def load_schema(self) -> tuple[SchemaReplica | None, list[Blocker]]:
         """Return the latest replica, and a blocker for each node that does not answer."""
-
-        async def load_from_node(node: str) -> SchemaReplica | None:
-            return await self._load(node, _SCHEMA_NAME, SchemaReplica)
-
-        replicas, blockers = await map_concurrently(load_from_node, list(self._store.state.nodes))
+        nodes = list(self._store.state.nodes)
+        replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
         latest = max(filter(None, replicas.values()), key=lambda r: r.revision, default=None)
         return latest, flatten_blockers(blockers)
+
+    async def load_node_schema(self, node: str) -> SchemaReplica | None:
+        """Raises BlockedError."""
+        return await self._load(node, _SCHEMA_NAME, SchemaReplica)
 
     async def load_cordons(self, node: str) -> CordonReplica | None:
         """Raises BlockedError."""
         return await self._load(node, _CORDONS_NAME, CordonReplica)
+
+    async def _get_current_schema(self) -> SchemaReplica:
+        if not (self._latest and self._latest.describes_state(self._store.state)):
+            async with self._store.edit() as state:
+                state.revision += 1
+            self._latest = SchemaReplica(1, state.revision, state.version, state.schema_attempts)
+        return self._latest
 
     async def _save(self, node: str, name: str, replica: T) -> None:
         await self._nodes.save_replica(node, name, replica.revision, msgspec.json.encode(replica))

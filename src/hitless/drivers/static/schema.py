@@ -84,7 +84,7 @@ class SchemaRunner:
         if not (attempt and attempt.command == name and self._is_pending(attempt)):
             if attempt:
                 await self._cancel(attempt)
-            attempt = attempts.create_attempt(name, await self._choose_node(step))
+            attempt = attempts.create_attempt(name, await self._choose_node(step), bundle)
             async with self._store.edit() as state:
                 attempts.set_attempt(state, bundle, step, attempt)
         await self._nodes.stage(attempt.node, bundle)

@@ -1,5 +1,6 @@
 """What the static driver keeps in the journal's database."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -37,6 +38,10 @@ class State(msgspec.Struct, forbid_unknown_fields=True):
         record = self.nodes.setdefault(node.name, NodeRecord(node, self.revision))
         record.node, record.revision = node, self.revision
 
+    def set_first_nodes(self, nodes: Iterable[InventoryNode]) -> None:
+        """All get the lowest revision, so that any replica from a lost database is newer."""
+        self.revision, self.nodes = 1, {node.name: NodeRecord(node, 1) for node in nodes}
+
     def set_cordons(self, name: str, owners: set[str]) -> None:
         if record := self.nodes.get(name):
             self.revision += 1
@@ -52,3 +57,8 @@ class RemovedNodes(msgspec.Struct, forbid_unknown_fields=True):
 
 StateStore = DocumentStore[State]
 MAINTENANCE_OWNERS = frozenset((maintenance.CORDON_OWNER, runner.CORDON_OWNER))  # Of cordons.
+
+
+def replace_maintenance_owners(owners: set[str]) -> set[str]:
+    """No maintenance will end such a cordon, so it lasts until a gate or `host uncordon`."""
+    return {runner.FAILURE_CORDON_OWNER if item in MAINTENANCE_OWNERS else item for item in owners}

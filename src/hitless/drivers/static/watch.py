@@ -1,0 +1,54 @@
+"""Compares the state with the nodes' replicas while no recovery is due.
+
+The database may have returned with an old disk, and a recovery may have ended without a node.
+"""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterable
+
+from hitless.drivers.static.cordons import Cordons
+from hitless.drivers.static.replicas import Replicas
+from hitless.drivers.static.state import StateStore
+from hitless.orchestrator.calls import map_concurrently
+from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
+
+_COMPARISON_INTERVAL_S = 60.0
+
+
+class ReplicaWatch:
+    def __init__(self, store: StateStore, cordons: Cordons, replicas: Replicas) -> None:
+        self._store = store
+        self._cordons = cordons
+        self._replicas = replicas
+        self._is_complete: Callable[[], bool] | None = None
+        self._due_times: dict[str, float] = {}  # By node that this leader has compared.
+
+    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+        self._is_complete = is_complete
+
+    async def compare_due_nodes(self, nodes: Iterable[str]) -> None:
+        """Skip each node that fails. Raises StaleEpochError if the database is outdated."""
+        now = time.monotonic()
+        due_nodes = [node for node in nodes if self._due_times.get(node, now) <= now]
+        await map_concurrently(self._compare_node, due_nodes)
+
+    async def compare_new_node(self, node: str) -> None:
+        """Call it before a change of the cordons of `node`, which overwrites their replica."""
+        if node not in self._due_times:
+            await self.compare_due_nodes([node])
+
+    async def _compare_node(self, node: str) -> None:
+        if self._is_complete is None:
+            return
+        replica = await self._replicas.load_node_schema(node)
+        state = self._store.state
+        if replica and replica.revision > state.revision:
+            await self._store.declare_outdated(
+                f"it has revision {state.revision}, and {node} a replica of {replica.revision}"
+            )
+        with contextlib.suppress(NodeUnreachableError, NodeRefusedError):  # Of a save.
+            await self._cordons.compare_owners(node, is_complete=self._is_complete())
+            if self._is_complete() and not (replica and replica.describes_state(state)):
+                await self._replicas.save_node_schema(node)
+        self._due_times[node] = time.monotonic() + _COMPARISON_INTERVAL_S
