@@ -12,9 +12,12 @@ and releases them. The pause ends only if that succeeds.
 
 **Cost.** The refused reservations are repeated every 15 s.
 
-**Still open.** A destination to which a migration has failed still waits 300 s, because only another migration could test it,
-and none may start in a pause. `test_goes_on_within_30_s_once_the_evictions_would_succeed` is expected to fail.
+**Still open.** Only another migration can test a destination to which an eviction has failed, and none may start in a pause. So
+the pause ends for each attempt: after 15 s, and then after twice as long each time, up to 300 s. That keeps O4 for a fault of
+under 45 s. `test_goes_on_within_30_s_after_the_evictions_have_failed_for_long` is expected to fail. The eight attempts before
+a `resume` is needed now span about 23 minutes instead of 40.
 
 **Test.** `tests/orchestrator/drain/test_search.py`, on the simulator.
 
-**Rejected.** Only a shorter delay: each attempt would end the pause, and the eighth would need a `resume`.
+**Rejected.** Only a shorter delay: each attempt would end the pause, and the eighth would need a `resume` after
+two minutes. Without that limit, a guest would suffer a failed migration, and each webhook get two events, every 15 s without end.

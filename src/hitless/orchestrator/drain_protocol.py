@@ -53,6 +53,10 @@ class DrainContext(Protocol):
     @property
     def reboot_duration_s(self) -> float: ...
 
+    @property
+    def automatic_resume_count(self) -> int:
+        """The pauses that have ended by themselves since the latest progress."""
+
     def create_migration_id(self) -> str:
         """Return an ID that no leader has used."""
 

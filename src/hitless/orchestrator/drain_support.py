@@ -70,6 +70,10 @@ class DrainSupport:
     def reboot_duration_s(self) -> float:
         return self._operation.plan.reboot_duration_s if self._operation else 0
 
+    @property
+    def automatic_resume_count(self) -> int:
+        return self._operation.automatic_resume_count if self._operation else 0
+
     def create_migration_id(self) -> str:
         return f"{self._prefix}-{next(self._counter)}"
 

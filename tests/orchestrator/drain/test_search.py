@@ -131,7 +131,7 @@ async def test_goes_on_within_30_s_once_a_destination_accepts(monkeypatch, pause
 
 
 @contextlib.asynccontextmanager
-async def fail_evictions():
+async def fail_evictions(duration_s=0):
     guests = [create_guest("large", 0, 64), create_guest("small", 1, 32)]
     fleet = FIRST_HOST_REBOOTS | {"host_classes": create_host_classes(64, 64, 32)}
     async with Cloud(
@@ -145,6 +145,7 @@ async def fail_evictions():
         cloud.world.event_listeners.append(fail_migration)
         await cloud.apply(create_reserve_ratio=0)
         [blocker] = (await cloud.wait_for_state("paused", 60)).blockers
+        await asyncio.sleep(duration_s)
         cloud.world.event_listeners.remove(fail_migration)
         yield cloud, blocker
 
@@ -156,10 +157,19 @@ async def test_pauses_when_the_evictions_keep_failing():
         assert "its migration failed" in blocker.detail
 
 
-@mark_known_issue("refused-destination-retry")
 @on_virtual_loop
 async def test_goes_on_within_30_s_once_the_evictions_would_succeed():
     async with fail_evictions() as (cloud, _):
         await asyncio.sleep(30)
+        assert cloud.get_status().state != "paused"
+
+
+@mark_known_issue("refused-destination-retry")
+@on_virtual_loop
+async def test_goes_on_within_30_s_after_the_evictions_have_failed_for_long():
+    async with fail_evictions(duration_s=600) as (cloud, _):
+        await asyncio.sleep(30)
+        state = cloud.get_status().state
+        await cloud.wait_for_state("ready_to_finalize", 900)
         with expect_known_issue():
-            assert cloud.get_status().state != "paused"
+            assert state != "paused"

@@ -113,7 +113,9 @@ class Planner:
         if self._fleet.refusals.drop_preferences():
             return None
         now = asyncio.get_running_loop().time()
-        self._needs_trial |= self._fleet.refusals.expire_in_pause(now)
+        self._needs_trial |= self._fleet.refusals.expire_in_pause(
+            now, self._context.automatic_resume_count
+        )
         self._stall_time = now if self._stall_time is None else self._stall_time
         # After a database failover, hosts are unreachable for some seconds.
         absent_members = [

@@ -6,8 +6,8 @@ from typing import NamedTuple
 from hitless.placement.model import Guest, Host
 
 # From a pause to the next attempt at the refused destinations. A failed migration costs its guest
-# more than a reservation does.
-RETRY_DELAY_S = 300.0
+# more than a reservation does, so its delay doubles with each attempt.
+MAX_RETRY_DELAY_S = 300.0
 RESERVATION_RETRY_DELAY_S = 15.0
 MAX_CAUSE_LENGTH = 1024  # Of the text that a host or the cloud supplies.
 
@@ -68,12 +68,13 @@ class Refusals:
         hosts = f"{name} and {len(others)} more" if others else name
         return f"{hosts} refused guest {guest_id}: {refusal.cause}"
 
-    def expire_in_pause(self, now: float) -> bool:
+    def expire_in_pause(self, now: float, attempt_count: int) -> bool:
         """Call whenever no host can be drained. The cloud's rules may have changed meanwhile.
 
         Return whether a refused reservation has expired.
         """
-        self._retry_time = self._retry_time or now + RETRY_DELAY_S
+        delay_s = min(RESERVATION_RETRY_DELAY_S * 2**attempt_count, MAX_RETRY_DELAY_S)
+        self._retry_time = self._retry_time or now + delay_s
         self._reservation_retry_time = (
             self._reservation_retry_time or now + RESERVATION_RETRY_DELAY_S
         )
