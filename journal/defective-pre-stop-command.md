@@ -12,3 +12,7 @@ rollback to a release without one goes on.
 **Test.** `tests/deployment/test_systemd_switch.py`: `test_defective_pre_stop_command_does_not_block_the_rollback`.
 
 **Rerun.** The script that showed the bug passes.
+
+**Later.** A model's reading found that a correction which drops the command, or its component, was still blocked, since it
+lists the defective release in `upgrades_from`. It now goes on if the two releases have a source in common. The node cannot tell
+that from a later release with several sources, which then also goes on. Test: `test_only_a_correction_can_drop_a_failing_pre_stop_command`.

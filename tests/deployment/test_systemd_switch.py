@@ -245,17 +245,24 @@ async def test_unit_that_the_node_lacks_does_not_block_the_rollback(machine, nod
     assert machine.run_script("cat /run/web/text") == "first"
 
 
-@pytest.mark.parametrize("directory", ["/etc/systemd/system", "/opt"])
-async def test_replaced_unit_does_not_start_at_a_boot_and_can_be_restored(machine, node, directory):
+@pytest.mark.parametrize(
+    ("directory", "key"),
+    [("/etc/systemd/system", "WantedBy"), ("/opt", "WantedBy"), ("/opt", "RequiredBy")],
+)
+async def test_replaced_unit_does_not_start_at_a_boot_and_can_be_restored(
+    machine, node, directory, key
+):
     write_unit(machine, "web-2.service", UNIT)
-    write_unit(machine, "web.service", f"{UNIT}[Install]\nWantedBy=multi-user.target\n")
+    write_unit(machine, "web.service", f"{UNIT}[Install]\n{key}=multi-user.target\n")
     if directory == "/opt":
         machine.run_script("mv /etc/systemd/system/web.service /opt/")
     machine.run_script(f"systemctl enable {directory}/web.service")
     bundle = build_bundle(node, "2", "second", unit="web-2.service")
     assert (await node.switch_to(bundle, "up")).state == "succeeded"
     machine.run_script("systemctl daemon-reload")
-    assert "web.service" not in machine.run_script("systemctl show -P Wants multi-user.target")
+    assert "web.service" not in machine.run_script(
+        "systemctl show -P Wants,Requires multi-user.target"
+    )
     await roll_back(node)
     assert list_active_units(machine, "web", "web-2") == ["web"]
 

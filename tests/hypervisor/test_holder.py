@@ -136,3 +136,16 @@ async def test_holder_yields_to_a_node_agent_that_does_not_know_it(host, specs):
         with listener.accept()[0] as connection:
             assert b"Hello" in connection.recv(1024)
     await wait_until(lambda: not count_guests(pid))
+
+
+async def test_stopped_holder_misses_no_guest(host, specs):
+    pid = await wait_for_holder(host, len(specs))
+    os.kill(pid, signal.SIGSTOP)
+    for index in range(10, 16):  # These entries exceed a default send buffer.
+        await host.start_guest(build_spec(index, user_data="x" * 40_000))
+    states = await host.get_guest_states()
+    kill_together(host.process.pid, await host.get_hypervisor_pid())
+    host.process.wait()
+    os.kill(pid, signal.SIGCONT)
+    await host.start()
+    assert await host.get_guest_states() == states

@@ -4,6 +4,7 @@ import os
 import signal
 
 from hitless.protocol.usage import ping_services
+from tests.support.waiting import wait_until
 
 
 async def test_every_process_is_replaced_once_and_keeps_its_state(node):
@@ -30,3 +31,14 @@ async def test_node_reports_the_old_digest_while_a_process_runs_it(node):
     outcome = await node.client.replace_bundle(node.name, "step", bundle)
     assert (outcome.state, "unresponsive" in outcome.detail) == ("failed", True)
     assert (await node.client.get_status(node.name)).staged == staged
+
+
+async def test_stopped_process_without_a_ping_is_reported(stopped_node):
+    node = stopped_node
+    component = {"name": "plain", "roles": ["host"], "command": ["sleep", "600"]}
+    bundle = node.build_bundle("1", components=[component | {"readiness_command": ["true"]}])
+    pid = (await node.start(bundle))["plain"].pid
+    assert await ping_services(node.client, node.name) == {}
+    os.kill(pid, signal.SIGSTOP)
+    causes = await wait_until(lambda: ping_services(node.client, node.name))
+    assert "a signal has stopped" in causes["plain"]

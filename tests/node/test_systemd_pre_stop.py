@@ -7,6 +7,7 @@ import pytest
 
 from hitless.node.process import ServiceError
 from hitless.node.releases import StagedRelease
+from hitless.node.supervisor import run_pre_stop_command
 from hitless.node.systemd import SystemdSupervisor
 from hitless.protocol.manifest import Component
 
@@ -45,3 +46,16 @@ async def test_unit_serves_again_after_its_pre_stop_command_has_failed(tmp_path,
         assert enabled_path.exists()
         assert supervisor.is_serving(old)
     assert "restart" not in (tmp_path / "systemctl.log").read_text().split()
+
+
+@pytest.mark.parametrize("components", [{}, {"api": Component("api", ("control",), "restart")}])
+async def test_only_a_correction_can_drop_a_failing_pre_stop_command(components):
+    def build_release(name, sources, components):
+        manifest = types.SimpleNamespace(release=name, upgrades_from=sources)
+        return StagedRelease(manifest, "", {}, components)
+
+    component = Component("api", ("control",), "restart", pre_stop_command=("false",))
+    defective = build_release("2", ["1"], {"api": component})
+    await run_pre_stop_command(defective, "api", build_release("2.1", ["1", "2"], components))
+    with pytest.raises(ServiceError, match="pre_stop_command of api"):
+        await run_pre_stop_command(defective, "api", build_release("3", ["2"], components))

@@ -4,7 +4,7 @@ import asyncio
 
 from hitless.linux.probe_capture import ProbeCapture
 from hitless.node.services import ComponentManager
-from hitless.node.usage import UsageMeter, derive_hardware_class, measure_load
+from hitless.node.usage import UsageMeter, derive_hardware_class, is_stopped, measure_load
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.usage import PING_QUERY, TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
 
@@ -38,7 +38,13 @@ class NodeQueries:
         supervisors = dict(self._services.supervisors)
         pings = (supervisor.check_responsive() for supervisor in supervisors.values())
         errors = await asyncio.gather(*pings, return_exceptions=True)
-        return {name: str(error) for name, error in zip(supervisors, errors, strict=True) if error}
+        # A systemd unit, or a process with a `readiness_command`, has no ping.
+        causes = {
+            process.component: f"a signal has stopped its process {process.pid}"
+            for process in await self._services.get_statuses()
+            if process.phase == "serving" and is_stopped(process.pid)
+        }
+        return causes | {name: str(e) for name, e in zip(supervisors, errors, strict=True) if e}
 
     def _take_trace(self, address: str) -> ProbeTrace:
         if was_capturing := address in self._captures:

@@ -72,13 +72,18 @@ async def wait_until_ready(
 
 
 async def run_pre_stop_command(release: StagedRelease, name: str, target: StagedRelease) -> None:
-    """The command first runs when `release` ends, so its defect must not prevent a rollback."""
+    """The command first runs when `release` ends, so its defect must not prevent a rollback.
+
+    Nor must it prevent a correction that drops it, which has a source in common with `release`.
+    """
     try:
         await _run_own_pre_stop_command(release, name)
     except ServiceError as error:
         substitute = target.components[name].pre_stop_command if name in target.components else ()
         is_upgrade = release is target or release.name in target.manifest.upgrades_from
-        if is_upgrade and substitute in ((), release.components[name].pre_stop_command):
+        is_correction = set(release.manifest.upgrades_from) & set(target.manifest.upgrades_from)
+        is_repeated = substitute == release.components[name].pre_stop_command
+        if is_upgrade and (is_repeated or not (substitute or is_correction)):
             raise
         _log.warning("%s; going on as release %s would", error, target.name)
         try:

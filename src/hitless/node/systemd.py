@@ -91,8 +91,9 @@ def _prevent_start_at_boot(unit: str) -> None:
     `systemctl disable` also removes aliases, links and other units, which a rollback needs.
     """
     try:
-        for path in _UNIT_DIRECTORY.glob(f"*.wants/{unit}"):
-            path.unlink()
+        for dependency in ("wants", "requires", "upholds"):
+            for path in _UNIT_DIRECTORY.glob(f"*.{dependency}/{unit}"):
+                path.unlink()
     except OSError as error:
         raise ServiceError(f"cannot keep {unit} from starting at a boot: {error}") from None
 

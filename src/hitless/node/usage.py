@@ -44,6 +44,13 @@ def _read_stat_fields(pid: int) -> list[bytes]:
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
 
 
+def is_stopped(pid: int) -> bool:
+    """Whether a signal has stopped the process."""
+    with contextlib.suppress(OSError):
+        return _read_stat_fields(pid)[0] == b"T"
+    return False
+
+
 class UsageMeter:
     def __init__(self) -> None:
         self._parent_pids: dict[tuple[int, int], int] = {}  # By PID and inode in /proc.
