@@ -11,15 +11,23 @@ DIAGNOSTICS_QUERY = "hitless.diagnostics"
 DIAGNOSTICS_TIMEOUT_S = 0.5
 _MAX_WARNING_AGE_S = 30.0
 _MAX_WARNING_LENGTH = 500
+_progress_count = 0
 
 
 class Diagnostics(msgspec.Struct, frozen=True):
     last_warning: str = ""  # Empty unless it is recent.
     tls_configs: tuple[TlsConfig, ...] = ()
+    progress_count: int = 0  # Of the calls of `report_progress`.
 
     def describe_cause(self) -> str:
         """Return a suffix for the message that reports a timeout of this process."""
         return f"; its last warning: {self.last_warning}" if self.last_warning else ""
+
+
+def report_progress() -> None:
+    """Restart the `start_timeout_s` of this process's `prepare`, whose work can be long."""
+    global _progress_count
+    _progress_count += 1
 
 
 class DiagnosticsRecorder(logging.Handler):
@@ -35,7 +43,7 @@ class DiagnosticsRecorder(logging.Handler):
 
     def encode_diagnostics(self) -> bytes:
         warning = self._warning if time.monotonic() < self._expires_at else ""
-        return msgspec.msgpack.encode(Diagnostics(warning, tuple(loaded_configs)))
+        return msgspec.msgpack.encode(Diagnostics(warning, tuple(loaded_configs), _progress_count))
 
 
 def decode_diagnostics(payload: bytes) -> Diagnostics:
