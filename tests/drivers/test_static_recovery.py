@@ -468,3 +468,17 @@ async def test_correction_is_adopted_although_its_name_sorts_first(fleet, server
     await server.wait_for_recovery()
     status = server.leader.get_status()
     assert (status.target_release, status.replaced_releases) == ("2.0", ("2.1",))
+
+
+async def test_node_that_returns_during_an_attempt_needs_another(fleet, elect_leader, monkeypatch):
+    """Its cordons and its release have not been read."""
+    driver, load_schema = await elect_leader(), Replicas.load_schema
+
+    async def load_after_the_return(replicas):
+        await fleet.agents["node-1"].start()
+        return await load_schema(replicas)
+
+    fleet.agents["node-1"].kill_agent()
+    monkeypatch.setattr(Replicas, "load_schema", load_after_the_return)
+    [blocker] = (await driver.recover_state(is_outdated=True)).blockers
+    assert blocker.subject == "node-1"

@@ -8,7 +8,7 @@ from hitless.drivers.static.fleet import Fleet
 from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import StateStore
 from hitless.orchestrator.calls import flatten_blockers, map_concurrently
-from hitless.orchestrator.driver import RecoveredState
+from hitless.orchestrator.driver import Blocker, RecoveredState
 from hitless.protocol.bundle import Bundle
 
 
@@ -34,11 +34,13 @@ class StateRecovery:
         # A restore keeps the initial state of a server that has started on an empty database.
         is_outdated |= state.version == self._initial_version and not state.schema_attempts
         known_revision = -1 if is_outdated else state.revision
-        statuses = await self._fleet.request_statuses(
-            [node.name for node in await self._fleet.list_nodes()]
-        )
+        names = [node.name for node in await self._fleet.list_nodes()]
+        statuses = await self._fleet.request_statuses(names)
         running = {release for status in statuses.values() for release in status.selected.values()}
         replica, blockers = await self._replicas.load_schema()
+        late_nodes = set(names) - statuses.keys() - {item.subject for item in blockers}
+        detail = "has answered only a part of the requests"
+        blockers += (Blocker("member_unreachable", name, detail) for name in sorted(late_nodes))
         async with self._store.edit() as state:
             is_settled = running == {state.version.contracted}
             if replica:
