@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from hitless.database.client import Database
-from hitless.orchestrator.records import Entry, ManualCommand
+from hitless.orchestrator.records import Entry, JournalRestored, ManualCommand
 from hitless.orchestrator.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server import election
@@ -221,3 +221,29 @@ async def test_restored_dump_ends_the_term_and_repeats_no_epoch(store, database)
     await store.record_restore(successor, 0)
     await store.renew_lease(successor)
     assert await win_election(store, "a") == successor + 1
+
+
+async def skip_timelines(database, count):
+    await database.execute("UPDATE journal_timeline SET timeline = timeline - $1", count)
+
+
+async def test_forced_election_counts_as_a_restore(store, database):
+    epoch = await win_election(store, "a")
+    await skip_timelines(database, 100)
+    with pytest.raises(StaleEpochError):
+        await store.renew_lease(epoch)
+    with pytest.raises(StaleEpochError):
+        await store.append(epoch, create_entries(1))
+    successor = await win_election(store, "a")
+    for _ in range(2):
+        await store.record_restore(successor, 0)
+    await store.renew_lease(successor)
+    assert [entry.record for entry in await store.read_page(0)] == [JournalRestored()]
+
+
+async def test_ordinary_elections_never_add_up_to_a_restore(store, database):
+    epoch = await win_election(store, "a")
+    for _ in range(3):
+        await skip_timelines(database, 99)
+        await store.renew_lease(epoch)
+    assert not await store.is_restore_pending()

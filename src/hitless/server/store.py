@@ -7,6 +7,7 @@ import asyncpg
 import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
+from hitless.database.timeline import FORCED_TIMELINE_STEP, TIMELINE_SQL
 from hitless.orchestrator.records import (
     JOURNAL_FORMAT_VERSION,
     RESTORE_DRIVER_STATE,
@@ -22,7 +23,7 @@ from hitless.server.driver_documents import RESTORED_EPOCH, fetch_documents
 
 PAGE_SIZE = 2000
 NO_EPOCH = -1  # Of a standby. No lease has it, so every append is refused.
-_SCHEMA_SQL = """
+_SCHEMA_SQL = f"""
 SELECT pg_advisory_xact_lock(hashtext('hitless journal schema'));
 CREATE TABLE IF NOT EXISTS leader_lease (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
@@ -57,8 +58,19 @@ CREATE TABLE IF NOT EXISTS restore_marker (
     transaction_id xid NOT NULL DEFAULT pg_current_xact_id()::xid
 );
 INSERT INTO restore_marker DEFAULT VALUES ON CONFLICT DO NOTHING;
+-- The timeline of the lease's latest renewal.
+CREATE TABLE IF NOT EXISTS journal_timeline (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    timeline bigint NOT NULL DEFAULT {TIMELINE_SQL}
+);
+INSERT INTO journal_timeline DEFAULT VALUES ON CONFLICT DO NOTHING;
 """
-_IS_RESTORED_SQL = "SELECT xmin <> transaction_id AS is_restored FROM restore_marker"
+# It can lose the latest entries, as the restore of a dump does.
+_IS_FORCED_ELECTION = f"""
+EXISTS (SELECT FROM journal_timeline WHERE {TIMELINE_SQL} >= timeline + {FORCED_TIMELINE_STEP})"""
+_IS_RESTORED_SQL = (
+    f"SELECT xmin <> transaction_id OR {_IS_FORCED_ELECTION} AS is_restored FROM restore_marker"
+)
 # A restore lowers the epoch. The Unix time exceeds each one that a lost leader may still hold.
 _TAKE_LEASE_SQL = f"""
 UPDATE leader_lease SET name = $1, epoch = greatest(
@@ -67,10 +79,14 @@ UPDATE leader_lease SET name = $1, epoch = greatest(
 WHERE epoch = $2 AND renewal_count = $3 RETURNING epoch, {BARRIER_CALL}"""
 # A restore ends the running term, so that the next one records it before any later entry.
 _RENEW_LEASE_SQL = f"""
+WITH saved AS (
+    UPDATE journal_timeline SET timeline = DEFAULT
+    WHERE timeline <> {TIMELINE_SQL} AND NOT {_IS_FORCED_ELECTION}
+)
 UPDATE leader_lease SET renewal_count = renewal_count + 1
 WHERE epoch = $1 AND NOT ({_IS_RESTORED_SQL}) RETURNING {BARRIER_CALL}"""
 # `hitless journal restore` writes 0, and a dump has the ID of a real transaction.
-_IS_DUMP_SQL = "SELECT transaction_id <> '0' FROM restore_marker"
+_IS_DUMP_SQL = f"SELECT transaction_id <> '0' OR {_IS_FORCED_ELECTION} FROM restore_marker"
 _APPEND_SQL = f"""
 WITH lease AS (
     SELECT FROM leader_lease
@@ -169,12 +185,13 @@ class JournalStore:
         return bool(await self._database.fetch_value(_IS_RESTORED_SQL))
 
     async def record_restore(self, epoch: int, time: float) -> None:
-        """Append JournalRestored, once, if the database has been restored from a dump."""
+        """Append JournalRestored, once, after a restore of the database or a forced election."""
         if not await self.is_restore_pending():
             return
         async with self._database.transaction() as connection:
             is_dump = await connection.fetchval(_IS_DUMP_SQL)
             await connection.execute("UPDATE restore_marker SET transaction_id = DEFAULT")
+            await connection.execute("UPDATE journal_timeline SET timeline = DEFAULT")
             records: list[Record] = [JournalRestored()]
             records += (
                 ManualCommand(RESTORE_DRIVER_STATE, table)

@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from hitless.database.timeline import FORCED_TIMELINE_STEP
 from hitless.linux.files import write_file
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_cloud.failover import rules
@@ -29,8 +30,6 @@ _RETRY_INTERVAL_S = 0.5
 _CLONE_RETRY_INTERVAL_S = 2.0
 _DEPOSED_PERIOD_S = 30.0
 _SNAPSHOT_TIMEOUT_S = 20.0  # A primary logs its running transactions every 15 s.
-# An excluded member may have led epochs that the others have forgotten.
-_FORCED_EPOCH_MARGIN = 100
 _log = logging.getLogger(__name__)
 
 
@@ -184,7 +183,8 @@ class Agent:
         elif own.position == EMPTY:  # The best log is empty, so the cluster is new.
             self._begin_replacement(self._postgres.initialize)
         else:
-            margin = _FORCED_EPOCH_MARGIN if excluded else 0
+            # An excluded member may have led epochs that the others have forgotten.
+            margin = FORCED_TIMELINE_STEP if excluded else 0
             await self._promise(rules.get_next_epoch(own, own.epoch + margin), role="candidate")
 
     async def _promise(self, epoch: int, **changes: object) -> None:

@@ -17,6 +17,7 @@ import time
 import asyncpg
 
 from hitless.database.client import Connection, Database
+from hitless.database.timeline import FORCED_TIMELINE_STEP, TIMELINE_SQL
 from hitless_cloud.compat import cap
 from hitless_cloud.compat.registry import VERSION_CHANNEL
 from hitless_cloud.services.messages import REVISION_STEP
@@ -30,14 +31,12 @@ MAX_RECOVERY_S = 60.0
 REPORT_TIMEOUT_S = (
     15.0  # A reachable host that sends no VolumeUsage for so long has an older agent.
 )
-_FORCED_TIMELINE_STEP = 100  # A forced election skips at least as many timelines.
 _REBASE_TIMEOUT_S = 60.0
 _HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
 _log = logging.getLogger(__name__)
 
 # A logical restore changes the identity. A physical one shows only in the counters.
 _IDENTITY = "(SELECT system_identifier FROM pg_control_system()) || '/' || 'routes'::regclass::oid"
-_TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint"
 _CREATE_TABLE_SQL = f"""
 SELECT pg_advisory_xact_lock({_HISTORY_LOCK_KEY});
 CREATE TABLE IF NOT EXISTS database_history (
@@ -47,7 +46,7 @@ CREATE TABLE IF NOT EXISTS database_history (
     base_revision bigint NOT NULL DEFAULT 0,  -- Of the last rebase.
     is_recovering boolean NOT NULL DEFAULT false
 );
-INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {_TIMELINE}
+INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {TIMELINE_SQL}
 WHERE NOT EXISTS (SELECT FROM database_history);
 CREATE TABLE IF NOT EXISTS history_clock (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
@@ -66,11 +65,11 @@ WITH advanced AS (
     WHERE EXISTS (SELECT FROM history_clock WHERE tick >= $1 FOR UPDATE SKIP LOCKED) RETURNING tick)
 SELECT coalesce((TABLE advanced), {TICK_SQL}, $1)"""
 
-_HAS_DIVERGED = f"(identity <> {_IDENTITY} OR {_TIMELINE} >= timeline + {_FORCED_TIMELINE_STEP})"
+_HAS_DIVERGED = f"(identity <> {_IDENTITY} OR {TIMELINE_SQL} >= timeline + {FORCED_TIMELINE_STEP})"
 IS_RECOVERING_SQL = f"EXISTS (SELECT FROM database_history WHERE is_recovering OR {_HAS_DIVERGED})"
 HAS_DIVERGED_SQL = f"EXISTS (SELECT FROM database_history WHERE {_HAS_DIVERGED})"
 _STATUS_SQL = f"""
-SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timeline,
+SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {TIMELINE_SQL} AS has_new_timeline,
     base_revision, is_recovering, CASE WHEN is_recovering THEN NOT EXISTS (
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
         EXCEPT {unverified_volumes.RESPONSIVE_NODES_SQL}) END AS are_hosts_reachable,
@@ -79,7 +78,9 @@ SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {_TIMELINE} AS has_new_timel
     {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL}
         OR {unverified_exits.WAITS_FOR_OLDER_HOSTS_SQL} AS waits_for_older_hosts
 FROM database_history"""
-_SAVE_TIMELINE_SQL = f"UPDATE database_history SET timeline = {_TIMELINE} WHERE NOT {_HAS_DIVERGED}"
+_SAVE_TIMELINE_SQL = (
+    f"UPDATE database_history SET timeline = {TIMELINE_SQL} WHERE NOT {_HAS_DIVERGED}"
+)
 
 # The clock separates two restores of one backup. An agent's revision, $1, counts up to a year
 # beyond it, so that a false one cannot exhaust the counters. The result is exact as a JSON number.
@@ -99,8 +100,8 @@ _REBASE_STATEMENTS = (  # In the lock order.
     """UPDATE node_state SET desired_revision = greatest(desired_revision, $1),
         ledger_revision = $1,
         drain_route_revision = CASE WHEN drain_route_revision IS NOT NULL THEN $1::bigint END""",
-    f"""UPDATE database_history
-    SET identity = {_IDENTITY}, timeline = {_TIMELINE}, base_revision = $1, is_recovering = true""",
+    f"""UPDATE database_history SET identity = {_IDENTITY}, timeline = {TIMELINE_SQL},
+        base_revision = $1, is_recovering = true""",
 )
 _REBASE_HOST_STATEMENTS = (
     """UPDATE guests SET rules_revision = greatest(rules_revision + 1, $1)

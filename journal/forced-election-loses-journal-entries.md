@@ -1,0 +1,18 @@
+# The leader trusted a journal whose end a forced election had lost
+
+**Found by** a model-run check of the clients' record, with commits that were really lost.
+
+**Symptom.** One standby lagged during a rollback, and `force-election` then made it the primary. `status` said
+`ready_to_finalize` while every node ran the old release, and the API was down, because the lost floor kept its services from
+registering. In another run the leader adopted a finished maintenance, and rebooted its host again.
+
+**Cause.** The leader recognized only logical restores, from `restore_marker`.
+
+**Fix.** Each renewal of the lease saves the timeline in the new table `journal_timeline`. A jump of 100, which a forced election
+makes, counts as a restore: it ends the term, and the next leader compares the cloud with the journal.
+
+**Cost.** A forced election that lost nothing also pauses an unfinished upgrade with `journal_restored`. So would over 33
+elections without a renewal by a server of this version.
+
+**Tests.** `test_forced_election_counts_as_a_restore` and `test_ordinary_elections_never_add_up_to_a_restore` in
+`tests/server/test_store.py`.
