@@ -3,7 +3,8 @@
 import pytest
 
 from hitless_cloud.services.hypervisor.gate import GATE_BYTES, Gate
-from hitless_cloud.services.hypervisor.qemu.ethernet import InboundPath
+from hitless_cloud.services.hypervisor.packet_programs import IPV4_FRAME_HEADER
+from hitless_cloud.services.hypervisor.qemu.ethernet import FrameLog, InboundPath
 
 
 @pytest.mark.parametrize(
@@ -17,3 +18,14 @@ def test_newest_packets_are_returned(monkeypatch, frame_count, expected_count):
     for packet in packets:
         path.inject(packet)
     assert path.log.get_last_packets(frame_count) == packets[len(packets) - expected_count :]
+
+
+@pytest.mark.parametrize(
+    ("frame_count", "skipped_count", "expected"),
+    [(3, 1, [b"c", b"d"]), (3, 3, []), (2, 4, []), (9, 2, [b"b", b"c"]), (9, 7, [])],
+)
+def test_frames_that_qemu_has_kept_are_skipped(frame_count, skipped_count, expected):
+    log = FrameLog(4)
+    for packet in (b"a", b"b", b"c", b"d", b"e"):
+        log.add_frame(IPV4_FRAME_HEADER + packet)
+    assert log.get_last_packets(frame_count, skipped_count) == expected

@@ -86,9 +86,13 @@ class FrameLog:
         self.frame_count += 1
         self._frames.append(frame)
 
-    def get_last_packets(self, frame_count: int) -> list[bytes]:
-        """Return the IPv4 packets among the last `frame_count` frames, as far as logged."""
-        frames = list(self._frames)[-frame_count:] if frame_count > 0 else []
+    def get_last_packets(self, frame_count: int, skipped_count: int = 0) -> list[bytes]:
+        """Return the IPv4 packets among the last `frame_count` frames, as far as logged.
+
+        The newest `skipped_count` of those frames are left out.
+        """
+        end = -skipped_count or None
+        frames = list(self._frames)[-frame_count:end] if frame_count > 0 else []
         return [frame[_HEADER_BYTES:] for frame in frames if frame.startswith(IPV4_FRAME_HEADER)]
 
 

@@ -37,7 +37,7 @@ from hitless_cloud.services.hypervisor.qemu.monitor import Monitor
 from hitless_cloud.services.messages import GuestSpec
 
 NETWORK_DEVICE_PATH = "/machine/peripheral/nic/virtio-backend"
-FRAME_BUFFER_ID = "frames"  # See `sending.py`.
+FRAME_BUFFER_ID, FRAME_COUNTER_ID = "frames", "frame-counter"  # See `sending.py`.
 ENDED_STATUSES = ("completed", "failed", "cancelled")  # Of a migration.
 _LINK_DESCRIPTOR = 6
 _RELEASE_VARIABLE = "HITLESS_RELEASE"
@@ -284,6 +284,7 @@ class MachineTable(GuestTable):
                 await machine.monitor.execute("cont")
                 if migration.get("status", "completed") in ENDED_STATUSES:
                     machine.monitor.post("object-del", {"id": FRAME_BUFFER_ID})  # Flushes it.
+                    machine.monitor.post("object-del", {"id": FRAME_COUNTER_ID})
                     return
             except OSError:
                 await self._kill_if_crashed(machine)

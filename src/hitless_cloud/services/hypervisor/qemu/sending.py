@@ -7,7 +7,7 @@ how many of them it got. The rest are delivered again at the destination.
 If the guest continues at the source, the rest must still be there, but QEMU purges its network
 queues at the stop. So the frames pass a `filter-buffer`, which is not purged and whose timer runs
 only while the guest does. Frames that have passed it and found the receive queue full are still
-purged, so in that case all the rest are sent again, and some may arrive twice.
+purged. A counter after the buffer tells which those are, and they are sent again.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from typing import Any
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.migration.messages import MigrationError
 from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME, FrameLog
+from hitless_cloud.services.hypervisor.qemu.frame_counter import FrameCounter
 from hitless_cloud.services.hypervisor.qemu.machines import (
     ENDED_STATUSES,
     FRAME_BUFFER_ID,
@@ -45,6 +46,7 @@ _FRAME_BUFFER = {
     "id": FRAME_BUFFER_ID,
     "netdev": "link",
     "queue": "tx",  # Towards the guest.
+    "position": "head",  # Before the counter.
     "interval": 500,  # In microseconds.
 }
 
@@ -121,12 +123,21 @@ class Sender:
         self._pause_timeout_s = pause_timeout_s
         self._outcome = Outcome()
         self._first_index = 0
+        self._counter: FrameCounter
+        self._first_count = 0  # The counter's, at the start of the log.
+        self._passed_count = 0  # The logged frames that had left the buffer at the stop.
         self._has_suspended = False
         self._timeout = asyncio.timeout(None)
 
     @contextlib.asynccontextmanager
     async def send_state(self, channel: socket.socket, *, local: bool) -> AsyncIterator[None]:
         """Make QEMU save to `channel`, which this closes. The block ends at the pause's timeout."""
+        with contextlib.closing(FrameCounter()) as self._counter:
+            async with self._save_state(channel, local=local):
+                yield
+
+    @contextlib.asynccontextmanager
+    async def _save_state(self, channel: socket.socket, *, local: bool) -> AsyncIterator[None]:
         monitor = self._machine.monitor
         if self._machine.continuation is not None:  # It would cancel this migration.
             done, _ = await asyncio.wait([self._machine.continuation], timeout=_STEP_TIMEOUT_S)
@@ -139,6 +150,7 @@ class Sender:
         }
         await monitor.execute("migrate-set-parameters", limits)
         await self._wake_guest()
+        await self._counter.attach(monitor)
         await self._start_logging()
         await monitor.execute("object-add", _FRAME_BUFFER)
         if local:
@@ -182,10 +194,13 @@ class Sender:
         self._table.continue_machine(self._machine)
         self._machine.release_packets()
 
-    def _select_unreceived_packets(self, log: FrameLog, queue_index: int) -> list[bytes]:
+    def _select_unreceived_packets(
+        self, log: FrameLog, queue_index: int, skipped_count: int = 0
+    ) -> list[bytes]:
         count = (log.frame_count - (queue_index - self._first_index)) % _QUEUE_INDEX_MODULUS
-        # The upper half is negative: the guest also received frames from before the log.
-        return log.get_last_packets(count) if count < _QUEUE_INDEX_MODULUS // 2 else []
+        if count >= _QUEUE_INDEX_MODULUS // 2:  # Negative: it got frames from before the log too.
+            return []
+        return log.get_last_packets(count, skipped_count)
 
     async def _repeat_purged_packets(self, log: FrameLog) -> None:
         machine, deadline = self._machine, time.monotonic() + _STEP_TIMEOUT_S
@@ -193,7 +208,8 @@ class Sender:
             status = await self._query_queue_status()
             if status["last-avail-idx"] != status["shadow-avail-idx"]:  # The queue had room.
                 return
-            packets = self._select_unreceived_packets(log, status["last-avail-idx"])
+            kept_count = max(log.frame_count - self._passed_count, 0)
+            packets = self._select_unreceived_packets(log, status["last-avail-idx"], kept_count)
             for start in range(0, len(packets), _REPEAT_BATCH_LENGTH):
                 while machine.has_unread_frames() and time.monotonic() < deadline:
                     await asyncio.sleep(0.001)
@@ -241,6 +257,7 @@ class Sender:
             await asyncio.sleep(0.001)
         is_drained = not machine.has_unread_frames()
         self._first_index = await self._query_queue_index()
+        self._first_count = self._counter.read_count()
         machine.inbound.set_logging(True)
         machine.inbound.divert(machine.inbound.inject)  # The kernel's forwarding is not logged.
         machine.outbound.release()
@@ -260,6 +277,7 @@ class Sender:
         now = asyncio.get_running_loop().time()
         if name == "STOP":
             self.pause_start_time = time.monotonic()
+            self._passed_count = self._counter.read_count() - self._first_count
             self._machine.inbound.hold()
             self._timeout.reschedule(now + self._pause_timeout_s)
         elif name == "MIGRATION_PASS" and not self.pause_start_time:
