@@ -10,6 +10,7 @@ from hitless.orchestrator.driver import Metric, PauseReason, Sample
 _CONTROL, _HOST, _NETWORK = ("control",), ("host",), ("network",)
 _DATA_PATH = _HOST + _NETWORK
 _MAX_VALUE_COUNT = 50  # In one sample.
+_MIN_GROSS_LATENCY_MS = 500
 
 
 def _get_reason(roles: tuple[str, ...]) -> PauseReason:
@@ -69,8 +70,15 @@ METRICS = [
 ]
 # Queueing on a busy machine inflates the 90th percentile, and hides a delay of every request in it.
 # The 10th percentile still shows that delay (journal/canary-analysis.md).
+# A slowdown of all roles alike widens each margin, but not `gross_effect`.
 _LOW_QUANTILE_METRICS = {
-    metric.name: replace(metric, name=f"{metric.name}_p10", quantile=0.1, min_factor=1.5)
+    metric.name: replace(
+        metric,
+        name=f"{metric.name}_p10",
+        quantile=0.1,
+        min_factor=1.5,
+        gross_effect=metric.gross_effect or max(_MIN_GROSS_LATENCY_MS, 10 * metric.min_effect),
+    )
     for metric in METRICS
     if metric.kind == "latency"
 }
