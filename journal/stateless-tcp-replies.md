@@ -32,9 +32,11 @@ acknowledgement number 0. No sender can deliver data or a reset with it. It cost
 - For a guest that has run under a filter that recorded nothing, no fix exists on the host. Its idle connection looks
   exactly like a forged or an inbound one, so denying those ends the guest's own connections at the upgrade. Only the
   guest's kernel knows, and the host cannot read that of a QEMU guest.
-- Carrying the record through a migration was designed and not built. It adds a round trip and an nftables transaction to
-  every guest's pause, which can wait 0.1 s for the destination agent's own. The source would also drop the first replies
-  from peers that the guest contacts on its destination.
+- Carrying the record through a migration was prototyped only as far as its transfer between two sets: 0.3 ms for one peer (up to 18 ms beside an
+  agent's rule changes), and 84 to 120 ms for 16,383, in 30 tries each on a busy machine. Every pause would gain that and a round trip. It was
+  not completed, because a record that wrongly counts as complete ends the guest's own connections, and three ways to one remained: a SYN of a QEMU
+  guest that leaves the source after the export, a marker that an aborted migration leaves on the destination, and an older hypervisor, which
+  accepts the keys only disguised as exceptions and would pass them on outdated.
 
 In case 1 no connection can be opened, since a SYN without ACK is denied.
 
