@@ -9,7 +9,8 @@ and the switchover waits up to 15 s for the byte to be acknowledged.
 The first fix provoked an ACK with a forged segment. That missed loopback connections, MD5 keys, and a byte in a lost segment, which precedes the ACK's sequence number. Now the kernel sends its own window probe,
 which precedes the data in flight, and a raw socket captures it on loopback. The forged segment remains for connections that are half closed or have 64 KiB in flight.
 
-**Cost.** One probe in the pause for each connection with a send queue, and one more listing of the guest's descriptors if there is any.
+**Cost.** One probe in the pause for each connection with a send queue, and one more listing of the guest's descriptors if there is any. With 1,300 stalled senders that took 45 and 52 ms of CPU time in two runs,
+against 31 and 51 ms for the first fix. A separate capture for each connection took 81 ms, and made drains fail that had just passed, so the probes are batched.
 
 **Tests.** The three `test_migration_waits_for_an_*urgent_byte*`.
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 
 from hitless.linux import packets
 from hitless.linux.packets import Address, Segment
+from hitless.linux.tcp_repair import TCP_URG
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH
@@ -14,6 +15,7 @@ _FRAGMENT_OFFSET_MASK = 0x1FFF
 _MAX_LOG_LENGTH = 4096  # Packets of one connection: more than the default limit of a send buffer.
 # A full socket answers only a segment with ACK. One of two sequence numbers is outside any window.
 _PROBES = [(flags, sequence) for flags in (0, packets.TCP_ACK) for sequence in (0, 1 << 31)]
+_Key = tuple[Address, Address]  # The local and the peer's address.
 
 
 class IsolatedConnection:
@@ -63,6 +65,8 @@ class Interceptor:
         self._logs = collections.defaultdict[tuple[Address, Address], collections.deque[bytes]](
             lambda: collections.deque(maxlen=_MAX_LOG_LENGTH)
         )
+        self._captured_keys: set[_Key] = set()
+        self._captured_acks: list[tuple[_Key, Segment]] = []
 
     def start(self) -> None:
         self._guest.inbound.divert(self._filter_inbound, only_tcp=True)
@@ -95,6 +99,17 @@ class Interceptor:
             for packet in connection.held_packets:
                 self._guest.inbound.inject(packet)
 
+    @contextlib.contextmanager
+    def capture_acks(self) -> Iterator[tuple[set[_Key], list[tuple[_Key, Segment]]]]:
+        """Yield a set to fill, and a list that then gets the bare ACKs of those connections."""
+        self._guest.outbound.drain()
+        self._captured_acks = []
+        try:
+            yield self._captured_keys, self._captured_acks
+        finally:
+            self._guest.outbound.drain()
+            self._captured_keys.clear()
+
     def _filter_inbound(self, packet: bytes) -> None:
         held_packets = None
         self.packet_start_count += not int.from_bytes(packet[6:8]) & _FRAGMENT_OFFSET_MASK
@@ -116,5 +131,10 @@ class Interceptor:
                 connection.segments.append(packets.parse_tcp_segment(packet))
                 connection.on_segment()
                 return
+            if addresses in self._captured_keys:
+                segment = packets.parse_tcp_segment(packet)
+                if not segment.payload and segment.flags & ~TCP_URG == packets.TCP_ACK:
+                    self._captured_acks.append((addresses, segment))
+                    return
             self._logs[addresses].append(packet)
         self._guest.outbound.inject(packet)

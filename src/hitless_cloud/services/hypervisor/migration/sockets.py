@@ -542,11 +542,17 @@ def _list_socket_descriptors(guest: Guest) -> list[int]:
 
 def _read_socket_links(pid: int) -> dict[int, str]:
     """Return, by descriptor, the name of each socket's inode."""
-    directory, links = f"/proc/{pid}/fd", {}
-    for descriptor in map(int, os.listdir(directory)):
-        with contextlib.suppress(FileNotFoundError):  # A running guest has closed it.
-            if (link := os.readlink(f"{directory}/{descriptor}")).startswith("socket:"):
-                links[descriptor] = link
+    directory, links = os.open(f"/proc/{pid}/fd", os.O_RDONLY | os.O_DIRECTORY), {}
+    try:
+        for name in os.listdir(directory):
+            try:
+                link = os.readlink(name, dir_fd=directory)
+            except FileNotFoundError:  # A running guest has closed it.
+                continue
+            if link.startswith("socket:"):
+                links[int(name)] = link
+    finally:
+        os.close(directory)
     return links
 
 

@@ -22,6 +22,7 @@ from hitless_cloud.services.hypervisor.migration.socket_restore import (
 
 _MAX_URGENT_OFFSET = 0xFFFE
 _MAX_HEADER_BYTES = 120
+_BATCH_LENGTH = 128  # Far below the length of the outbound queue.
 _MAX_CAPTURE_COUNT = 1024  # A guest's child process can keep sending.
 _Inject = Callable[[bytes], None]
 _ListSegments = Callable[[], list[Segment]]  # Returns those that the connection has just sent.
@@ -37,16 +38,48 @@ def check_urgent_data(
         if entry.has_descriptor and entry.send_size and entry.state is not TcpState.SYN_SENT
     ]
     descriptors = sockets.map_inodes_to_descriptors(guest) if senders else {}
-    for entry in senders:
-        if (descriptor := descriptors.get(entry.inode)) is None:  # A child's, which never moves.
-            continue
+    senders = [entry for entry in senders if entry.inode in descriptors]  # A child's never move.
+
+    def open_socket(entry: TableEntry) -> socket.socket:
+        descriptor = libc.pidfd_getfd(guest.pidfd, descriptors[entry.inode])
+        return socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, descriptor)
+
+    undecided = []  # One window probe decides most, and a batch of them shortens the pause.
+    for start in range(0, len(senders), _BATCH_LENGTH):
+        with interceptor.capture_acks() as (keys, acks):
+            for entry in senders[start : start + _BATCH_LENGTH]:
+                with open_socket(entry) as connection:
+                    if _needs_own_capture(guest, entry, connection):
+                        undecided.append(entry)
+                    else:
+                        keys.add((entry.local, entry.peer))
+                        tcp_repair.send_window_probe(connection)
+        for (local, _), segment in acks:
+            if segment.flags & TCP_URG:
+                raise _build_error(local[1])
+    for entry in undecided:
         with (
-            socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection,
+            open_socket(entry) as connection,
             _capture_segments(guest, interceptor, entry, connection) as (inject, list_segments),
         ):
             if _has_urgent_byte(entry, connection, inject, list_segments):
-                detail = f"a connection of port {entry.local[1]} has an unacknowledged urgent byte"
-                raise sockets.NotTransferableError(detail)
+                raise _build_error(entry.local[1])
+
+
+def _build_error(port: int) -> sockets.NotTransferableError:
+    detail = f"a connection of port {port} has an unacknowledged urgent byte"
+    return sockets.NotTransferableError(detail)
+
+
+def _needs_own_capture(guest: Guest, entry: TableEntry, connection: socket.socket) -> bool:
+    return (
+        entry.state is not TcpState.ESTABLISHED
+        or is_local_host(entry.peer[0], guest.spec.address)
+        or (
+            entry.send_size >= _MAX_URGENT_OFFSET
+            and tcp_repair.get_in_flight_size(connection) >= _MAX_URGENT_OFFSET
+        )
+    )
 
 
 def _has_urgent_byte(
