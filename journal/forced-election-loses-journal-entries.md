@@ -11,8 +11,14 @@ registering. In another run the leader adopted a finished maintenance, and reboo
 **Fix.** Each renewal of the lease saves the timeline in the new table `journal_timeline`. A jump of 100, which a forced election
 makes, counts as a restore: it ends the term, and the next leader compares the cloud with the journal.
 
+That alone gave a true pause, but the API stayed down until a second `rollback`, and `resume` ended in `api_unhealthy`: the registry
+still listed the new release's members. If the floor is raised, most node agents answer, and all of those report only the old
+release, the leader now continues the rollback. A first version required every node, and so never applied: a forced election has a
+silent node.
+
 **Cost.** A forced election that lost nothing also pauses an unfinished upgrade with `journal_restored`. So would over 33
 elections without a renewal by a server of this version.
 
 **Tests.** `test_forced_election_counts_as_a_restore` and `test_ordinary_elections_never_add_up_to_a_restore` in
-`tests/server/test_store.py`.
+`tests/server/test_store.py`, and `test_rollback_that_the_registry_has_lost_too_ends_by_itself` in
+`tests/orchestrator/test_recovery.py`.

@@ -99,3 +99,20 @@ async def test_manual_switch_is_no_lost_upgrade():
         await asyncio.sleep(60)
         assert cloud.get_status().state == "idle"
         assert not (await cloud.orchestrator.create_plan("2", Policy())).blockers
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@on_virtual_loop
+async def test_rollback_that_the_registry_has_lost_too_ends_by_itself(is_rolled_back):
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        entry_count, version = len(cloud.world.journal), cloud.world.version
+        if is_rolled_back:
+            await cloud.roll_back()
+            await cloud.wait_for_state("rolled_back")
+        cloud.world.version = version
+        await restore_journal(cloud, entry_count)
+        await asyncio.sleep(120)
+        expected = ("rolled_back", "1") if is_rolled_back else ("paused", "2")
+        assert (cloud.get_status().state, cloud.world.version.floor) == expected

@@ -26,6 +26,8 @@ class LostUpgrade:
     is_rollback: bool = False
     # Only schema steps can remain: the contract has committed, or every node is rolled back.
     is_decided: bool = False
+    # The floor predates the lost rollback and excludes every service, so a pause is an outage.
+    is_urgent: bool = False
 
     @property
     def is_committed(self) -> bool:
@@ -115,6 +117,14 @@ def infer_cloud_upgrade(
         if names - discarded.finished_steps.keys():
             return dataclasses.replace(describe_operation(discarded), is_decided=True)
     return None
+
+
+def have_nodes_returned(survey: Survey, release: str) -> bool:
+    """Return whether most nodes answer, and each of those has selected and runs only `release`."""
+    return 2 * len(survey.statuses) > len(survey.nodes) and all(
+        {*status.selected.values(), *(process.release for process in status.processes)} == {release}
+        for status in survey.statuses.values()
+    )
 
 
 def infer_self_upgrade(

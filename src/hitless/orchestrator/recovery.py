@@ -184,6 +184,10 @@ class UpgradeRecovery:
         upgrade = lost_upgrade.infer_cloud_upgrade(
             version, None if is_self else discarded, running, unjournaled, releases
         )
+        if upgrade and upgrade.operation and version.floor != version.contracted:
+            survey = await survey_nodes(self._environment, node_retry_s=0)
+            if lost_upgrade.have_nodes_returned(survey, upgrade.old):
+                return dataclasses.replace(upgrade, is_rollback=True, is_urgent=True)
         if not upgrade and self._recovered and self._recovered.has_unfinished_contract:
             upgrade = lost_upgrade.infer_contracted_upgrade(self._environment, version.contracted)
         environment = self._environment.self_environment
@@ -261,7 +265,9 @@ class UpgradeRecovery:
                 detail += "; every node runs it, so its contract may have committed"
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
         # The driver applies and undoes each schema step once, unless its state is stale.
-        needs_pause = is_stale or not (upgrade.is_decided and upgrade.operation)
+        needs_pause = is_stale or not (
+            upgrade.operation and (upgrade.is_decided or upgrade.is_urgent)
+        )
         operation = self._state.operation
         assert operation is not None
         if upgrade.is_rollback and find_rollback_boundary(operation) is None:
