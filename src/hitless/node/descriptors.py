@@ -3,12 +3,24 @@
 import asyncio
 import logging
 import mmap
+import select
+import signal
 from collections.abc import Callable
 
 from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, StoredEntry
 from hitless.rpc.channel import close_descriptors
 
 _log = logging.getLogger(__name__)
+
+
+def _is_running_process(descriptor: int) -> bool:
+    try:
+        signal.pidfd_send_signal(descriptor, 0)
+    except OSError:  # It is no pidfd, or its process is reaped.
+        return False
+    poller = select.poll()
+    poller.register(descriptor, select.POLLIN)
+    return not poller.poll(0)
 
 
 class DescriptorStore:
@@ -30,6 +42,14 @@ class DescriptorStore:
             # Closing the last descriptor of a device can block for tens of milliseconds.
             loop = asyncio.get_running_loop()
             loop.run_in_executor(None, close_descriptors, previous.descriptors)
+
+    def list_process_keys(self) -> list[str]:
+        """Return the entries whose first descriptor is the pidfd of a running process."""
+        return [
+            key
+            for key, entry in self.entries.items()
+            if entry.descriptors and _is_running_process(entry.descriptors[0])
+        ]
 
     def end_foreign_lease(self, release: str) -> None:
         """Call before a process of `release` recovers from this store."""

@@ -4,8 +4,10 @@ import asyncio
 
 from hitless.linux.probe_capture import ProbeCapture
 from hitless.node.services import ComponentManager
+from hitless.node.supervisor import ProcessSupervisor
 from hitless.node.usage import UsageMeter, derive_hardware_class, is_stopped, measure_load
 from hitless.protocol.node_api import NodeRefusedError
+from hitless.protocol.stored_processes import STORED_PROCESSES_QUERY
 from hitless.protocol.usage import PING_QUERY, TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
 
 _CAPTURE_IDLE_TIMEOUT_S = 5.0  # The filter runs for every packet that the node forwards.
@@ -22,11 +24,16 @@ class NodeQueries:
 
     async def answer_query(
         self, name: str, argument: bytes
-    ) -> NodeUsage | ProbeTrace | dict[str, str]:
+    ) -> NodeUsage | ProbeTrace | dict[str, str] | list[str]:
         if name == PING_QUERY:
             return await self._ping_services()
         if name == TRACE_QUERY:
             return self._take_trace(argument.decode(errors="replace"))
+        if name == STORED_PROCESSES_QUERY:
+            supervisor = self._services.supervisors.get(argument.decode(errors="replace"))
+            if not isinstance(supervisor, ProcessSupervisor):
+                return []
+            return supervisor.descriptors.list_process_keys()
         if name != USAGE_QUERY:
             raise NodeRefusedError(f"the node agent has no query {name!r}")
         self._hardware_class = self._hardware_class or derive_hardware_class()
