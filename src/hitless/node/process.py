@@ -30,6 +30,7 @@ from hitless.protocol.supervision import LAUNCH_VARIABLE, Action, Command, Launc
 from hitless.rpc.channel import Channel
 from hitless.rpc.tasks import wait_for_event
 
+_MAX_PROGRESS_POLL_COUNT = 200
 Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
 
 
@@ -188,7 +189,10 @@ class ServiceProcess:
         self, action: Action, timeout_s: float, name: str = "", argument: bytes = b""
     ) -> bytes:
         future = self.send_command(action, name, argument)
-        await asyncio.wait([future], timeout=timeout_s)
+        if action == "prepare":
+            await self._wait_while_progressing(future, timeout_s)
+        else:
+            await asyncio.wait([future], timeout=timeout_s)
         if future.cancel():
             # A process that misses a ping would miss this query too.
             cause = "" if action == "ping" else (await self.get_diagnostics()).describe_cause()
@@ -198,6 +202,21 @@ class ServiceProcess:
         if error := future.result().error:
             raise ServiceError(f"{self.describe()} failed to {action}: {error}")
         return future.result().payload
+
+    async def _wait_while_progressing(
+        self, future: asyncio.Future[Reply], timeout_s: float
+    ) -> None:
+        """Wait until `timeout_s` after the last progress, and for about 20 times that at most."""
+        loop = asyncio.get_running_loop()
+        deadline, progress_count = loop.time() + timeout_s, 0
+        for _ in range(_MAX_PROGRESS_POLL_COUNT):
+            await asyncio.wait([future], timeout=min(timeout_s / 10, deadline - loop.time()))
+            if future.done():
+                return
+            if (count := (await self.get_diagnostics()).progress_count) > progress_count:
+                deadline, progress_count = loop.time() + timeout_s, count
+            elif loop.time() >= deadline:
+                return
 
     async def get_diagnostics(self) -> Diagnostics:
         """Empty if the process does not answer."""
