@@ -4,7 +4,8 @@
 
 **Symptom.** One standby lagged during a rollback, and `force-election` then made it the primary. `status` said
 `ready_to_finalize` while every node ran the old release, and the API was down, because the lost floor kept its services from
-registering. In another run the leader adopted a finished maintenance, and rebooted its host again.
+registering. In another run the leader adopted a finished maintenance, and rebooted its host again. In a third, a rollback
+ended in `rolled_back` with the rejected kernel on every host. The scripts of all three pass with the fix, once each.
 
 **Cause.** The leader recognized only logical restores, from `restore_marker`.
 
