@@ -8,6 +8,8 @@
 parked guest's buffers must hold. If a packet is still incomplete, the guest resumes, and the next attempt follows once it is complete or a second has passed. The fourth attempt goes ahead regardless.
 
 A model-run review found two defects in the first version. After a lost fragment it delivered 20 ms of other packets to the parked guest. And it took a slow packet for a stale one.
+A model-run test (core3/05) then showed that the eighth packet could itself be a first fragment, so the source now also delivers that packet's queued rest
+(`test_wait_for_a_lost_fragment_does_not_split_a_later_packet`).
 
 **Cost.** A few reads of `/proc` in the pause. If a fragment was lost in the last 30 s, the migration takes 1 s longer and its pause up to 20 ms. Constant loss costs 3 s and three more short pauses.
 

@@ -301,6 +301,22 @@ async def test_datagram_whose_last_fragment_follows_the_migration_arrives():
             assert sizes == [8]
 
 
+SEND_PACKETS_UP_TO_THE_LIMIT = """
+    for _ in range(7):
+        socket.socket(type=2).sendto(b'', ('10.9.0.1', 9))
+    socket.socket(type=2).sendto(bytes(4000), ('10.9.0.1', 9000))
+"""
+
+
+async def test_wait_for_a_lost_fragment_does_not_split_a_later_packet():
+    patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", SEND_PACKETS_UP_TO_THE_LIMIT)
+    async with run_scripted_guest((patch + LAST_ATTEMPT, "")) as (cluster, spec):
+        assert await execute(spec, "move_socket(bind_udp(('', 9000)), 101)") is None
+        cluster.hosts[0].arm_patch()
+        assert (await cluster.migrate(spec)).status == "switched"
+        assert await execute(spec, "result = read_sizes(101)") == [4000]
+
+
 async def test_guest_that_loses_a_fragment_in_every_pause_migrates():
     patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", "open(MARKER, 'w').close()")
     patch = patch.replace("28, 7,", "28, next(identifiers),") + "identifiers = iter(range(1, 999))"

@@ -37,6 +37,7 @@ _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without th
 _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
 _FRAGMENT_TIMEOUT_S = 0.02  # In the pause.
 _MAX_UNRELATED_PACKET_COUNT = 8  # Delivered meanwhile. The parked guest's buffers must hold them.
+_MAX_FRAGMENT_COUNT = 48  # Of the largest packet.
 _MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
 _log = logging.getLogger(__name__)
@@ -181,14 +182,21 @@ class Switchover:
         """Deliver held packets until none is half delivered: a reassembly queue does not move."""
         deadline = time.monotonic() + _FRAGMENT_TIMEOUT_S
         max_start_count = self._interceptor.packet_start_count + _MAX_UNRELATED_PACKET_COUNT
-        count = count_incomplete_packets(self._guest)
+        count = initial_count = count_incomplete_packets(self._guest)
         while count and self._interceptor.packet_start_count < max_start_count:
             is_late, is_empty = time.monotonic() > deadline, self._guest.inbound.drain(1)
             earlier_count, count = count, count_incomplete_packets(self._guest)
-            if is_late or (count < earlier_count and count <= self._stale_packet_count):
+            if count < earlier_count and count <= self._stale_packet_count:
                 return
+            if is_late:
+                break
             if is_empty:
                 await asyncio.sleep(0.001)
+        for _ in range(_MAX_FRAGMENT_COUNT):  # A limit can end the loop inside a later packet.
+            if count <= initial_count or self._interceptor.packet_start_count > max_start_count:
+                return
+            self._guest.inbound.drain(1)
+            count = count_incomplete_packets(self._guest)
 
     async def _list_connections(self) -> list[tcp_diag.TableEntry]:
         return await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
