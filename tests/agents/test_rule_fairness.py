@@ -1,17 +1,14 @@
 """One tenant's valid rules do not keep another tenant's removed rules open."""
 
-import contextlib
 import math
+import threading
 import time
-
-import pytest
 
 from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network import agent, port_queue
 from hitless_cloud.services.network.host import HostNetworkAgent
 from hitless_cloud.services.network.port_queue import PortQueue
 from tests.agents.overlay import is_received
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import block_until
 
 
@@ -90,18 +87,22 @@ def test_successor_first_deletes_the_generations_of_killed_successors(overlay):
     assert generations == [active, successor._generation.prefix]
 
 
-@pytest.mark.lab
-@pytest.mark.chaos
-@mark_known_issue("host-state-overflow", strict=False)
-def test_successor_loads_many_rules_within_its_start_timeout(overlay):
-    host = overlay.hosts[1]
-    host.conductor.update_state(ports=tuple(build_large_ports(1, 200)))
-    block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 400)
-    started_at = time.monotonic()
-    with contextlib.suppress(TimeoutError):
-        host.switch_agent(host.prepare_agent(2))
-    with expect_known_issue():
-        assert time.monotonic() - started_at < 30
+def test_successor_reports_progress_while_it_loads_rules(overlay, monkeypatch):
+    host, loading_threads = overlay.hosts[1], []
+    update_rules, outcomes = HostNetworkAgent.update_rules, iter([False, False])
+    host.stop_agent()
+    monkeypatch.setattr(
+        HostNetworkAgent,
+        "update_rules",
+        lambda *arguments: next(outcomes, True) and update_rules(*arguments),
+    )
+    monkeypatch.setattr(
+        agent, "report_progress", lambda: loading_threads.append(threading.current_thread())
+    )
+
+    host.switch_agent(host.prepare_agent(2))
+
+    block_until(lambda: loading_threads.count(host.call(threading.current_thread)) >= 3)
 
 
 def test_only_an_agent_without_a_predecessor_starts_before_its_rules_are_loaded(

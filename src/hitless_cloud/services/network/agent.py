@@ -27,6 +27,7 @@ from hitless.linux.nftables import Nftables
 from hitless.linux.nftables_netlink import NftablesError
 from hitless.linux.routes import NextHop, PolicyRule, Routes, RouteTable
 from hitless.protocol.configuration import Strict
+from hitless.protocol.diagnostics import report_progress
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import Signal, wait_for_event
@@ -54,8 +55,8 @@ from hitless_cloud.services.service import AgentBase
 HOST_MAC, GATEWAY_MAC = bytes.fromhex("02686c000001"), bytes.fromhex("02686c000002")
 AUDIT_INTERVAL_S = 15.0
 LOAD_TIMEOUT_S = 0.1  # Then the event loop runs before a generation's further rules are loaded.
-# Without a predecessor, an agent then starts and goes on loading. At its `start_timeout_s` it would
-# be killed, and so would each next one, while the host's removed rules stay open.
+# Without a predecessor, an agent then starts and goes on loading. An older node agent would kill it
+# at its `start_timeout_s`, and so each next one, while the host's removed rules stay open.
 MAX_SOLE_PREPARATION_S = 5.0
 # Subscribing to nftables' notifications would make each transaction send one for every element.
 _COMMIT_POLL_INTERVAL_S = 0.5
@@ -324,6 +325,7 @@ class NetworkAgent(AgentBase, abc.ABC):
             if generation.is_empty:
                 generation.delete_unused()
             self._ruleset_outdated = not self.update_rules(generation)
+            report_progress()
             if self._ruleset_outdated:
                 return
         if scope == "everything" or not self._loaded.is_set():
