@@ -22,15 +22,19 @@ scheduler gives a host at most 200 running servers of one tenant.
 With 200,000 rules installed, a neighbour's change took an agent 0.16 to 0.20 s. All figures are from single runs
 on a busy machine.
 
-**Open.** Loading those 200,000 rules took 35 s. A successor in an upgrade has `start_timeout_s`, 30 s by default,
-so such a host pauses the upgrade, while its old agent goes on applying changes. Its test is
-`test_successor_loads_many_rules_within_its_start_timeout`. After a crash of its agent, such a host applies no change until all rules are loaded again.
+**Third fix: the upgrade.** Loading those 200,000 rules took 35 s, and a successor had `start_timeout_s`, 30 s. The time is linear, about
+70 µs a rule, and mostly libnftables' and the kernel's. The agent now reports progress in its diagnostics, and its node agent restarts that timeout
+at each progress, for about 10 minutes in all. A longer timeout in the manifest was rejected: it would also delay the detection of a hang, and
+the gate after every reboot. In one lab, a host with 300,000 rules prepared for 44 s and was upgraded. That upgrade paused for 6 s and resumed
+by itself, because the old agent missed a ping, probably while it read its rules back.
+
+**Limits.** After a crash of its agent, such a host applies no change until all rules are loaded again.
 
 **Cost.** One scan of `guests` in each scheduling round, and a count for each placement and reservation. A host
 that an earlier release filled beyond the limits keeps its guests. On a host above 50,000 rules, a guest whose
 interface an operator takes down gets its port back only with its next change or the agent's restart.
 
-**Tests.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host`, `tests/control/test_tenant_limits.py`, and the
-last test of `tests/agents/test_rule_fairness.py`.
+**Tests.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host`, `tests/control/test_tenant_limits.py`, the
+last two tests of `tests/agents/test_rule_fairness.py`, and `tests/node/test_long_preparation.py`.
 
 **Reruns.** api/05 had no verdict in 3 runs on a busier machine, and passed unchanged in a later one.
