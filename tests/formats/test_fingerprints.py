@@ -25,9 +25,11 @@ from hitless_cloud.services.hypervisor import state as hypervisor_state
 from hitless_cloud.services.hypervisor.messages import HYPERVISOR_REQUESTS
 from hitless_cloud.services.hypervisor.migration import record as migration_record
 from hitless_cloud.services.hypervisor.migration.messages import (
+    EXPORT_SIZE_PROTOCOL,
     FALLBACK_PROTOCOL,
     STREAM_MESSAGES,
     UDP_FLOWS_PROTOCOL,
+    ExportSize,
     FallbackAddress,
     UdpFlows,
 )
@@ -62,6 +64,7 @@ PRODUCT_TYPES = {
     f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
     UDP_FLOWS_PROTOCOL: UdpFlows,
     FALLBACK_PROTOCOL: FallbackAddress,
+    EXPORT_SIZE_PROTOCOL: ExportSize,
     "command record 1": CommandRecord,
     "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[

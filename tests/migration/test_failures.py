@@ -103,7 +103,7 @@ async def test_destination_that_stops_in_the_pause_is_abandoned(guest_path):
 async def test_link_that_fails_at_the_decision_is_replaced_by_the_conductor(guest_path):
     action = "lambda: os.system('ip link set migration down')"
     patch = f"intercept(record.Decision, 'record_switch', {action})"
-    without_fallback = "destination.STREAM_PROTOCOLS = destination.STREAM_PROTOCOLS[1:]"
+    without_fallback = "destination.STREAM_PROTOCOLS = destination.STREAM_PROTOCOLS[-1:]"
     async with run_cluster(guest_path, patches=(patch, without_fallback)) as cluster:
         spec = await cluster.start_guest(4)
         cluster.hosts[0].arm_patch()

@@ -236,3 +236,19 @@ async def test_guest_with_thousands_of_sockets_migrates():
         outcome = await cluster.migrate(spec)
         with expect_known_issue():
             assert outcome.status == "switched"
+
+
+async def test_migrated_guest_reads_no_zeros_from_an_export_that_was_created_again():
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, "result = os.pwrite(5, b'data', 0)") == 4
+        await wait_until(lambda: list(cluster.hosts[0].directory.glob("run/export-size-*")))
+        assert (await cluster.migrate(spec)).status == "switched"
+        (argument,) = (item for item in cluster.storage.args if item.startswith("dir="))
+        path = Path(argument.removeprefix("dir="), spec.volume.export_name)
+        backup_path = path.rename(path.with_name("backup"))
+        path.touch()
+        os.truncate(path, backup_path.stat().st_size - 1)
+        read = asyncio.create_task(execute(spec, "result = os.pread(5, 4, 0).decode()"))
+        await asyncio.wait([read], timeout=1)
+        backup_path.rename(path)
+        assert await read == "data"

@@ -57,7 +57,14 @@ def _receive_into(connection: socket.socket, buffer: memoryview) -> int:
     return size
 
 
-def _save_size(path: Path, size: int) -> None:
+def read_export_size(path: Path) -> int:
+    """Return 0 if no connection has saved one."""
+    with contextlib.suppress(OSError):
+        return int.from_bytes(path.read_bytes())
+    return 0
+
+
+def save_export_size(path: Path, size: int) -> None:
     with contextlib.suppress(OSError):  # A full disk must not stall the volume.
         path.write_bytes(size.to_bytes(8))
 
@@ -326,15 +333,13 @@ class NbdClient:
         """An export never shrinks, and a storage node makes each new one smaller than the last."""
         if self._size_path is None:
             return
-        earlier_size = 0
-        with contextlib.suppress(OSError):
-            earlier_size = int.from_bytes(self._size_path.read_bytes())
+        earlier_size = read_export_size(self._size_path)
         if export_size < earlier_size:
             detail = f"its size was {earlier_size}, and is {export_size}"
             raise ConnectionError(f"the export was lost and created again: {detail}")
         if export_size > earlier_size:
             asyncio.get_running_loop().run_in_executor(
-                None, _save_size, self._size_path, export_size
+                None, save_export_size, self._size_path, export_size
             )
 
     def _receive_replies(self, connection: socket.socket) -> None:

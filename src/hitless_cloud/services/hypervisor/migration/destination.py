@@ -19,6 +19,7 @@ from hitless_cloud.services.hypervisor.migration.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.messages import (
     PAGES_PROTOCOL,
     STREAM_PROTOCOLS,
+    ExportSize,
     Forward,
     Hello,
     Refused,
@@ -28,6 +29,7 @@ from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.pages import receive_rounds
 from hitless_cloud.services.hypervisor.migration.record import Record, get_record, save_stage
 from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.nbd import save_export_size
 from hitless_cloud.services.messages import MigrationReport
 from hitless_cloud.services.network import udp_flows
 
@@ -58,8 +60,11 @@ def start_incoming_guest(table: GuestTable, method: MigrationMethod, merger: Pac
 
 def _receive_packets(stream: Stream, guest: Guest) -> tuple[list[bytes], bool]:
     """Accept the last request. Return the next `Forward`'s permitted packets, and if it is full."""
-    while isinstance(request := stream.accept_and_receive(), UdpFlows):
-        udp_flows.import_flows(guest.spec.address, request.flows)
+    while isinstance(request := stream.accept_and_receive(), ExportSize | UdpFlows):
+        if isinstance(request, ExportSize):
+            save_export_size(guest.volume.size_path, request.size)
+        else:
+            udp_flows.import_flows(guest.spec.address, request.flows)
     if not isinstance(request, Forward):
         raise ValueError(f"expected Forward, received {type(request).__name__}")
     return udp_flows.filter_forwarded_packets(request.packets), len(request.packets) == BATCH_LENGTH

@@ -8,6 +8,8 @@
     parks the guest and holds its packets
     Pages, ... Checkpoint      ->   restores the sockets; the guest stays parked, its packets held
                                <-   Accepted
+    ExportSize, if it is known ->   keeps it for the volume's first connection
+                               <-   Accepted
     UdpFlows, if it has any    ->   adds them to the host's filter
                                <-   Accepted
     records its decision
@@ -21,7 +23,8 @@ the destination passes them to a copy process; one that ignores it receives them
 The source sends `UdpFlows`, and `datagrams` in a TCP socket's state, only if the TLS handshake has
 selected the protocol UDP_FLOWS_PROTOCOL. That does not depend on the cap, and a build that does not
 know these extensions never receives them. FALLBACK_PROTOCOL includes them, and makes the
-destination send `FallbackAddress` before it accepts `Hello(copy)`.
+destination send `FallbackAddress` before it accepts `Hello(copy)`. EXPORT_SIZE_PROTOCOL includes
+both, and adds `ExportSize` and a socket's TCP_WINDOW_CLAMP.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)`, alternately to the migration address and the
@@ -36,7 +39,9 @@ from hitless.protocol.configuration import Strict
 
 UDP_FLOWS_PROTOCOL = "hitless-migration-udp-flows/1"
 FALLBACK_PROTOCOL = "hitless-migration-fallback/1"
-STREAM_PROTOCOLS = (FALLBACK_PROTOCOL, UDP_FLOWS_PROTOCOL)  # In the order of preference.
+EXPORT_SIZE_PROTOCOL = "hitless-migration-export-size/1"
+# In the order of preference.
+STREAM_PROTOCOLS = (EXPORT_SIZE_PROTOCOL, FALLBACK_PROTOCOL, UDP_FLOWS_PROTOCOL)
 PAGES_PROTOCOL = "hitless-migration-pages/1"
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
@@ -113,6 +118,10 @@ class FallbackAddress(Strict, frozen=True):
     address: str  # HOST:PORT of the destination's listener on the tenant network, or empty.
 
 
+class ExportSize(Strict, frozen=True):
+    size: int  # At the volume's last connection. A smaller export was lost and created again.
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
 # A message's index here is its kind in the frame header: append only.
-MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress)
+MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize)

@@ -15,6 +15,7 @@ from hitless_cloud.services.hypervisor.migration.forwarding import MigrationRela
 from hitless_cloud.services.hypervisor.migration.link import Link
 from hitless_cloud.services.hypervisor.migration.messages import (
     AbortReason,
+    ExportSize,
     Hello,
     MigrationError,
     UdpFlows,
@@ -23,6 +24,7 @@ from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.migration.record import Decision, Record, save_stage
 from hitless_cloud.services.hypervisor.migration.stream import Stream, gather_or_cancel
+from hitless_cloud.services.hypervisor.nbd import read_export_size
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.relay import MIGRATION_QUEUE_LENGTH
 from hitless_cloud.services.messages import MigrationReport, MigrationSpec
@@ -201,7 +203,7 @@ class Source:
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
         if stream.is_extended():
-            await self._send_udp_flows(stream, pause_start_time + _FLOWS_TIMEOUT_S)
+            await self._send_host_state(stream, pause_start_time + _FLOWS_TIMEOUT_S)
         earlier_count = len(self.spool)
         self.spool.add_packets(packets)
         self.spool.discard_packets(earlier_count)
@@ -233,14 +235,17 @@ class Source:
         )
         self._table.context.report_change()
 
-    async def _send_udp_flows(self, stream: Stream, deadline: float) -> None:
-        def send_flows() -> None:
+    async def _send_host_state(self, stream: Stream, deadline: float) -> None:
+        def send_state() -> None:
+            size = read_export_size(self.guest.volume.size_path)
+            if size and stream.has_export_size_protocol():
+                stream.call(ExportSize(size))
             if flows := udp_flows.export_flows(self.guest.spec.address):
                 stream.call(UdpFlows(flows))
 
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                await stream.run(send_flows)
+                await stream.run(send_state)
         except TimeoutError:
             raise TimeoutError(f"the switchover took over {_FLOWS_TIMEOUT_S} s") from None
 

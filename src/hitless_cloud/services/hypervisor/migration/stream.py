@@ -17,6 +17,7 @@ from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.hypervisor.migration.messages import (
+    EXPORT_SIZE_PROTOCOL,
     FALLBACK_PROTOCOL,
     MESSAGE_KINDS,
     STREAM_PROTOCOLS,
@@ -118,7 +119,10 @@ class Stream:
 
     def is_peer_current(self) -> bool:
         """Return False if the other end is a hypervisor of hitless 0.1.0 or 0.2.0."""
-        return self._get_tls().selected_alpn_protocol() == FALLBACK_PROTOCOL
+        return self._get_tls().selected_alpn_protocol() in (EXPORT_SIZE_PROTOCOL, FALLBACK_PROTOCOL)
+
+    def has_export_size_protocol(self) -> bool:
+        return self._get_tls().selected_alpn_protocol() == EXPORT_SIZE_PROTOCOL
 
     def send_fallback_address(self, address: str) -> None:
         """Send `address`, unless the source does not know the message."""

@@ -263,10 +263,12 @@ class Switchover:
         ranges = self._tracker.scan(reset=False)
         self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
-        is_current = self._stream.is_peer_current()
-        states = sockets.read_sockets(self._guest, self._orphans.replacements, deadline, is_current)
+        includes_clamps = self._stream.has_export_size_protocol()
+        states = sockets.read_sockets(
+            self._guest, self._orphans.replacements, deadline, includes_clamps
+        )
         states += self._states_without_descriptor
-        if not is_current:
+        if not self._stream.is_peer_current():
             states = sockets.repeat_local_fins(states)
             sockets.check_old_destination(states)
         before_checkpoint()
