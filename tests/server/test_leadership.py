@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import asyncpg
 import pytest
@@ -99,7 +100,8 @@ async def test_takeover_needs_no_new_connection_and_no_old_entry(
     predecessor.renewal.cancel()
 
     term = await wait_until(standby.get_term)
-    assert (term.epoch, term.orchestrator.state.deferred_hosts) == (2, {"a", "b"})
+    assert term.epoch > 1
+    assert term.orchestrator.state.deferred_hosts == {"a", "b"}
 
 
 async def test_successor_has_every_entry_that_its_predecessor_committed(predecessor, standby):
@@ -127,7 +129,7 @@ async def test_standby_neither_answers_nor_fences(predecessor, standby, cloud_co
 
         predecessor.renewal.cancel()
         await wait_until(standby.get_term)
-        assert await cloud.fetch_value("SELECT epoch FROM leader_fence") == 2
+        assert await cloud.fetch_value("SELECT epoch FROM leader_fence") == standby.get_term().epoch
     finally:
         await cloud.close()
 
@@ -164,11 +166,12 @@ async def test_starting_server_observes_the_lease_before_it_prepares_its_term(st
 async def test_lease_from_a_backup_soon_passes_the_epoch_of_the_cloud(
     predecessor, standby, cloud_config
 ):
+    epoch = int(time.time()) + 100_000  # As from a leader whose clock was ahead.
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback((cloud := Database(cloud_config)).close)
-        await cloud.execute("UPDATE leader_fence SET epoch = 100000")
+        await cloud.execute("UPDATE leader_fence SET epoch = $1", epoch)
     predecessor.renewal.cancel()
-    assert (await wait_until(standby.get_term)).epoch >= 100_000
+    assert (await wait_until(standby.get_term)).epoch >= epoch
 
 
 async def test_refusal_names_the_holder_of_the_lock_that_delays_a_takeover(
@@ -193,3 +196,9 @@ async def test_leader_records_a_restore_that_happens_during_its_term(predecessor
     [entry, *_] = await wait_until(lambda: predecessor.store.read_page(0))
     assert entry.record == JournalRestored()
     await wait_until(lambda: (term := standby.get_term()) and term.epoch >= entry.epoch)
+
+
+async def test_epoch_exceeds_any_that_a_lost_database_has_given_out(predecessor, standby):
+    started_at = int(time.time())
+    predecessor.renewal.cancel()
+    assert (await wait_until(standby.get_term)).epoch >= started_at

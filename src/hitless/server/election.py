@@ -11,6 +11,7 @@ repeated crashes leave the servers time to restart (journal/leader-election.md).
 import asyncio
 import logging
 import math
+from collections.abc import Callable
 from typing import NoReturn
 
 from hitless.database.client import Database
@@ -64,7 +65,7 @@ class Candidate:
         self._observed, self._read_at = None, self._loop.time()
         self.reason = f"the journal database is unavailable: {error}"
 
-    async def win_election(self) -> int:
+    async def win_election(self, get_min_epoch: Callable[[], float] = lambda: 0) -> int:
         """Return the new epoch."""
         while True:
             try:
@@ -72,7 +73,8 @@ class Candidate:
                 if (remaining_s := await self._get_remaining_s(lease)) < _POLL_INTERVAL_S:
                     await asyncio.sleep(remaining_s)  # A renewal meanwhile fails `take_lease`.
                     increment = self._choose_increment(lease)
-                    if epoch := await self._store.take_lease(lease, self._name, increment):
+                    raised = max(increment, int(get_min_epoch()) - lease.epoch)
+                    if epoch := await self._store.take_lease(lease, self._name, raised):
                         self._won_epoch, self._increment = epoch, increment
                         return epoch
             except ConnectionError as error:

@@ -130,7 +130,8 @@ class Term:
         return operation.plan.list_releases() if operation else ()
 
     async def _hold_lease(self) -> NoReturn:
-        self._journal.epoch = await self._leadership.candidate.win_election()
+        # On an empty or outdated database, a count would repeat the epoch of a stopped leader.
+        self._journal.epoch = await self._leadership.candidate.win_election(time.time)
         _log.info("%s is the leader of epoch %d", self._leadership.config.name, self.epoch)
         self.lease = LeaseKeeper(self._leadership.store, self.epoch)
         await self.orchestrator.environment.recorder.retry_call(  # A renewal fails until then.
