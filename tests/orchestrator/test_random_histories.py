@@ -34,6 +34,17 @@ COMMANDS = (
     "reboot",
 )
 EVENTS = ("apply", "apply", "correct", "backup", "restore", "save disk", "old disk", "kill")
+SHUFFLED_STEPS = (
+    "apply",
+    "correct",
+    "rollback",
+    "backup",
+    "restore",
+    "defer",
+    "remove",
+    "old disk",
+    "kill",
+)
 # Of the simulator's checker: a repeated effect on a node, and a skipped or early schema step.
 STEP_VIOLATIONS = ("second ", " before ")
 
@@ -125,11 +136,29 @@ def install_disk(cloud, host, disk):
         world.update_members(node)
 
 
-async def disturb_cloud(cloud, generator):
+def save_disks(cloud):
+    nodes = cloud.world.nodes
+    return {host: (nodes[host].release, dict(nodes[host].staged)) for host in cloud.hosts}
+
+
+def draw_steps(cloud, generator):
+    for _ in range(STEP_COUNT):
+        yield generator.choice(COMMANDS + EVENTS), generator.choice(cloud.hosts[2:5])
+
+
+def shuffle_steps(cloud, generator):
+    """Each kind twice, since `draw_steps` rarely finds a host that an old disk would change."""
+    nodes, hosts = cloud.world.nodes, cloud.hosts[2:5]
+    yield "save disk", hosts[0]
+    for name in generator.sample(SHUFFLED_STEPS * 2, 2 * len(SHUFFLED_STEPS)):
+        changed = [host for host in cloud.hosts if nodes[host].release != "1"]
+        yield name, generator.choice(changed if name == "old disk" and changed else hosts)
+
+
+async def disturb_cloud(cloud, generator, list_steps):
     world, backup, disks = cloud.world, [], {}
     async with asyncio.TaskGroup() as commands:
-        for _ in range(STEP_COUNT):
-            name, host = generator.choice(COMMANDS + EVENTS), generator.choice(cloud.hosts[2:5])
+        for name, host in list_steps(cloud, generator):
             print(
                 f"{asyncio.get_running_loop().time():.2f} {cloud.get_status().state}: {name} {host}"
             )
@@ -143,9 +172,7 @@ async def disturb_cloud(cloud, generator):
                 await cloud.wait_until(lambda: not cloud.leaders.current.is_replaced)
                 await restore_journal(cloud, len(backup))
             elif name == "save disk":
-                disks = {
-                    h: (world.nodes[h].release, dict(world.nodes[h].staged)) for h in cloud.hosts
-                }
+                disks = save_disks(cloud)
             elif name == "old disk" and disks:
                 install_disk(cloud, host, disks[host])
             elif name == "kill":
@@ -156,14 +183,20 @@ async def disturb_cloud(cloud, generator):
 # Seeds 0, 8, 15, 37 and 50 once left a host on the wrong kernel, or with a reboot that never ended.
 # Seeds 1, 27 and 50 once uncordoned a host without its gate, and 15 repeated an undo.
 @pytest.mark.parametrize("kernels", [[2], [2, FIX]], ids=["one kernel", "two kernels"])
-@pytest.mark.parametrize("seed", [*range(16), 27, 37, 50])
+@pytest.mark.parametrize(
+    ("seed", "list_steps"),
+    [(seed, draw_steps) for seed in (*range(16), 27, 37, 50)]
+    + [(seed, shuffle_steps) for seed in range(12)],
+)
 @on_virtual_loop
-async def test_remedies_bring_every_node_to_the_clouds_release(seed, kernels, monkeypatch):
+async def test_remedies_bring_every_node_to_the_clouds_release(
+    seed, list_steps, kernels, monkeypatch
+):
     async with create_cloud(kernels) as cloud:
         watch_repetitions(cloud)
         ungated_hosts = watch_gates(cloud, monkeypatch)
         await cloud.apply()
-        await asyncio.wait_for(disturb_cloud(cloud, random.Random(seed)), 20000)
+        await asyncio.wait_for(disturb_cloud(cloud, random.Random(seed), list_steps), 20000)
         await asyncio.sleep(700)
         assert list_unreported_nodes(cloud) == []
         for _ in range(3):

@@ -62,6 +62,9 @@ class JobQueue:
         waiting = {request.node: item for request, item in self._observed.waiting.items()}
         stalled = {} if self._state.get_unfinished_operation() else self._observed.stalled
         statuses = list(describe_blockers(flatten_blockers(waiting | stalled), is_pause=False))
+        remedy = "Run `hitless finalize`, which switches it first, or `hitless rollback`."
+        reverted = describe_blockers(self._scanner.list_reverted_nodes())
+        statuses += (replace(item, remedy=remedy) for item in reverted)
         for node, blockers in self._state.job_failures.items():
             reboot = self._state.pending_reboots.get(node)
             command = "host reboot" if reboot and not reboot.is_automatic else "node update"

@@ -4,11 +4,12 @@ import collections
 from collections.abc import Collection
 
 from hitless.orchestrator.calls import call_with_retry, map_concurrently
-from hitless.orchestrator.driver import Member
+from hitless.orchestrator.driver import Blocker, Member
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.jobs import rules
 from hitless.orchestrator.jobs.effects import get_node_status
 from hitless.orchestrator.survey import has_other_successors
+from hitless.protocol.installation import is_hitless_release
 
 _Observation = tuple[int, frozenset[Member]]  # The latest operation's ID, and a node's members.
 
@@ -20,6 +21,23 @@ class NodeScanner:
         # Members show neither digests nor idle successors, so a node agent is asked once after
         # each operation and each change of its members.
         self._examined: dict[str, _Observation] = {}
+        self._members: list[Member] = []  # Of the latest scan.
+        self._held_id = 0  # Of the operation that was in its hold at the start of that scan.
+
+    def list_reverted_nodes(self) -> list[Blocker]:
+        """A cloud that admits the old release after activation shows no unreachable member."""
+        operation = self._state.get_unfinished_operation()
+        if not (operation and operation.is_holding and operation.operation_id == self._held_id):
+            return []
+        if is_hitless_release(expected := operation.newer_release):
+            return []
+        releases = {
+            m.node: m.release for m in self._members if m.reachable and m.release != expected
+        }
+        return [
+            Blocker("member_version_mismatch", node, f"runs release {release}, expected {expected}")
+            for node, release in sorted(releases.items())
+        ]
 
     async def find_outdated_nodes(self, removed_nodes: frozenset[str]) -> list[str]:
         """Also ends the idle successors that an operation has left behind."""
@@ -52,13 +70,17 @@ class NodeScanner:
         """Return the registered nodes whose members do not confirm a current bundle."""
         driver, state = self._environment.driver, self._state
         releases: Collection[str] = (floor,)
-        if operation := state.get_unfinished_operation():
+        operation = state.get_unfinished_operation()
+        held_id = operation.operation_id if operation and operation.is_holding else 0
+        if operation:
             if not (operation.pause or operation.is_holding):
                 return {}  # Such a node pauses the operation.
             releases = operation.plan.list_releases()
         operation_id = state.operation.operation_id if state.operation else 0
         members = collections.defaultdict(set)
-        for member in await driver.list_members():
+        listed = await driver.list_members()
+        self._held_id, self._members = held_id, listed
+        for member in listed:
             members[member.node].add(member)
         observations = {
             node.name: (operation_id, frozenset(members[node.name]))
