@@ -19,6 +19,7 @@ from tests.orchestrator.test_random_commands import POLICY, SAFETY_VIOLATIONS, r
 from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_release_history import bundle_store  # noqa: F401
 from tests.orchestrator.test_replacement import FIX, create_cloud
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 STEP_COUNT = 20
 COMMANDS = (
@@ -186,7 +187,7 @@ async def disturb_cloud(cloud, generator, list_steps):
 @pytest.mark.parametrize(
     ("seed", "list_steps"),
     [(seed, draw_steps) for seed in (*range(16), 27, 37, 50)]
-    + [(seed, shuffle_steps) for seed in range(12)],
+    + [(seed, shuffle_steps) for seed in (*range(12), 36)],
 )
 @on_virtual_loop
 async def test_remedies_bring_every_node_to_the_clouds_release(
@@ -221,3 +222,20 @@ async def test_remedies_bring_every_node_to_the_clouds_release(
         world.order_checker.check_end(release, (), is_final=True)
         violations, patterns = world.findings.violations, SAFETY_VIOLATIONS + STEP_VIOLATIONS
         violations[:] = [v for v in violations if any(s in v.detail for s in patterns)]
+
+
+@mark_known_issue("kernel-behind-an-old-disk")
+@on_virtual_loop
+async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk():
+    async with create_cloud([2]) as cloud:
+        disks, host = save_disks(cloud), cloud.hosts[1]
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        install_disk(cloud, host, disks[host])
+        await restore_journal(cloud, 0)
+        await cloud.wait_for_state("paused")
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")
+        unreported_nodes = list_unreported_nodes(cloud)
+    with expect_known_issue():
+        assert unreported_nodes == []

@@ -57,12 +57,26 @@ async def list_postponed_undos(
 ) -> list[str]:
     """Return the nodes that a rollback has switched in place, and left on the newer platform."""
     old, new = transition.old.manifest, transition.new
+    deferred = sorted(environment.recorder.state.deferred_hosts.intersection(survey.nodes))
+    get_status = functools.partial(get_node_status, environment)
+    statuses, _ = await map_concurrently(
+        get_status, list(filter(new.manifest.requires_reboot, deferred))
+    )
     names = [
         name
-        for name, status in survey.statuses.items()
+        for name, status in (statuses | survey.statuses).items()
         if new.manifest.requires_reboot(name) and is_on_release(status, old)
     ]
-    results, _ = await map_concurrently(functools.partial(_has_platform, environment, new), names)
+
+    async def has_later_platform(node: str) -> bool:
+        for bundle in (new, *transition.replaced):
+            if bundle.manifest.requires_reboot(node) and await _has_platform(
+                environment, bundle, node
+            ):
+                return True
+        return False
+
+    results, _ = await map_concurrently(has_later_platform, names)
     return sorted(name for name, result in results.items() if result)
 
 
