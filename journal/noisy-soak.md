@@ -24,3 +24,6 @@ without a cause, which was not recorded; since then the 60 s also run while the 
 
 **Rejected.** A limit on the latency itself would stop every upgrade of a cloud that is steadily slow. Members that miss
 heartbeats on a starved machine still pause a good release, as they must.
+
+**Why no fix is possible.** A starved member and a hung one both send nothing, and O4 requires a pause within 30 s of the latter.
+Any timeout within that limit is exceeded by enough starvation. That pause ends by itself.

@@ -7,6 +7,7 @@ import pytest
 from hitless.orchestrator import records
 from hitless.orchestrator.report import build_reports
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.orchestrator.test_recovery import restore_journal
 
 
 def set_loss(cloud, loss_ratio, prefix="", release="2"):
@@ -167,3 +168,21 @@ async def test_loss_that_predates_the_upgrade_is_no_harm_for_the_next_leader():
         await asyncio.sleep(30)
         await cloud.wait_for_state("ready_to_finalize")
         assert cloud.list_pause_reasons() == set()
+
+
+@on_virtual_loop
+async def test_harmful_expansion_stays_if_a_restore_hides_which_nodes_use_it():
+    """With `services`, every node can be partly switched, and so still be in the plan."""
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=60)
+        names = [step.name for step in cloud.get_status().steps if step.name.startswith("expand")]
+        await cloud.wait_for_soak(names[-1])
+        await restore_journal(cloud, len(cloud.world.journal))
+        await cloud.wait_for_state("paused")
+        await cloud.resume()
+        await cloud.wait_for_soak(names[-1])
+        set_loss(cloud, 0.02, "control", release="1")
+        await cloud.wait_until(lambda: cloud.list_records(records.HarmFound), interval_s=1)
+        assert cloud.list_records(records.HarmFound)[0].steps == ()
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")

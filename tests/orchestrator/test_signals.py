@@ -76,3 +76,19 @@ async def test_failing_signal_blocks_a_correction_only_at_activation_and_no_roll
         assert (cloud.list_changed_hosts(FIX), cloud.world.version.cap) == (cloud.hosts, "1")
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
+
+
+@on_virtual_loop
+async def test_excused_signal_must_pass_before_activation_whatever_its_gates():
+    async with create_cloud() as cloud:
+        failing_gates = install_signal(cloud)
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_soak("role:control")
+        await cloud.orchestrator.pause(actor="test")
+        failing_gates.add("role")
+        await cloud.apply(FIX)
+        await asyncio.sleep(900)
+        assert [item.subject for item in cloud.get_status().blockers] == ["errors"]
+        assert not cloud.orchestrator.state.operation.is_activated
+        failing_gates.clear()
+        await cloud.wait_for_state("ready_to_finalize")

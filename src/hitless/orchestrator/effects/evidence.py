@@ -257,6 +257,8 @@ class EvidenceCollector:
             return []
         # A node that runs a newer release, also of a replaced upgrade, needs the expanded schema.
         is_in_use = state.completed_releases or len(operation.plan.nodes) < len(self._inventory)
+        # After a restore, no node is known to be unchanged.
+        is_in_use = is_in_use or not state.unchanged_nodes
         if shared_step.kind == "expand" and (is_in_use or operation.plan.replaced_releases):
             return []
         names = (step.name for step in operation.plan.steps if step.kind == shared_step.kind)

@@ -20,6 +20,11 @@ async def check_signals(
     excused = plan.excused_signals if is_mixed else ()
     failures = await environment.check_signals(gate, plan.target_release)
     blockers = tuple(item for item in failures if item.subject not in excused)
+    if gate == "activate" and plan.excused_signals:  # Their own gates may never come again.
+        for earlier in MIXED_FLEET_GATES:
+            failures = await environment.check_signals(earlier, plan.target_release)
+            names = set(plan.excused_signals) - {item.subject for item in blockers}
+            blockers += tuple(item for item in failures if item.subject in names)
     if blockers and gate == "soak":  # An intermittent defect must not pass by repetition.
         report_failure(Failure(blockers, needs_operator=True))
     return blockers

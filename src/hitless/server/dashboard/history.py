@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import math
 import re
 import time
 from collections.abc import Iterable
@@ -125,6 +126,7 @@ class JournalFollower:
         )
         self._leadership = leadership
         self._started_at = time.time()
+        self._counted_until = -math.inf  # The time of the last entry before the latest restore.
         self._is_behind = asyncio.Event()
         self._progress = Signal()
 
@@ -151,11 +153,25 @@ class JournalFollower:
         while True:
             self._is_behind.clear()
             with contextlib.suppress(ConnectionError):
-                while page := await self._leadership.store.read_page(self.sequence):
+                while page := await self._read_next_page():
                     for entry in page:
                         self._apply_entry(entry)
                     self._progress.notify()
             await wait_for_event(self._is_behind, _POLL_INTERVAL_S)
+
+    async def _read_next_page(self) -> list[records.Entry]:
+        """Start again if a restore has replaced the latest entry that was read."""
+        page = await self._leadership.store.read_page(max(self.sequence - 1, 0))
+        if not self._entries:
+            return page
+        last = self._entries[-1]
+        if [(item.epoch, item.time) for item in page[:1]] == [(last.epoch, last.time)]:
+            return page[1:]
+        self._counted_until = last.time
+        self.upgrade = UpgradeEvidence()
+        self._entries.clear()
+        self._sequences_by_node.clear()
+        return await self._leadership.store.read_page(0)
 
     def _apply_entry(self, entry: records.Entry) -> None:
         self._entries.append(entry)
@@ -163,11 +179,13 @@ class JournalFollower:
             (sequences := self._sequences_by_node.setdefault(node, [])).append(entry.sequence)
             del sequences[:-MAX_LINE_COUNT]
         self._add_evidence(entry)
-        if entry.time >= self._started_at and self._leadership.get_term() is not None:
+        is_new = entry.time >= self._started_at and entry.time > self._counted_until
+        if is_new and self._leadership.get_term() is not None:
             fields = {"sequence": entry.sequence, "epoch": entry.epoch, "actor": entry.actor}
             _log.info(describe_record(entry.record), **fields)
 
     def _add_evidence(self, entry: records.Entry) -> None:
+        is_uncounted = entry.time > self._counted_until
         match entry.record:
             case records.OperationStarted(plan):
                 if self.upgrade.finished_at is not None:
@@ -178,13 +196,15 @@ class JournalFollower:
                 self.upgrade.finished_at = entry.time
             case records.ActionFinished(node, handoff_pause_ms=float(pause_ms)):
                 add_pause(self.upgrade.handoff_pauses, Pause(entry.time, round(pause_ms, 2), node))
-                self._handoff_histogram.observe(pause_ms / 1000)
+                if is_uncounted:
+                    self._handoff_histogram.observe(pause_ms / 1000)
             case records.MigrationFinished(move, result, detail=detail):
                 self.upgrade.migration_counts[result] += 1
-                self._migration_counter.labels(result).inc()
+                self._migration_counter.labels(result).inc(is_uncounted)
                 if result == "completed" and (found := _MIGRATION_PAUSE.search(detail)):
                     pause = Pause(entry.time, float(found[1]), move.source)
                     add_pause(self.upgrade.migration_pauses, pause)
-                    self._migration_histogram.observe(pause.duration_ms / 1000)
+                    if is_uncounted:
+                        self._migration_histogram.observe(pause.duration_ms / 1000)
             case records.EvidenceRecorded(comparisons=tests) if any(t.block_count for t in tests):
                 self.upgrade.analysis = entry
