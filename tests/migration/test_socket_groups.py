@@ -5,6 +5,8 @@ import contextlib
 import fcntl
 import socket
 import struct
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -383,6 +385,37 @@ async def test_migration_waits_for_an_unsent_urgent_byte(stack):
         content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, 100_003)
         assert content == bytes(100_000) + b"end"
         assert (await migration.finish()).status == "switched"
+
+
+MARK_CONGESTION = f"""
+add table ip test; add chain ip test out {{ type filter hook output priority 0; }}
+add rule ip test out tcp dport {PORT} ip ecn ect0 ip ecn set ce
+"""
+
+
+@pytest.mark.parametrize("is_urgent", [False, True], ids=["closed", "urgent"])
+async def test_probes_work_after_a_congestion_mark(stack, is_urgent):
+    async with run_scripted_guest() as (cluster, spec):
+        Path("/proc/sys/net/ipv4/tcp_ecn").write_text("1")  # Of the cluster's namespace.
+        subprocess.run(["nft", MARK_CONGESTION], check=True)
+        assert await execute(spec, CREATE_LISTENER) is None
+        client = stack.enter_context(socket.socket())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.settimeout(60)
+        client.connect((spec.address, PORT))
+        client.sendall(b"?")
+        statements = SEND_URGENT_BYTE.replace("[0]", "[0]; connection.recv(1)")
+        if not is_urgent:
+            statements = statements.replace('b"!", socket.MSG_OOB', "b''") + "os.close(102)"
+        assert await execute(spec, statements) is None
+        migration = await cluster.start_migration(spec)
+        if is_urgent:
+            await asyncio.sleep(2)
+            assert (await migration.source.get_report(spec)).migration.status == "copying"
+        else:
+            assert (await migration.finish()).status == "switched"
+        content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, 100_003)
+        assert content == bytes(100_000) + b"end"
 
 
 SEND_LOCAL_URGENT_BYTE = """

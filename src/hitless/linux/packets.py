@@ -10,6 +10,7 @@ TCP_FIN = 0x01
 TCP_SYN = 0x02
 TCP_RST = 0x04
 TCP_ACK = 0x10
+_TCP_ECN_FLAGS = 0xC0
 _TCP_HEADER = struct.Struct("!HHIIBBH")  # Without the checksum and the urgent pointer.
 _OPTION_NOP = 1
 _TIMESTAMP_BYTES = 10
@@ -19,7 +20,7 @@ _TIMESTAMP_PREFIX = bytes((1, 1, 8, 10))  # Linux sends this option first, after
 class Segment(NamedTuple):
     sequence: int
     ack: int
-    flags: int
+    flags: int  # Without ECE and CWR, which any segment can have after a congestion mark.
     window: int
     timestamp: int  # 0 without the option.
     payload: bytes
@@ -107,7 +108,7 @@ def parse_tcp_segment(packet: bytes) -> Segment:
     header_size = (offset >> 4) * 4
     options = segment[20:header_size]
     timestamp = int.from_bytes(options[4:8]) if options.startswith(_TIMESTAMP_PREFIX) else 0
-    return Segment(sequence, ack, flags, window, timestamp, segment[header_size:])
+    return Segment(sequence, ack, flags & ~_TCP_ECN_FLAGS, window, timestamp, segment[header_size:])
 
 
 def _fill_tcp_checksum(addresses: bytes, segment: bytes) -> bytes:
