@@ -1,6 +1,5 @@
 """Open bugs that need a large lab, saturated CPUs or minutes. `make test` leaves them out."""
 
-import ast
 import json
 import os
 import re
@@ -19,8 +18,14 @@ pytestmark = [pytest.mark.lab, pytest.mark.chaos, pytest.mark.timeout(3600)]
 needs_large_machine = pytest.mark.skipif(
     len(os.sched_getaffinity(0)) < 32, reason="needs 32 cores and 128 GiB"
 )
-# The promises with a time or loss limit, which saturated CPUs break along with the tested one.
-LIMIT_PROMISES = ("G4", "G5", "G6", "G7", "G8", "A1", "O4", "expected")
+# Late or lost packets. Corrupt ones have the same promise, and are no known issue.
+PACKET_VIOLATIONS = "(G4|G7|expected) |G5 (?!.*corrupt)"
+# The time and loss limits that saturated CPUs break along with the tested one, and the pause that
+# follows. Wrong bytes, admitted denied traffic and maintenance during a pause are not among them.
+LIMIT_VIOLATIONS = (
+    f"{PACKET_VIOLATIONS}|A1 |(G6|G8|O4) and \\d+ more|G6 (?!.*(other bytes|echo differs))"
+    "|G8 .*took over|O4 .*(unexpected pause|was reported after|went on for)|S2 .*state is paused"
+)
 
 
 def run_on_cpus(path, directory, cpu_count=None):
@@ -34,13 +39,13 @@ def run_on_cpus(path, directory, cpu_count=None):
     return json.loads(report_path.read_text())
 
 
-def check_violations(report, bug_pattern, ignored_promises=()):
+def check_violations(report, bug_pattern, ignored_pattern=None):
     """Only a violation whose "PROMISE detail" matches `bug_pattern` is the expected failure."""
     bug_lines, other_lines = [], []
     for item in report["violations"]:
         if re.match(bug_pattern, line := f"{item['promise']} {item['detail']}"):
             bug_lines.append(line)
-        elif item["promise"] not in ignored_promises:
+        elif not (ignored_pattern and re.match(ignored_pattern, line)):
             other_lines.append(line)
     assert not other_lines
     with expect_known_issue():
@@ -58,14 +63,14 @@ def test_handoffs_at_morrows_size_pause_for_at_most_200_ms(tmp_path):
 @mark_known_issue("eased-tests", strict=False)
 def test_four_drains_at_morrows_size_keep_the_limits_under_faults(tmp_path):
     report = run_on_cpus(SCENARIO_DIRECTORY / "morrow-mixed-full.toml", tmp_path)
-    check_violations(report, "(G4|G5|G7) ")
+    check_violations(report, PACKET_VIOLATIONS)
 
 
 @mark_known_issue("limits-on-busy-cpus", strict=False)
 @pytest.mark.parametrize("name", ["traffic", "traffic-full", "dense", "dense-full"])
 def test_guests_keep_their_limits_on_8_cpus(tmp_path, name):
     report = run_on_cpus(SCENARIO_DIRECTORY / f"{name}.toml", tmp_path, cpu_count=8)
-    check_violations(report, "(G4|G5|G7|expected) ", LIMIT_PROMISES)
+    check_violations(report, PACKET_VIOLATIONS, LIMIT_VIOLATIONS)
 
 
 @pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
@@ -79,14 +84,14 @@ def test_qemu_guests_keep_their_pause_limits_on_8_cpus(tmp_path):
 def test_standby_leads_within_5_s_on_saturated_cpus(tmp_path):
     path = write_scenario(tmp_path, "crash", fleet={"busy_loops_per_cpu": 5})
     report = run_on_cpus(path, tmp_path, cpu_count=8)
-    check_violations(report, "O1 .*no leader answered", LIMIT_PROMISES)
+    check_violations(report, "O1 .*no leader answered", LIMIT_VIOLATIONS)
 
 
 @mark_known_issue("noisy-soak", strict=False)
 def test_good_release_causes_no_pause_on_saturated_cpus(tmp_path):
     tables = {"fleet": {"busy_loops_per_cpu": 16}, "upgrade": {"soak_s": 30}, "deadline_s": 900}
     report = run_on_cpus(write_scenario(tmp_path, "smoke", **tables), tmp_path, cpu_count=8)
-    check_violations(report, "(O4 .*unexpected pause|S2 .*state is paused)", LIMIT_PROMISES)
+    check_violations(report, "(O4 .*unexpected pause|S2 .*state is paused)", LIMIT_VIOLATIONS)
 
 
 @mark_known_issue("old-process-after-hold", strict=False)
@@ -116,7 +121,7 @@ def test_lost_control_node_delays_no_request_and_no_heartbeat_of_4000_hosts():
     command = [sys.executable, "-m", "benchmarks.scale", "loss", "--hosts", "4000"]
     result = subprocess.run(command, capture_output=True, text=True, cwd=SCENARIO_DIRECTORY.parent)
     assert result.returncode == 0, result.stdout + result.stderr
-    _, loss = map(ast.literal_eval, re.findall("hollow hosts: (.*)", result.stdout))
+    _, loss = map(json.loads, re.findall("hollow hosts: (.*)", result.stdout))
     slowest_ms = max(int(loss[f"{kind}_ms"].split("/")[-1]) for kind in ("get", "update", "list"))
     with expect_known_issue():
         assert loss["max_unreachable_host_count"] == 0
