@@ -7,4 +7,6 @@
 **Fix.** It waits only for the guest's requests. A request of a fenced connection is answered only after the fence, so a parked guest has none there. Only a killed guest's volume still waits for the fence.
 The server's lock on the export keeps the destination out until the old connection has ended.
 
+This helps if only the source is cut off. A destination that cannot reach the storage node still refuses the guest.
+
 **Cost.** None. **Test.** `test_idle_guest_migrates_after_a_crash_during_a_storage_outage`.

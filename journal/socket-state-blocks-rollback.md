@@ -10,4 +10,5 @@ For other state, the source waits up to 15 s if it is queued, and then reports `
 **Tests.** `test_half_closed_loopback_connection_moves_to_a_released_hypervisor` and `test_sockets_move_to_a_released_hypervisor_and_back`.
 
 **Still open.** No fix is possible for a newer option: the released destination sets only those of its own table, and the source has no other access to that socket. Dropping it would change the guest silently.
-After `shutdown`, both ends have descriptors, and the released code restores them in that order, so a repeated FIN can precede its receiver and get a RST. Test: `test_new_option_moves_to_a_released_hypervisor`.
+After `shutdown`, both ends have descriptors, and the released code restores them in that order, so a repeated FIN can precede its receiver and get a RST. The same holds for unsent data. A RST or an unread datagram
+on loopback would have to pass the TUN. A model-run test showed these three (fixes-7/02). Test: `test_new_option_moves_to_a_released_hypervisor`.

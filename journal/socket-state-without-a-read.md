@@ -32,4 +32,4 @@ Test: `test_window_clamps_move_with_a_longer_accept_queue`.
 **An urgent byte** is missed if it was sent beyond the first 64 KiB in flight, and each segment of the 64 KiB up to it was lost, since no probe then shows it. So is one on a half-closed connection
 that was lost or has MD5 keys.
 
-Also not moved: `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.
+Also not moved: a connection's use of ECN; `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.
