@@ -8,5 +8,5 @@
 **Cause.** The 6.3 s: the next server was still starting after its own kill. With slow commits, the lease's renewal ends too
 late. The logs of the 45 s are lost. leader-election.md lists what was tried; nothing was since.
 
-**Test.** `tests/lab/test_open_bugs.py`, `test_standby_leads_within_5_s_on_saturated_cpus`. **It has not been run**, because the machine was overloaded; its scenario loads.
+**Test.** `tests/lab/test_open_bugs.py`, `test_standby_leads_within_5_s_on_saturated_cpus`. Its one run, on a shared machine, did not show the bug.
 It does not cover slow commits.

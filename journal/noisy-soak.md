@@ -16,7 +16,8 @@ roles' probes of guests are dropped.
 A network canary is not restored for lost packets until a silent host is back or deferred.
 
 **Test.** `tests/orchestrator/test_noisy_evidence.py`, on simulated samples. The run at Morrow's size was not repeated.
-The pause of a good release on starved CPUs has an expected failure in `tests/lab/test_open_bugs.py`, which has not been run.
+The pause of a good release on starved CPUs has an expected failure in `tests/lab/test_open_bugs.py`, which has not shown it yet. Its one run, at a
+load average of over 100, missed the deadline of 900 s without a pause: one soak of 30 s took 432 s, and a control node waited 340 s for its turn.
 
 **Measured.** In one lab run of a good release at a load average of about 100 on 32 cores, the API's 90th percentile had
 a median of 93 ms, and the criterion held in 1 of 170 intervals. In another, the expansion's soak lasted over 200 s
