@@ -20,3 +20,15 @@ which ends the term, and the next leader recovers. Every plan and pass lists the
 **Reruns.** tools3/01 passes.
 
 **Rejected.** Calling `recover_state` at each takeover: it waits for hung nodes, and misses nodes that boot after the leader.
+
+## Two bugs of that fix
+
+A model-run test of the fix found both (fixes-8/01, 02).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After an edit of the inventory, an old disk went unnoticed. | Each changed node raised the revision, past the replica's. | A replica raises it by 2^20, and is compared with the revision at the start of the term. | `test_changes_of_the_inventory_hide_no_old_disk` |
+| A node that came from another fleet made the leader adopt that fleet's version, without any fault. | Its replica had a greater revision. | Replicas carry a fleet ID. After a lost database, the ID of most replicas counts. | `test_replica_of_another_fleet_is_ignored` |
+
+A fleet that has never had an upgrade has no ID, and looks like one with a lost database. Delete `replica-*` from the
+`state_directory` of a node that moves to it.

@@ -334,9 +334,9 @@ async def test_upgrade_is_not_adopted_before_its_replicas_are_read(fleet, server
     await server.apply("finalized", finalize=True)
     load_schema = Replicas.load_schema
 
-    async def load_before_the_return(replicas):
+    async def load_before_the_return(*arguments):
         monkeypatch.setattr(Replicas, "load_schema", load_schema)
-        result = await load_schema(replicas)
+        result = await load_schema(*arguments)
         for agent in fleet.agents.values():
             await agent.start()
         return result
@@ -474,11 +474,46 @@ async def test_node_that_returns_during_an_attempt_needs_another(fleet, elect_le
     """Its cordons and its release have not been read."""
     driver, load_schema = await elect_leader(), Replicas.load_schema
 
-    async def load_after_the_return(replicas):
+    async def load_after_the_return(*arguments):
         await fleet.agents["node-1"].start()
-        return await load_schema(replicas)
+        return await load_schema(*arguments)
 
     fleet.agents["node-1"].kill_agent()
     monkeypatch.setattr(Replicas, "load_schema", load_after_the_return)
     [blocker] = (await driver.recover_state(is_outdated=True)).blockers
     assert blocker.subject == "node-1"
+
+
+async def test_changes_of_the_inventory_hide_no_old_disk(fleet, server):
+    await server.apply("ready_to_finalize")
+    snapshot = await server.create_backup()
+    await server.leader.finalize(actor="test")
+    await server.wait_for_state("finalized")
+    nodes = msgspec.toml.decode(fleet.inventory_path.read_bytes())["nodes"]
+    nodes += ({"name": f"new-{n}", "role": "host", "agent_address": f"new:{n}"} for n in range(20))
+    fleet.inventory_path.write_bytes(msgspec.toml.encode({"nodes": nodes}))
+    await server.stack.aclose()
+    await server.open_database()
+    lease = await server.store.get_lease()
+    await backups.restore_backup(server.database, snapshot, lease, snapshot.documents)
+    server.stack.push_async_callback((driver := await fleet.create_driver(9)).close)
+    await driver.fence(9)
+    await driver.watch_state(lambda: True)
+    with pytest.raises(StaleEpochError, match="database is outdated"):
+        await driver.cordon("node-0", "operator")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_replica_of_another_fleet_is_ignored(fleet, server, is_restored):
+    await server.apply("ready_to_finalize")
+    backup = await server.create_backup()
+    await server.stack.aclose()
+    path = Path(fleet.agents["node-1"].config.state_directory, "replica-static_schema")
+    version = dict.fromkeys(("cap", "floor", "contracted"), "7")
+    foreign = {"revision": 1 << 40, "version": version, "fleet_id": "staging"}
+    path.write_bytes(msgspec.json.encode(msgspec.json.decode(path.read_bytes()) | foreign))
+    await (server.lose_database(backup) if is_restored else server.restart())
+    await server.wait_for_recovery()
+    await server.get_cordons()
+    await server.roll_back()
+    assert (await fleet.list_releases(), await fleet.count_expansions()) == (["1", "1"], 0)

@@ -63,7 +63,7 @@ class StaticDriver:
             config.inventory, self._store, self._removed_store, context.nodes, context.get_bundle
         )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
-        self._replicas = Replicas(self._store, context.nodes)
+        self._replicas = Replicas(self._store, self._removed_store, context.nodes)
         self._cordons = Cordons(
             self._store,
             self._fleet,

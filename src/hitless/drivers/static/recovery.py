@@ -37,7 +37,7 @@ class StateRecovery:
         names = [node.name for node in await self._fleet.list_nodes()]
         statuses = await self._fleet.request_statuses(names)
         running = {release for status in statuses.values() for release in status.selected.values()}
-        replica, blockers = await self._replicas.load_schema()
+        replica, blockers = await self._replicas.load_schema(is_outdated)
         late_nodes = set(names) - statuses.keys() - {item.subject for item in blockers}
         detail = "has answered only a part of the requests"
         blockers += (Blocker("member_unreachable", name, detail) for name in sorted(late_nodes))

@@ -3,19 +3,24 @@
 A node gets its copy before it runs a command, so the copies lack no command that has started.
 """
 
+import collections
 import contextlib
+import uuid
 from collections.abc import Collection
 from typing import Literal, TypeVar
 
 import msgspec
 
-from hitless.drivers.static.state import SchemaAttempt, State, StateStore
+from hitless.drivers.state import DocumentStore
+from hitless.drivers.static.state import RemovedNodes, SchemaAttempt, State, StateStore
 from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
 
 _SCHEMA_NAME = "static_schema"
 _CORDONS_NAME = "static_cordons"
+# Changes of the inventory and of cordons must not raise an outdated state above a later replica.
+_SCHEMA_REVISION_STEP = 1 << 20
 
 
 class SchemaReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,6 +30,7 @@ class SchemaReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     revision: int
     version: CloudVersion
     attempts: dict[str, dict[str, SchemaAttempt]]
+    fleet_id: str = ""
 
     def describes_state(self, state: State) -> bool:
         return (self.version, self.attempts) == (state.version, state.schema_attempts)
@@ -42,10 +48,13 @@ T = TypeVar("T", SchemaReplica, CordonReplica)
 
 
 class Replicas:
-    def __init__(self, store: StateStore, nodes: NodeApi) -> None:
+    def __init__(
+        self, store: StateStore, id_store: DocumentStore[RemovedNodes], nodes: NodeApi
+    ) -> None:
+        self.created: list[SchemaReplica] = []  # By this leader, the latest last.
+        self._id_store = id_store
         self._store = store
         self._nodes = nodes
-        self._latest: SchemaReplica | None = None
         self._saved_revisions: dict[str, int] = {}  # Of the schema, by node.
 
     async def save_schema(self, required_node: str = "") -> None:
@@ -69,27 +78,47 @@ class Replicas:
         replica = CordonReplica(1, self._store.state.revision, frozenset(owners))
         await self._save(node, _CORDONS_NAME, replica)
 
-    async def load_schema(self) -> tuple[SchemaReplica | None, list[Blocker]]:
-        """Return the latest replica, and a blocker for each node that does not answer."""
+    async def load_schema(self, is_outdated: bool) -> tuple[SchemaReplica | None, list[Blocker]]:
+        """Return the latest replica, and a blocker for each node that does not answer.
+
+        With `is_outdated`, the fleet's ID becomes that of most replicas.
+        """
         nodes = list(self._store.state.nodes)
         replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
-        latest = max(filter(None, replicas.values()), key=lambda r: r.revision, default=None)
+        found, own_id = list(filter(None, replicas.values())), self._id_store.state.fleet_id
+        found = [item for item in found if is_outdated or not self.is_foreign(item)]
+        counts = collections.Counter(item.fleet_id for item in found)
+        latest = max(
+            found,
+            key=lambda r: (counts[r.fleet_id], r.fleet_id == own_id, r.revision),
+            default=None,
+        )
+        if latest and latest.fleet_id != own_id:
+            async with self._id_store.edit() as document:
+                document.fleet_id = latest.fleet_id
         return latest, flatten_blockers(blockers)
 
     async def load_node_schema(self, node: str) -> SchemaReplica | None:
         """Raises BlockedError."""
         return await self._load(node, _SCHEMA_NAME, SchemaReplica)
 
+    def is_foreign(self, replica: SchemaReplica) -> bool:
+        return self._id_store.state.fleet_id not in ("", replica.fleet_id)
+
     async def load_cordons(self, node: str) -> CordonReplica | None:
         """Raises BlockedError."""
         return await self._load(node, _CORDONS_NAME, CordonReplica)
 
     async def _get_current_schema(self) -> SchemaReplica:
-        if not (self._latest and self._latest.describes_state(self._store.state)):
+        if not self._id_store.state.fleet_id:
+            async with self._id_store.edit() as document:
+                document.fleet_id = document.fleet_id or uuid.uuid4().hex
+        if not (self.created and self.created[-1].describes_state(self._store.state)):
             async with self._store.edit() as state:
-                state.revision += 1
-            self._latest = SchemaReplica(1, state.revision, state.version, state.schema_attempts)
-        return self._latest
+                state.revision += _SCHEMA_REVISION_STEP
+            fields = (state.version, state.schema_attempts, self._id_store.state.fleet_id)
+            self.created.append(SchemaReplica(1, state.revision, *fields))
+        return self.created[-1]
 
     async def _save(self, node: str, name: str, replica: T) -> None:
         await self._nodes.save_replica(node, name, replica.revision, msgspec.json.encode(replica))

@@ -53,6 +53,7 @@ class RemovedNodes(msgspec.Struct, forbid_unknown_fields=True):
 
     format_version: Literal[1]
     cordons: dict[str, tuple[str, ...]] = {}  # By node: the owners at its latest removal.
+    fleet_id: str = ""  # Of the schema replicas, since a node can bring another fleet's.
 
 
 StateStore = DocumentStore[State]

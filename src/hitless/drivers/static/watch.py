@@ -22,10 +22,12 @@ class ReplicaWatch:
         self._cordons = cordons
         self._replicas = replicas
         self._is_complete: Callable[[], bool] | None = None
+        self._known_revision = 0  # Any greater one is this leader's, or of a lost state.
         self._due_times: dict[str, float] = {}  # By node that this leader has compared.
 
     async def watch_state(self, is_complete: Callable[[], bool]) -> None:
-        self._is_complete = is_complete
+        if self._is_complete is None:
+            self._is_complete, self._known_revision = is_complete, self._store.state.revision
 
     async def compare_due_nodes(self, nodes: Iterable[str]) -> None:
         """Skip each node that fails. Raises StaleEpochError if the database is outdated."""
@@ -42,10 +44,12 @@ class ReplicaWatch:
         if self._is_complete is None:
             return
         replica = await self._replicas.load_node_schema(node)
-        state = self._store.state
-        if replica and replica.revision > state.revision:
+        if replica and self._replicas.is_foreign(replica):
+            replica = None
+        state, known = self._store.state, self._known_revision
+        if replica and replica.revision > known and replica not in self._replicas.created:
             await self._store.declare_outdated(
-                f"it has revision {state.revision}, and {node} a replica of {replica.revision}"
+                f"it had revision {known}, and {node} has a replica of {replica.revision}"
             )
         with contextlib.suppress(NodeUnreachableError, NodeRefusedError):  # Of a save.
             await self._cordons.compare_owners(node, is_complete=self._is_complete())
