@@ -13,3 +13,6 @@ static driver admit it.
 **Cost.** None.
 
 **Test.** Seed 2 of `shuffle_steps` in `tests/orchestrator/test_random_histories.py`.
+
+**A bug of that fix** (fixes-8/03, from a model-run test of it). A manifest can put the hold before most nodes, which were all
+reported. Now only a hold after every switch reports any. Test: `test_hold_before_the_last_components_has_no_blocker`.

@@ -304,3 +304,11 @@ async def test_lost_journal_does_not_hide_an_irreversible_step(can_roll_back):
         async with cloud.run_leader() as leader:
             await wait_until(lambda: leader.state.operation and leader.get_status().blockers)
             assert leader.get_status().can_roll_back == can_roll_back
+
+
+async def test_hold_before_the_last_components_has_no_blocker():
+    async with start_cloud(boundary=STEPS[-1]) as cloud, cloud.run_leader() as leader:
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        await leader.executor.jobs._scanner._list_unconfirmed_nodes("1")  # As a scan does.
+        assert leader.get_status().blockers == ()

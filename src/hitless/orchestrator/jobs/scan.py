@@ -29,7 +29,9 @@ class NodeScanner:
         operation = self._state.get_unfinished_operation()
         if not (operation and operation.is_holding and operation.operation_id == self._held_id):
             return []
-        if is_hitless_release(expected := operation.newer_release):
+        switches = {s.name for s in operation.plan.steps if s.kind in ("role", "last_node")}
+        is_early = not switches <= operation.finished_steps.keys()  # Old members are expected.
+        if is_hitless_release(expected := operation.newer_release) or is_early:
             return []
         releases = {
             m.node: m.release for m in self._members if m.reachable and m.release != expected
