@@ -10,3 +10,7 @@ late. The logs of the 45 s are lost. leader-election.md lists what was tried; no
 
 **Test.** `tests/lab/test_open_bugs.py`, `test_standby_leads_within_5_s_on_saturated_cpus`. Its one run, on a shared machine, did not show the bug.
 It does not cover slow commits.
+
+**Why slow commits have no fix** (by reasoning, not measured). A takeover waits for the lease of 3 s, and then needs two commits in
+sequence: the lease's and the driver's fence. With commits of over 1 s that exceeds 5 s. A shorter lease must still outlast two
+renewals, so at that speed it would depose a live leader.
