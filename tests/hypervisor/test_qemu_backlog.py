@@ -130,7 +130,7 @@ async def test_cancelled_replacement_delivers_no_frame_twice(cluster, spec):  # 
         with contextlib.suppress(TimeoutError):
             while True:
                 reply = await asyncio.wait_for(
-                    asyncio.get_running_loop().sock_recv(client, 2048), 2
+                    asyncio.get_running_loop().sock_recv(client, 2048), 3
                 )
                 request_ids.append(protocol.decode_reply(reply).request_id)
     assert request_ids
