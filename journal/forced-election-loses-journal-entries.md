@@ -20,6 +20,12 @@ silent node.
 **Cost.** A forced election that lost nothing also pauses an unfinished upgrade with `journal_restored`. So would over 33
 elections without a renewal by a server of this version.
 
+**Follow-up.** A model-run test of this fix showed that the adopted upgrade dropped the operator's `--window`. It now keeps an end that is
+still ahead.
+
+**Still open.** A host that was in maintenance is installed and rebooted again, while it is empty, even if no entry was lost. The
+leader cannot tell an intact journal from one that lacks a later `undo` of that host, and a repeat is safe in both. No fix was tried.
+
 **Tests.** `test_forced_election_counts_as_a_restore` and `test_ordinary_elections_never_add_up_to_a_restore` in
 `tests/server/test_store.py`, and `test_rollback_that_the_registry_has_lost_too_ends_by_itself` in
 `tests/orchestrator/test_recovery.py`.

@@ -7,6 +7,7 @@ import pytest
 from hitless.orchestrator import records
 from hitless.orchestrator.policy import Policy
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 FLEET = {"reboot_required_ranges": [[0, 3]], "reboot_required_roles": ["network"]}
 
@@ -116,3 +117,29 @@ async def test_rollback_that_the_registry_has_lost_too_ends_by_itself(is_rolled_
         await asyncio.sleep(120)
         expected = ("rolled_back", "1") if is_rolled_back else ("paused", "2")
         assert (cloud.get_status().state, cloud.world.version.floor) == expected
+
+
+@on_virtual_loop
+async def test_adopted_upgrade_keeps_a_window_that_has_not_ended():
+    async with Cloud() as cloud:
+        window_end = cloud.get_status().time + 7200
+        await cloud.apply(window_end=window_end)
+        await cloud.wait_until(lambda: POINTS["first control node"](cloud))
+        await restore_journal(cloud, len(cloud.world.journal))
+        assert (await cloud.wait_for_state("paused", 60)).window_end == window_end
+
+
+@mark_known_issue("forced-election-loses-journal-entries")
+@on_virtual_loop
+async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():
+    async with Cloud(fleet=FLEET) as cloud:
+        await cloud.apply()
+        await cloud.wait_until(lambda: POINTS["verify"](cloud))
+        await restore_journal(cloud, len(cloud.world.journal))
+        await cloud.wait_for_state("paused", 60)
+        await cloud.resume(soak_s=0)
+        await cloud.wait_for_state("ready_to_finalize")
+        actions = cloud.list_records(records.ActionStarted)
+        hosts = [a.node for a in actions if a.action == "reboot" and a.node.startswith("host")]
+        with expect_known_issue():
+            assert len(hosts) == len(set(hosts))
