@@ -30,5 +30,7 @@ A model-run test of the fix found both (fixes-8/01, 02).
 | After an edit of the inventory, an old disk went unnoticed. | Each changed node raised the revision, past the replica's. | A replica raises it by 2^20, and is compared with the revision at the start of the term. | `test_changes_of_the_inventory_hide_no_old_disk` |
 | A node that came from another fleet made the leader adopt that fleet's version, without any fault. | Its replica had a greater revision. | Replicas carry a fleet ID. After a lost database, the ID of most replicas counts. | `test_replica_of_another_fleet_is_ignored` |
 
-A fleet that has never had an upgrade has no ID, and looks like one with a lost database. Delete `replica-*` from the
-`state_directory` of a node that moves to it.
+**Still open.** A fleet that has never had an upgrade has no ID. With a moved node, its next leader sees what a lost database
+and lost disks would show, and takes that node's version. `test_fleet_without_an_upgrade_ignores_the_replica_of_another` is expected
+to fail. Not tried: ignoring a replica while most nodes have none. Also, by reading, an old disk loses a later cordon of a
+node whose entry in the inventory has changed since.

@@ -517,3 +517,18 @@ async def test_replica_of_another_fleet_is_ignored(fleet, server, is_restored):
     await server.get_cordons()
     await server.roll_back()
     assert (await fleet.list_releases(), await fleet.count_expansions()) == (["1", "1"], 0)
+
+
+@mark_known_issue("database-with-old-disk")
+async def test_fleet_without_an_upgrade_ignores_the_replica_of_another(fleet, elect_leader):
+    driver = await elect_leader()
+    await driver.list_members()
+    await fleet.switch_node("node-1", "2")
+    version = dict.fromkeys(("cap", "floor", "contracted"), "2")
+    replica = {"format_version": 1, "revision": 9, "version": version, "attempts": {}}
+    path = Path(fleet.agents["node-1"].config.state_directory, "replica-static_schema")
+    path.write_bytes(msgspec.json.encode(replica | {"fleet_id": "staging"}))
+    await driver.recover_state(is_outdated=True)
+    contracted = (await driver.get_version()).contracted
+    with expect_known_issue():
+        assert contracted == "1"
