@@ -20,8 +20,8 @@ silent node.
 **Cost.** A forced election that lost nothing also pauses an unfinished upgrade with `journal_restored`. So would over 33
 elections without a renewal by a server of this version.
 
-**Follow-up.** A model-run test of this fix showed that the adopted upgrade dropped the operator's `--window`. It now keeps an end that is
-still ahead.
+**Wrong guess.** A model-run test of this fix saw a window of 2 hours become one of 8. Keeping the window's end in the adopted upgrade changed
+nothing, and was undone: every `resume` without `--window` opens a new window, as documented.
 
 **Still open.** A host that was in maintenance is installed and rebooted again, while it is empty, even if no entry was lost. The
 leader cannot tell an intact journal from one that lacks a later `undo` of that host, and a repeat is safe in both. No fix was tried.

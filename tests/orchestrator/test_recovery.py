@@ -119,16 +119,6 @@ async def test_rollback_that_the_registry_has_lost_too_ends_by_itself(is_rolled_
         assert (cloud.get_status().state, cloud.world.version.floor) == expected
 
 
-@on_virtual_loop
-async def test_adopted_upgrade_keeps_a_window_that_has_not_ended():
-    async with Cloud() as cloud:
-        window_end = cloud.get_status().time + 7200
-        await cloud.apply(window_end=window_end)
-        await cloud.wait_until(lambda: POINTS["first control node"](cloud))
-        await restore_journal(cloud, len(cloud.world.journal))
-        assert (await cloud.wait_for_state("paused", 60)).window_end == window_end
-
-
 @mark_known_issue("forced-election-loses-journal-entries")
 @on_virtual_loop
 async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():

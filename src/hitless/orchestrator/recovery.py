@@ -233,10 +233,9 @@ class UpgradeRecovery:
             raise BlockedError(*(item for node in nodes for item in survey.unreachable[node.name]))
         policy = Policy()
         if upgrade.operation:
-            policy = replace(upgrade.operation.policy, finalize=False, canary_hosts=())
-            has_ended = (policy.window_end or 0) <= self._environment.clock.get_time()
-            if has_ended or upgrade.is_decided or upgrade.is_urgent:
-                policy = replace(policy, window_end=None)
+            policy = replace(
+                upgrade.operation.policy, finalize=False, canary_hosts=(), window_end=None
+            )
         if upgrade.is_decided:
             nodes, policy = [], replace(policy, soak_s=0, finalize=upgrade.is_committed)
         guarantees = environment.driver.guarantees
