@@ -46,10 +46,11 @@ had; it now returns to that server.
 
 **Third fix, from a model-run review.** Each case was first reproduced in a test.
 
-- A guest whose migration was lost read `exited`, a final state, until its real host had reported. An agent now marks the report
-  of a guest that its hypervisor does not have, and `store/unverified_exits.py` defers that exit until every host has ruled the guest
-  out. Cost: beside a silent host, a guest that a power loss has ended reads `running`. A first host whose agent is older than 0.2.1
-  sends no marker, and a reachable one that does not report is waited for only 15 s.
+- A guest whose migration was lost read `exited`, a final state, until its real host had reported. `store/unverified_exits.py` now defers
+  the exit of each guest from before the loss until every host has ruled it out. The first version deferred only reports with a new marker, which a
+  migration's source and older agents do not send (fixes-9/01). Cost: beside a silent host, such a guest that has really ended reads `running`, and a
+  batch of reports with an exit takes three more statements.
+- Two recoveries each skipped half the addresses, and so returned to the lost ones. Each now skips 9/16.
 - A PATCH tested only the tick, which a forced election need not lose, and a PUT of rules tested only the timeline. Both test both now.
   Cost: a PATCH reads the control file.
 - A guest that was adopted on its own host lost its `applied_rules_revision`, which no agent reports twice. It now gets a new revision.
@@ -58,7 +59,9 @@ had; it now returns to that server.
 
 **Open.** Beside a reachable host of 0.2.0 or 0.1.0, a server that was `starting` still starts after 15 s, although it may have moved there. Its export's lock
 helps only once the guest has used the volume. Holding it was tried, and blocked the drain for the upgrade that lets that host report.
-`test_older_host_holds_a_starting_guest_that_it_may_run` is expected to fail.
+For the same reason, a guest that has moved there reads `exited` after 15 s, until that host is upgraded; the guests of its lost creates have no saved
+spec, and stay unlisted. `test_older_host_holds_a_starting_guest_that_it_may_run` and `test_guest_that_an_older_host_may_run_does_not_read_exited` are
+expected to fail.
 
 If the control services restart with the restored database, as from snapshots of whole machines, and
 no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte

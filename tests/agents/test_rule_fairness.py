@@ -1,8 +1,11 @@
 """One tenant's valid rules do not keep another tenant's removed rules open."""
 
+import itertools
 import math
 import threading
 import time
+
+import pytest
 
 from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network import agent, port_queue
@@ -85,6 +88,22 @@ def test_successor_first_deletes_the_generations_of_killed_successors(overlay):
     generations = host.list_generations()
     host.switch_agent(successor)
     assert generations == [active, successor._generation.prefix]
+
+
+@pytest.mark.lab
+@pytest.mark.chaos
+def test_successor_loads_many_rules_without_a_stall_of_its_start_timeout(overlay, monkeypatch):
+    host, times = overlay.hosts[1], []
+    host.conductor.update_state(ports=tuple(build_large_ports(1, 100)))
+    block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 400)
+    monkeypatch.setattr(agent, "report_progress", lambda: times.append(time.monotonic()))
+    times.append(time.monotonic())
+
+    host.switch_agent(host.prepare_agent(2))
+
+    gaps_s = [later - earlier for earlier, later in itertools.pairwise([*times, time.monotonic()])]
+    assert host.agent._generation.active
+    assert len(gaps_s) > 10 and max(gaps_s) < 30
 
 
 def test_successor_reports_progress_while_it_loads_rules(overlay, monkeypatch):

@@ -135,7 +135,7 @@ async def test_lost_guests_keep_their_addresses_and_volumes(cloud, host, monkeyp
     assert {item["id"]: (item["tenant"], item["host"], item["address"]) for item in guests} == {
         key: (UNLISTED_TENANT, "host-0", spec.address) for key, spec in specs.items()
     }
-    assert (await cloud.create_server())["address"].startswith("10.64.128.")
+    assert (await cloud.create_server())["address"].startswith("10.64.144.")
     assert get_error(await cloud.client.delete(volume_path)) == (409, "conflict")
     deletion = await cloud.admin.delete(f"/v1/servers/{attached_id}", headers=AS_UNLISTED_TENANT)
     assert deletion.status_code == 204
@@ -328,7 +328,7 @@ async def test_volume_of_an_unlisted_guest_returns_to_its_server(cloud, host, mo
     assert volume["server_id"] == server["id"]
 
 
-async def report_absent_guest(cloud, host, monkeypatch):
+async def report_absent_guest(cloud, host, monkeypatch, marker=ABSENT_MARKER):
     """Return the guest's spec, and a host that has not reported since the lost commits."""
     other = await cloud.add_node("host-1")
     guest_id = await cloud.run_server(host)
@@ -336,7 +336,7 @@ async def report_absent_guest(cloud, host, monkeypatch):
     await save_tables(cloud)
     await lose_commits(cloud, monkeypatch)
     await report_volume_usage(host)
-    await report_guest(host, guest_id, "exited", ABSENT_MARKER, "finished")
+    await report_guest(host, guest_id, "exited", marker, "finished")
     return spec, other
 
 
@@ -345,9 +345,13 @@ async def get_checked_status(cloud, server_id):
     return (await cloud.client.get(f"/v1/servers/{server_id}")).json()["status"]
 
 
-async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch):
+# An agent of 0.2.0 sends no marker, and the source of a migration sends that one's ID.
+@pytest.mark.parametrize("marker", [ABSENT_MARKER, None, "migration"])
+async def test_guest_whose_migration_was_lost_does_not_read_exited(
+    cloud, host, monkeypatch, marker
+):
     monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
-    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch, marker)
 
     statuses = [await get_checked_status(cloud, spec.guest_id)]
     await report_volume_usage(other, spec.volume.volume_id)
@@ -491,3 +495,51 @@ async def test_older_host_holds_a_starting_guest_that_it_may_run(cloud, host, mo
 
     with expect_known_issue():
         assert is_held
+
+
+async def test_exit_of_a_guest_that_is_newer_than_the_loss_is_not_deferred(
+    cloud, host, monkeypatch
+):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    await report_absent_guest(cloud, host, monkeypatch)
+    guest_id = await cloud.run_server(host)
+
+    await report_guest(host, guest_id, "exited")
+
+    assert (await cloud.get_placement(guest_id))["status"] == "exited"
+
+
+async def test_deferred_exit_does_not_end_a_guest_that_returns_to_its_host(
+    cloud, host, monkeypatch
+):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+
+    for name in "host-1", "host-0":  # As two migrations do.
+        await cloud.database.execute("UPDATE guests SET host = $1", name)
+        await cloud.api.history.check_history()
+    await report_volume_usage(other)
+
+    assert await get_checked_status(cloud, spec.guest_id) == "running"
+
+
+@mark_known_issue("lost-commits-reuse-revisions", strict=False)
+async def test_guest_that_an_older_host_may_run_does_not_read_exited(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
+    spec, _ = await report_absent_guest(cloud, host, monkeypatch)
+
+    status = await get_checked_status(cloud, spec.guest_id)
+
+    with expect_known_issue():
+        assert status == "running"
+
+
+async def test_second_recovery_does_not_return_to_the_addresses_that_the_first_lost(
+    manual_checks, cloud
+):
+    for _ in range(2):
+        await cloud.database.execute("UPDATE database_history SET identity = 'another'")
+        await cloud.api.history.check_history()
+    await cloud.database.execute("UPDATE database_history SET is_recovering = false")
+
+    assert not (await cloud.create_server())["address"].startswith("10.64.0.")

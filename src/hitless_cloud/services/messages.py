@@ -23,7 +23,7 @@ VOLUME_USAGE_MARKER = "volume-usage"
 # The second answers that listing: the guest has no process, and may be placed again.
 START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
 # In the "exited" report of a guest that is listed as "running", and that the hypervisor never had
-# or has lost. It may have been given back, or have migrated in lost commits.
+# or has lost. If its row is `pending`, it was given back, and this counts as NOT_STARTED_MARKER.
 ABSENT_MARKER = "absent"
 # In the report of an incoming guest that the desired state does not list; `detail` is its
 # migration's ID. A conductor answers with the error ABORTED_CODE if that migration has ended so.

@@ -137,9 +137,10 @@ async def _rebase_locked(connection: Connection, private_network: str, seen_revi
         for sql in _REBASE_STATEMENTS:
             await connection.execute(sql, revision)
         await connection.execute(unverified_volumes.HOLD_VOLUMES_SQL)
-        # The lost guests have the next addresses, also those on a host that reports late.
+        # The lost guests have the next addresses, also those on a host that reports late. With
+        # exactly half, the next recovery would return to them.
         address_count = ipaddress.IPv4Network(private_network).num_addresses
-        await connection.execute(_SKIP_ADDRESSES_SQL, address_count // 2)
+        await connection.execute(_SKIP_ADDRESSES_SQL, address_count * 9 // 16)
         await connection.execute(f"NOTIFY {VERSION_CHANNEL}")
         rows = await connection.fetch("SELECT name FROM node_state")
         change.notified_hosts.update(row["name"] for row in rows)

@@ -20,11 +20,12 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
 from hitless_cloud.services.store.ledger import LedgerChange
 
-# A report can arrive after a later one, so a state only advances.
+# A report can arrive after a later one, so a state only advances. `_record_exits` ends a
+# running guest.
 _GUEST_STATES_SQL = """
 UPDATE guests g SET state = r.state
 FROM unnest($1::text[], $2::uuid[], $3::text[]) r (host, id, state)
-WHERE g.id = r.id AND g.host = r.host AND g.state <> r.state AND g.state <> 'exited'
+WHERE g.id = r.id AND g.host = r.host AND g.state NOT IN ('running', 'exited')
 RETURNING g.host, g.spare_host"""
 
 # A guest that was requested for its host, as each probe is, has no other one.
@@ -164,9 +165,9 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
 async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
     await _record_guests(change, batch.guests)
+    await _record_exits(change, batch.guests)
     if batch.migrations:
         await _record_failed_starts(change, batch.guests)
-        await _record_absent_guests(change, batch.guests)
         await migrations.apply_reports(change, batch.migrations)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
@@ -206,11 +207,11 @@ def _get_marker(guest: GuestReport) -> str:
     return guest.migration.migration_id if guest.migration else ""
 
 
-async def _record_absent_guests(
+async def _record_exits(
     change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
-    if absent := [key for key, guest in guests.items() if _get_marker(guest) == ABSENT_MARKER]:
-        await unverified_exits.defer_exits(change, absent)
+    if exited := [key for key, guest in guests.items() if guest.state == "exited"]:
+        await unverified_exits.defer_exits(change, exited)
         if not await change.connection.fetchval(f"SELECT {history.IS_RECOVERING_SQL}"):
             await unverified_exits.confirm_exits(change)
 

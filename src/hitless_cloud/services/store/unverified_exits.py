@@ -1,6 +1,7 @@
-"""Defers the exit of a guest that its host does not have, while another host may run it.
+"""Defers the exit of a guest from before lost commits, while another host may run it.
 
-The lost commits may have held its migration, and tenants take `exited` for final.
+Those commits may have held its migration, which its first host then reports as an exit. Tenants
+take `exited` for final.
 """
 
 import uuid
@@ -11,6 +12,7 @@ from hitless_cloud.services.store.unverified_volumes import (
     REPORTED_VOLUME_IDS_SQL,
     SILENT_HOSTS_SQL,
     UNREPORTED_HOSTS_SQL,
+    build_unverified_sql,
 )
 
 CREATE_TABLE_SQL = "CREATE TABLE IF NOT EXISTS unverified_exits (id uuid PRIMARY KEY, host text)"
@@ -19,8 +21,11 @@ INSERT INTO unverified_exits
 SELECT id, host FROM guests JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
 WHERE state = 'running' ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
 
-_EXITS = f"""unverified_exits e WHERE NOT EXISTS ({{}}) AND NOT EXISTS (
-    SELECT FROM guests WHERE id = e.id AND volume_id = ANY ({REPORTED_VOLUME_IDS_SQL}))"""
+# Also selects the exit of a guest that has moved since, which has no effect.
+_EXITS = f"""unverified_exits e WHERE NOT EXISTS (
+    SELECT FROM guests g
+    WHERE (g.id, g.host) = (e.id, e.host) AND {build_unverified_sql("g.volume_id")}
+      AND (EXISTS ({{}}) OR g.volume_id = ANY ({REPORTED_VOLUME_IDS_SQL})))"""
 _VERIFIED_EXITS = _EXITS.format(UNREPORTED_HOSTS_SQL)
 # An older agent reports only after its upgrade, and an absent guest blocks a drain for that.
 _UNOPPOSED_EXITS = _EXITS.format(SILENT_HOSTS_SQL)
