@@ -44,6 +44,8 @@ ALLOW_ECHO = tuple(SecurityRule(p, ECHO_PORT, ECHO_PORT, "0.0.0.0/0") for p in (
 
 
 class Namespace:
+    timeout_s = 60  # Of each `run`.
+
     def __init__(self):
         self.sockets = []
         ready = threading.Event()
@@ -61,7 +63,7 @@ class Namespace:
             self.loop.run_forever()
 
     def run(self, coroutine):
-        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(60)
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(self.timeout_s)
 
     def call(self, function, *arguments, **keywords):
         async def call_function():

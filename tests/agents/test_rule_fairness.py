@@ -94,6 +94,7 @@ def test_successor_first_deletes_the_generations_of_killed_successors(overlay):
 @pytest.mark.chaos
 def test_successor_loads_many_rules_without_a_stall_of_its_start_timeout(overlay, monkeypatch):
     host, times = overlay.hosts[1], []
+    host.timeout_s = 600  # As long as a node agent waits.
     host.conductor.update_state(ports=tuple(build_large_ports(1, 100)))
     block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 400)
     monkeypatch.setattr(agent, "report_progress", lambda: times.append(time.monotonic()))
