@@ -7,6 +7,8 @@
 **Fix.** For an older destination, which the ALPN name shows, the source describes the closed end as about to send its FIN. The released code then delivers it over loopback before the guest resumes.
 For other state, the source waits up to 15 s if it is queued, and then reports `not_migratable` with the port and the state. The drain retries by itself, and names `host postpone-reboot`.
 
+An older source omits the closed end, so the upgrade's own migration reset such a connection, which then could not return (fixes-7/03). The destination now adds that end itself.
+
 **Tests.** `test_half_closed_loopback_connection_moves_to_a_released_hypervisor` and `test_sockets_move_to_a_released_hypervisor_and_back`.
 
 **Still open.** No fix is possible for a newer option: the released destination sets only those of its own table, and the source has no other access to that socket. Dropping it would change the guest silently.

@@ -1,5 +1,7 @@
 """A released hypervisor restores the sockets that it can, and refuses the others."""
 
+import asyncio
+
 import pytest
 
 from hitless.linux.tcp_repair import TcpState
@@ -69,6 +71,9 @@ async def test_half_closed_loopback_connection_moves_to_a_released_hypervisor(co
         assert await execute(spec, CLOSE_LOCAL_SERVER) is None
         outcome = await cluster.migrate(spec)
         assert outcome.status == "switched", outcome
+        assert await execute(spec, READ_STATES) == [TcpState.CLOSE_WAIT] * 2
+        assert (await cluster.migrate(spec)).status == "switched"
+        await asyncio.sleep(0.5)  # The ACK of the FIN is delayed, and could get a RST.
         assert await execute(spec, READ_STATES) == [TcpState.CLOSE_WAIT] * 2
         sizes = await execute(spec, "result = [read_sizes(101), read_sizes(102)]")
         assert sizes == [[0], [7, 0]]

@@ -491,6 +491,7 @@ def cancel_reading(guest: Guest) -> None:
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
+    states = [*states, *_describe_local_orphans(states, guest.spec.address)]  # For an older source.
     originals = [
         state
         for state in states
