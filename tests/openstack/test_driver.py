@@ -132,13 +132,22 @@ async def test_reservation_names_the_host_without_free_vcpus(cloud, driver, serv
     assert await driver.list_migrations() == []
 
 
-async def test_cancelled_migration_leaves_the_server_on_its_source(cloud, driver, server_id):
+@pytest.fixture
+def slow_server_id(cloud, server_id):
+    """At 1 MiB/s, its copy cannot end before an abort. libvirt keeps that limit for later ones."""
+    node = cloud.nodes[SOURCE]
+    speed_mib_per_s = node.run_script(f"virsh migrate-getspeed {server_id}")
+    node.run_script(f"virsh migrate-setspeed {server_id} 1")
+    yield server_id
+    node.run_script(f"virsh migrate-setspeed {server_id} {speed_mib_per_s}")
+
+
+async def test_cancelled_migration_leaves_the_server_on_its_source(cloud, driver, slow_server_id):
+    server_id = slow_server_id
     sql = "SELECT resource_provider_id, consumer_id, used FROM placement.allocations"
     allocations = sorted(cloud.query_database(sql))
     move = Move("cancelled", server_id, SOURCE, DESTINATION)
     assert await driver.reserve([move], cordon=None, owner="test")
-    # At 1 MiB/s, the copy cannot end before the abort.
-    cloud.nodes[SOURCE].run_script(f"virsh migrate-setspeed {server_id} 1")
     await driver.start_migration(move.migration_id, 1100, 0)
     await wait_for_migration(driver, move, lambda item: item.copied_mib > 0)
     assert server_id in {guest.guest_id for guest in (await driver.get_host(DESTINATION)).incoming}
