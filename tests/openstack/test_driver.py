@@ -32,7 +32,8 @@ async def driver(cloud, deployment):
         password_file=str(deployment.directory / "token"),
     )
     driver = OpenStackDriver(msgspec.convert(table, OpenStackConfig), None, database)
-    await driver.fence(1)
+    # HAProxy refuses an earlier epoch, and a later one would end the server's term.
+    await driver.fence(deployment.run_query("status")["epoch"])
     await driver.list_hosts({})
     yield driver
     await driver.close()
