@@ -86,4 +86,19 @@ All ran on a shared machine, at load averages of 35 to 140. The lab gained cinde
 | The copy of openstack/12, and openstack/08, in that lab | Passed |
 | openstack/01, in that lab | Passed with no downgrade. One guest of the host **lost 1 of 2,311 pings** early in the switch, for an unknown cause |
 
-Each test of `make test-openstack` has thus passed or shown its known issue, but not in one invocation.
+## Runs on the final driver
+These followed the fixes of [the holds](openstack-holds-and-reboots.md) and [the fence](openstack-fence-epochs.md), at load
+averages of 10 to 190. `test_upgrade` reboots its three drained hosts again.
+
+| Run | Result |
+|---|---|
+| `make test-openstack`: `test_messaging`, `test_rollback`, `test_upgrade` | Passed: 0 of 517,429 pings lost, 0 of 19,864 requests failed, 110 backups |
+| Its `test_driver`, `test_known_issues`, `test_canary` | **Failed**: the test of a long pause timed out before its assertion. The test of an abort had left that server's migrations at 1 MiB/s, and now restores the speed. The other eight passed or showed their known issue |
+| `test_driver`, `test_known_issues`, on a later main | **Five errors**: the tests' driver had the epoch 1, and a first leader no longer has. It now takes the server's. The three known issues showed |
+| The tests of a reservation, an abort and a long pause, after both changes | Two passed, and the pause showed |
+| openstack/02 to /11 | Passed |
+| openstack/12 | **No verdict**: it ends its download only after the switch, which waits for the download and then pauses with the task's ID |
+| Its copy | Passed. The importer was the second replica, so the run shows only that the first one waited for it |
+| openstack/01, after /08 in one lab | **No verdict**: Nova refused its server, since the upgrade had already reached that host |
+
+Each test of `make test-openstack` has thus passed or shown its known issue on this driver, but not in one invocation.
