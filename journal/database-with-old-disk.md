@@ -30,7 +30,8 @@ A model-run test of the fix found both (fixes-8/01, 02).
 | After an edit of the inventory, an old disk went unnoticed. | Each changed node raised the revision, past the replica's. | A replica raises it by 2^20, and is compared with the revision at the start of the term. | `test_changes_of_the_inventory_hide_no_old_disk` |
 | A node that came from another fleet made the leader adopt that fleet's version, without any fault. | Its replica had a greater revision. | Replicas carry a fleet ID. After a lost database, the ID of most replicas counts. | `test_replica_of_another_fleet_is_ignored` |
 
-**Still open.** A fleet that has never had an upgrade has no ID. With a moved node, its next leader sees what a lost database
-and lost disks would show, and takes that node's version. `test_fleet_without_an_upgrade_ignores_the_replica_of_another` is expected
-to fail. Not tried: ignoring a replica while most nodes have none. Also, by reading, an old disk loses a later cordon of a
+A fleet that had never had an upgrade still had no ID, and took a moved node's version. It now gets one from the first recovery in which
+every node answers without a replica, and each node without one counts for that ID
+(`test_fleet_without_an_upgrade_ignores_the_replica_of_another`). A new database whose first inventory has such a node cannot be told
+from a lost one. By reading, an old disk loses a later cordon of a
 node whose entry in the inventory has changed since.

@@ -519,9 +519,9 @@ async def test_replica_of_another_fleet_is_ignored(fleet, server, is_restored):
     assert (await fleet.list_releases(), await fleet.count_expansions()) == (["1", "1"], 0)
 
 
-@mark_known_issue("database-with-old-disk")
 async def test_fleet_without_an_upgrade_ignores_the_replica_of_another(fleet, elect_leader):
     driver = await elect_leader()
+    await driver.recover_state(is_outdated=True)  # As the first leader of an empty journal does.
     await driver.list_members()
     await fleet.switch_node("node-1", "2")
     version = dict.fromkeys(("cap", "floor", "contracted"), "2")
@@ -529,6 +529,4 @@ async def test_fleet_without_an_upgrade_ignores_the_replica_of_another(fleet, el
     path = Path(fleet.agents["node-1"].config.state_directory, "replica-static_schema")
     path.write_bytes(msgspec.json.encode(replica | {"fleet_id": "staging"}))
     await driver.recover_state(is_outdated=True)
-    contracted = (await driver.get_version()).contracted
-    with expect_known_issue():
-        assert contracted == "1"
+    assert (await driver.get_version()).contracted == "1"

@@ -81,13 +81,21 @@ class Replicas:
     async def load_schema(self, is_outdated: bool) -> tuple[SchemaReplica | None, list[Blocker]]:
         """Return the latest replica, and a blocker for each node that does not answer.
 
-        With `is_outdated`, the fleet's ID becomes that of most replicas.
+        With `is_outdated`, the fleet's ID becomes that of most replicas. A fleet without any gets
+        its own, for which each node without a replica counts.
         """
         nodes = list(self._store.state.nodes)
         replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
         found, own_id = list(filter(None, replicas.values())), self._id_store.state.fleet_id
         found = [item for item in found if is_outdated or not self.is_foreign(item)]
         counts = collections.Counter(item.fleet_id for item in found)
+        if own_id:
+            counts[own_id] += list(replicas.values()).count(None)
+            found = [
+                r for r in found if r.fleet_id == own_id or counts[r.fleet_id] > counts[own_id]
+            ]
+        elif replicas and not (found or blockers):
+            await self._create_fleet_id()
         latest = max(
             found,
             key=lambda r: (counts[r.fleet_id], r.fleet_id == own_id, r.revision),
@@ -109,10 +117,13 @@ class Replicas:
         """Raises BlockedError."""
         return await self._load(node, _CORDONS_NAME, CordonReplica)
 
-    async def _get_current_schema(self) -> SchemaReplica:
+    async def _create_fleet_id(self) -> None:
         if not self._id_store.state.fleet_id:
             async with self._id_store.edit() as document:
                 document.fleet_id = document.fleet_id or uuid.uuid4().hex
+
+    async def _get_current_schema(self) -> SchemaReplica:
+        await self._create_fleet_id()
         if not (self.created and self.created[-1].describes_state(self._store.state)):
             async with self._store.edit() as state:
                 state.revision += _SCHEMA_REVISION_STEP
