@@ -110,7 +110,7 @@ real-time priority too.
 | Guests, the storage server | The other three quarters | The third quarter |
 | The hosts' agents and their successors | The other three quarters | The same, so they can still delay a guest |
 
-Since the kernel forwards the guests' packets, their quarter was [too small](pauses-at-full-size.md#the-trace) at Morrow's size, until the hypervisor steered that work to its own CPUs.
+Since the kernel forwards the guests' packets, their quarter is [too small](pauses-at-full-size.md#the-trace) at Morrow's size.
 
 ## Success ratios in the fault scenarios
 

@@ -1,4 +1,4 @@
-# Guests pause for over 200 ms at Morrow's size (partly fixed)
+# Guests pause for over 200 ms at Morrow's size (open)
 
 **Found by** model runs of `morrow.toml` (K1).
 
@@ -52,9 +52,9 @@ Those were missed wake-ups, and a corrected trace on D had none.
 | Cheaper probes; `prepare_concurrency` 4 | 248, 382 and 273 ms with the latter. Neither helped. |
 | 12 CPUs for guests and 12 for hypervisors and probes, in `select_cpus` | 2 of 3 passed, against 1 of 3. Not kept: it changes the test and not the product, and does not make it pass. |
 
-## Fixed: forwarding on the guests' CPUs
+## Tried and undone: forwarding on the hypervisor's CPUs
 
-If the hypervisor has more CPUs of its own than the guests, it now steers each new guest's packets to one of them, with RPS on the host's TUN. Forwarded and relayed packets both
+In commit 929e858, a hypervisor with more CPUs of its own than the guests steers each new guest's packets to one of them, with RPS on the host's TUN. Forwarded and relayed packets both
 arrive there, so a gate cannot reorder them. The scenario, the probes, the checker and the lab's division of the CPUs are unchanged.
 
 All runs, on two more idle machines; E's were alternated. Beside them, `/proc/stat` was read every 100 ms, and `bpftrace` recorded the batches of page migration.
@@ -82,6 +82,10 @@ with the default settings, is therefore unchanged, and **that is nearly every re
 `traffic.toml` ran five times with this division of the CPUs forced, alternated on a shared machine with 6 to 9 CPUs stolen. All finalized, and [all failed](limits-on-busy-cpus.md). With RPS they
 lost 1,135, 0 and 0 datagrams and reordered 1, 28,681 and 28,816; without it, 3,151 and 2,249, and 28,655 and 70,954. Those were all inbound, which is not steered. The echoed flow had neither.
 
+**Why it was undone.** A model-run test of that change, with 2 CPUs for the hypervisor and 1 for the guests, found two worse bugs. Beside a guest that sent UDP from 16 sockets, the
+guests on its steering CPU lost 31 to 34% of their pings, and 92% with 128 sockets; without RPS they lost none. And 3 of 6 drains of such a guest missed a switchover, and four reordered up to 10,196
+datagrams, against none in seven without it. Lost packets are worse than late ones. The figures below with RPS still show what remains once the guests have CPU time.
+
 ## Still open: page migration in the one kernel
 
 With RPS, each probe of over 200 ms met either 8 or more stolen CPUs, or a batch of `kcompactd` for its whole duration. That thread unmaps up to 480 pages from every process, copies
@@ -101,5 +105,5 @@ walks every process that maps the file, or because the thread was preempted; tha
 The product cannot prevent it. `mlock` does not exempt a page while `vm.compact_unevictable_allowed` is 1, the default. Private copies of the hypervisor's code would not protect the probes, nbdkit
 or the guests. `vm.compaction_proactiveness=0` should, but it applies to the whole machine, so the lab does not set it, and **it was not tried**. The runs on several machines remain unexplained.
 
-**Tests.** `tests/hypervisor/test_packet_steering.py` fails without the fix. `test_handoffs_at_morrows_size_...` in `tests/lab/test_open_bugs.py` is still expected to fail at times.
+**Tests.** `test_handoffs_at_morrows_size_...` in `tests/lab/test_open_bugs.py` is expected to fail.
 The runs above used its scenario; the test itself has not been run.

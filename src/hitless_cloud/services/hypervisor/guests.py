@@ -29,7 +29,7 @@ from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.guest import DESCRIPTOR_COUNT, Guest
-from hitless_cloud.services.hypervisor.kernel_path import KernelPath, select_forwarding_cpus
+from hitless_cloud.services.hypervisor.kernel_path import KernelPath
 from hitless_cloud.services.hypervisor.launcher import NICE_BY_RUNTIME, Sandbox
 from hitless_cloud.services.hypervisor.launching import LauncherClient, execute_command
 from hitless_cloud.services.hypervisor.messages import get_interface_name
@@ -91,16 +91,14 @@ class GuestTable:
         self.context = context
         self.guests: dict[str, Guest] = {}
         self.poller = Poller()
-        config = context.config.hypervisor
-        cpus = config.guest_cpus if config else ()
-        forwarding_cpus = select_forwarding_cpus(config.cpus if config else (), cpus)
-        self.kernel_path = KernelPath(context.service.runtime_directory, forwarding_cpus)
+        self.kernel_path = KernelPath(context.service.runtime_directory)
         self.tasks = TaskSet()
         # Clear during a handoff, in which no guest may leave the table.
         self.removal_allowed = asyncio.Event()
         self._packet_memory: PacketMemory | None = None
         self._command = command
         self._store = context.service.descriptors
+        cpus = context.config.hypervisor.guest_cpus if context.config.hypervisor else ()
         self._launcher = LauncherClient(self.runtime_name, command, cpus)
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}

@@ -16,8 +16,7 @@ import mmap
 import os
 import socket
 import time
-import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +25,6 @@ from hitless.linux.bpf_assembler import assemble_program
 from hitless.linux.files import write_file
 from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.netlink import Netlink
-from hitless.linux.packet_steering import set_receive_cpu
 from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, ServiceContext
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.services.hypervisor import packet_programs as programs
@@ -54,16 +52,6 @@ def _get_gate_indexes(slot_index: int) -> tuple[int, int]:
     return 2 * slot_index + 3, 2 * slot_index + 4
 
 
-def select_forwarding_cpus(hypervisor_cpus: Sequence[int], guest_cpus: Sequence[int]) -> list[int]:
-    """Return the hypervisor's own CPUs if they outnumber the guests', and otherwise none.
-
-    Forwarding costs more than sending, so it fills a small set of `guest_cpus`, and it would fill
-    a small set of `hypervisor_cpus` (journal/pauses-at-full-size.md).
-    """
-    own_cpus = sorted(set(hypervisor_cpus) - set(guest_cpus))
-    return own_cpus if 0 < len(set(guest_cpus)) < len(own_cpus) else []
-
-
 def _ensure_spare_link(connection: Netlink) -> int:
     """Return the index of an interface of the host that carries no packets."""
     if links.read_link(connection, _SPARE_LINKS[0]) is None:
@@ -87,9 +75,7 @@ def _add_hooks(connection: Netlink, spare_index: int, *indexes: int) -> None:
 class KernelPath:
     """Changes nothing that packets use before `start`."""
 
-    def __init__(self, runtime_directory: str, forwarding_cpus: Sequence[int] = ()) -> None:
-        """Without `forwarding_cpus`, the host forwards a guest's packet on that guest's CPU."""
-        self._forwarding_cpus = forwarding_cpus
+    def __init__(self, runtime_directory: str) -> None:
         self.feature = b""  # Equal in two hypervisors that have the same map.
         self._map_path = Path(runtime_directory, _MAP_FILE_NAME)
         self._map: int | None = None
@@ -192,13 +178,6 @@ class KernelPath:
     def attach_host_tun(self, slot_index: int, tun_index: int, *, is_idle: bool) -> None:
         gate_index, _ = _get_gate_indexes(slot_index)
         self._attach(tun_index, bpf.EGRESS, programs.build_send, gate_index, is_idle=is_idle)
-        if is_idle and (cpus := self._forwarding_cpus):
-            # Forwarded and relayed packets both arrive on this TUN, so one CPU keeps their order.
-            name = socket.if_indextoname(tun_index)
-            try:
-                set_receive_cpu(name, cpus[zlib.crc32(name.encode()) % len(cpus)])
-            except OSError as error:
-                _log.warning("cannot steer the packets of %s: %s", name, error)
 
     def close_later(self, descriptor: int) -> None:
         """The last close of a packet socket waits for an RCU grace period."""
