@@ -50,6 +50,7 @@ had; it now returns to that server.
   the exit of each guest from before the loss until every host has ruled it out. The first version deferred only reports with a new marker, which a
   migration's source and older agents do not send (fixes-9/01). Cost: beside a silent host, such a guest that has really ended reads `running`, and a
   batch of reports with an exit takes three more statements.
+- A restored reservation kept its guest from the host that ran it, for the whole pause of the upgrade (fixes-9/02). The adoption now cancels it.
 - Two recoveries each skipped half the addresses, and so returned to the lost ones. Each now skips 9/16.
 - A PATCH tested only the tick, which a forced election need not lose, and a PUT of rules tested only the timeline. Both test both now.
   Cost: a PATCH reads the control file.

@@ -6,6 +6,7 @@ import uuid
 import msgspec
 import pytest
 
+from hitless.orchestrator.driver import Move
 from hitless_cloud.compat import cap
 from hitless_cloud.services.messages import (
     ABSENT_MARKER,
@@ -19,7 +20,7 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.store import history, operations
 from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from tests.control.test_api import get_error
-from tests.support.control_plane import get_guests, get_tenant_token, report_guest
+from tests.support.control_plane import get_guests, get_tenant_token, report_guest, start_migration
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -543,3 +544,21 @@ async def test_second_recovery_does_not_return_to_the_addresses_that_the_first_l
     await cloud.database.execute("UPDATE database_history SET is_recovering = false")
 
     assert not (await cloud.create_server())["address"].startswith("10.64.0.")
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+async def test_restored_reservation_does_not_keep_a_guest_from_its_host(
+    cloud, host, monkeypatch, is_started
+):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+    moves = [Move("move", spec.guest_id, "host-0", "host-1")]
+    assert await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    if is_started:  # Then its two ends report the outcome.
+        await cloud.run_operation(start_migration, "move", 100, 0)
+
+    await report_unlisted_guest(other, spec)
+
+    [row] = await cloud.database.fetch("SELECT host, spare_host, phase FROM guests, migrations")
+    expected = ("host-0", "host-1", "preparing") if is_started else ("host-1", None, "aborted")
+    assert tuple(row) == expected

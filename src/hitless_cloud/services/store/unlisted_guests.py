@@ -20,6 +20,7 @@ from hitless_cloud.services.store.ledger import (
     change_ledger,
     update_routes,
 )
+from hitless_cloud.services.store.migrations import edit_migration
 from hitless_cloud.services.store.unverified_volumes import (
     RESPONSIVE_NODES_SQL,
     build_unverified_sql,
@@ -36,12 +37,14 @@ _MOVE_SQL = f"""
 UPDATE guests g SET host = $2, state = 'running', unrouted_since = NULL, applied_rules_revision = 0,
     rules_revision = g.rules_revision + 1
 FROM guests previous
-WHERE g.id = $1 AND previous.id = $1 AND g.migration_id IS NULL AND (
+WHERE g.id = $1 AND previous.id = $1 AND NOT EXISTS (
+    SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved'
+) AND (
     g.state IN ('pending', 'exited', 'lost') OR (g.id, g.host) IN (TABLE unverified_exits)
     OR (g.state = 'running' AND g.host <> $2 AND g.host IN ({_SILENT_HOSTS_SQL}))
     OR (g.state = 'starting' AND (
         (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
-RETURNING previous.host"""
+RETURNING previous.host, g.migration_id"""
 # The removal of its recorded host has detached the volume of a `lost` guest.
 _RESTORE_GUEST_SQL = """
 WITH cancelled AS (DELETE FROM unverified_exits WHERE id = $1)
@@ -117,6 +120,10 @@ async def _move_guest(change: LedgerChange, guest_id: uuid.UUID, host: str) -> b
     change.notified_hosts.update(row["host"] for row in rows)
     if rows:
         await change.connection.execute(_RESTORE_GUEST_SQL, guest_id)
+        if migration_id := rows[0]["migration_id"]:  # A reservation, which no agent has seen.
+            async with edit_migration(change, migration_id) as migration:
+                if migration is not None:
+                    migration.request_abort("cancelled", f"the guest already runs on {host}")
     return bool(rows)
 
 
