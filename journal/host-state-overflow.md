@@ -28,6 +28,10 @@ at each progress, for about 10 minutes in all. A longer timeout in the manifest 
 the gate after every reboot. In one lab, a host with 300,000 rules prepared for 44 s and was upgraded. That upgrade paused for 6 s and resumed
 by itself, because the old agent missed a ping, probably while it read its rules back.
 
+**Open.** In one lab with 800,000 rules, the most that the limits admit, the agent missed 4 pings and was killed about every 150 s, and the rules were
+not all applied within 13 minutes. The likely cause is a step that handles all rules at once on the event loop, such as their read-back (9 µs a rule); it was not
+traced, and no fix was tried. `test_event_loop_runs_while_many_rules_are_read_back` is expected to fail.
+
 **Limits.** After a crash of its agent, such a host applies no change until all rules are loaded again.
 
 **Cost.** One scan of `guests` in each scheduling round, and a count for each placement and reservation. A host
@@ -35,6 +39,6 @@ that an earlier release filled beyond the limits keeps its guests. On a host abo
 interface an operator takes down gets its port back only with its next change or the agent's restart.
 
 **Tests.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host`, `tests/control/test_tenant_limits.py`, the
-last two tests of `tests/agents/test_rule_fairness.py`, and `tests/node/test_long_preparation.py`.
+tests of successors in `tests/agents/test_rule_fairness.py`, and `tests/node/test_long_preparation.py`.
 
 **Reruns.** api/05 had no verdict in 3 runs on a busier machine, and passed unchanged in a later one.

@@ -11,7 +11,9 @@ from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network import agent, port_queue
 from hitless_cloud.services.network.host import HostNetworkAgent
 from hitless_cloud.services.network.port_queue import PortQueue
+from hitless_cloud.services.network.ruleset import RulesetReader
 from tests.agents.overlay import is_received
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import block_until
 
 
@@ -148,3 +150,23 @@ def test_only_an_agent_without_a_predecessor_starts_before_its_rules_are_loaded(
 
     overlay.wait_until_applied()
     assert not overlay.client.is_answered(guest.floating_address)
+
+
+@mark_known_issue("host-state-overflow")
+def test_event_loop_runs_while_many_rules_are_read_back(overlay, monkeypatch):
+    """The time for which it is blocked grows with the rules, until the agent misses its pings."""
+    host, has_rules, threads = overlay.hosts[1], RulesetReader._has_rules, set()
+
+    def record_thread(reader, name, chain):
+        if "10.128.1.0" in name:
+            threads.add(threading.current_thread())
+        return has_rules(reader, name, chain)
+
+    monkeypatch.setattr(RulesetReader, "_has_rules", record_thread)
+    host.conductor.update_state(ports=tuple(build_large_ports(1, 1)))
+    overlay.wait_until_applied()
+    host.query_problems()
+    block_until(lambda: threads)
+
+    with expect_known_issue():
+        assert host.call(threading.current_thread) not in threads
