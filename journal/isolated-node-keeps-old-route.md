@@ -9,6 +9,9 @@ host had deleted or given back its guest stayed there.
 **Fix.** Such a node moves a route once another host has listed the guest for 12 s and the routed host has not. The conductor's route returns as soon
 as its host lists the guest again, or a conductor answers. A host from which the node has never had a list, such as one of 0.2.0, keeps its routes.
 
+**A regression** (fixes-9/03). A destination's agent that restarts in an outage lists no guest, so the route moved back to the forwarding source, and
+stayed for up to 10 s after the outage, until the watch returned. It now returns with the first heartbeat.
+
 **Rejected.** Waiting for cordoned nodes in migrations would stop every drain while a network node reboots.
 
 **Cost.** The guest is unreachable through that node for 12 to 17 s. A host can draw the traffic of a dead host's guests from such a node.

@@ -157,7 +157,6 @@ def test_node_without_a_conductor_follows_a_guest_that_its_host_no_longer_lists(
         monkeypatch.setattr(gateway_agent, "_UNLISTED_TIMEOUT_S", 3600)
     else:
         first.agent.link.get_heartbeat_age_s = lambda: 1
-        first.conductor.update_state(routes=())
     block_until(lambda: get_routed_host() == source.tunnel_address)
     list_count = len(lists)
     block_until(lambda: len(lists) > list_count + 4 or not is_source_listing)

@@ -293,6 +293,14 @@ class GatewayNetworkAgent(NetworkAgent):
         if self._changed_destinations:
             self.converge(rules_changed=True)
 
+    def _restore_conductor_routes(self) -> None:
+        """A watch returns an unchanged revision only at its timeout. New guests' routes stay."""
+        self._disputed_since.clear()
+        if routes := [item for item in self._replaced_routes.values() if item.tunnel_address]:
+            for route in routes:
+                self._set_route(self._replaced_routes.pop(route.address))
+            self.converge(rules_changed=False)
+
     def _follow_listed_guest(self, address: str, tunnel_address: str) -> None:
         """A route stays while its host lists the guest, as a migration's forwarding source does."""
         next_hops, now = self._routes.get(f"{address}/32"), time.monotonic()
@@ -371,7 +379,7 @@ class GatewayNetworkAgent(NetworkAgent):
         if self.revision >= 0 and is_isolated:
             self._add_unknown_guests(guest_lists)
         else:
-            self._disputed_since.clear()
+            self._restore_conductor_routes()
         if self.failure:
             return
         was_healthy, previous = self._is_healthy(), (self._superseded, self._link_problem)
