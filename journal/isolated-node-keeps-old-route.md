@@ -10,7 +10,8 @@ host had deleted or given back its guest stayed there.
 as its host lists the guest again, or a conductor answers. A host from which the node has never had a list, such as one of 0.2.0, keeps its routes.
 
 **A regression** (fixes-9/03). A destination's agent that restarts in an outage lists no guest, so the route moved back to the forwarding source, and
-stayed for up to 10 s after the outage, until the watch returned. It now returns with the first heartbeat.
+stayed for up to 10 s after the outage, until the watch returned. It now returns with the first heartbeat. That still lost
+connections for 0.8 s, so only a node that is cordoned, or restarted without a conductor, moves a route that a conductor sent.
 
 **Rejected.** Waiting for cordoned nodes in migrations would stop every drain while a network node reboots.
 

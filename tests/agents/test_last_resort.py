@@ -161,3 +161,15 @@ def test_node_without_a_conductor_follows_a_guest_that_its_host_no_longer_lists(
     list_count = len(lists)
     block_until(lambda: len(lists) > list_count + 4 or not is_source_listing)
     assert get_routed_host() == source.tunnel_address
+
+
+def test_node_in_service_keeps_a_conductors_route(overlay, monkeypatch):
+    monkeypatch.setattr(gateway_agent, "_UNLISTED_TIMEOUT_S", 0)
+    gateway, (routed, other), guest = overlay.gateways[0], overlay.hosts, overlay.guests[0]
+
+    def follow_other_host():
+        gateway.agent._listing_hosts.add(routed.tunnel_address)
+        gateway.agent._follow_listed_guest(guest.address, other.tunnel_address)
+        return gateway.agent._routes[f"{guest.address}/32"][0].tunnel_destination
+
+    assert gateway.call(follow_other_host) == routed.tunnel_address

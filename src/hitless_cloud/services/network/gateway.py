@@ -309,8 +309,11 @@ class GatewayNetworkAgent(NetworkAgent):
         if replaced and replaced.tunnel_address == tunnel_address:
             self._set_route(self._replaced_routes.pop(address))
         elif routed_host != tunnel_address:
+            # No migration completes without a node that is not cordoned, so its routes hold.
+            is_confirmed = not self._draining and (replaced is None or replaced.tunnel_address)
             if routed_host and (
-                routed_host not in self._listing_hosts
+                is_confirmed
+                or routed_host not in self._listing_hosts
                 or now < self._disputed_since.setdefault(address, now) + _UNLISTED_TIMEOUT_S
             ):
                 return
