@@ -100,5 +100,6 @@ averages of 10 to 190. `test_upgrade` reboots its three drained hosts again.
 | openstack/12 | **No verdict**: it ends its download only after the switch, which waits for the download and then pauses with the task's ID |
 | Its copy | Passed. The importer was the second replica, so the run shows only that the first one waited for it |
 | openstack/01, after /08 in one lab | **No verdict**: Nova refused its server, since the upgrade had already reached that host |
+| openstack/01, in a new lab | Passed: no downgrade, and 0 of 3,944 pings lost |
 
 Each test of `make test-openstack` has thus passed or shown its known issue on this driver, but not in one invocation.
