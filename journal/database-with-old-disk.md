@@ -32,6 +32,18 @@ A model-run test of the fix found both (fixes-8/01, 02).
 
 A fleet that had never had an upgrade still had no ID, and took a moved node's version. It now gets one from the first recovery in which
 every node answers without a replica, and each node without one counts for that ID
-(`test_fleet_without_an_upgrade_ignores_the_replica_of_another`). A new database whose first inventory has such a node cannot be told
-from a lost one. By reading, an old disk loses a later cordon of a
+(`test_fleet_without_an_upgrade_ignores_the_replica_of_another`).
+
+A model-run test of the fleet ID found three more bugs.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With an old disk and late node agents, a rollback passed the contract (two ways). | The leader saved replicas on the first nodes that answered. That created a new ID, or raised the revision once for each node, and so hid the later replicas. | It saves none before it has read every node, and creates a replica under a lock. | `test_no_replica_is_replaced_before_every_node_was_read` |
+| A node that returned from another fleet lost its cordon. | Revisions of two fleets were compared. | The cordons beside a foreign schema replica are replaced. | `test_cordon_replica_of_another_fleet_removes_no_cordon` |
+
+While one node is silent, missing replicas are therefore written only by the next schema step.
+
+**Still open.** If a moved node is there at a fleet's first leader of this version, the fleet has no ID, and that node's replica wins
+(`test_fleet_without_replicas_of_its_own_ignores_that_of_another`). Ignoring a replica that few nodes have was rejected: a lost database
+beside new nodes, or beside agents of 0.2.0, looks the same, and would then repeat schema steps. A recovery also takes a foreign node's cordons. By reading, an old disk loses a later cordon of a
 node whose entry in the inventory has changed since.

@@ -530,3 +530,58 @@ async def test_fleet_without_an_upgrade_ignores_the_replica_of_another(fleet, el
     path.write_bytes(msgspec.json.encode(replica | {"fleet_id": "staging"}))
     await driver.recover_state(is_outdated=True)
     assert (await driver.get_version()).contracted == "1"
+
+
+def get_replica_path(fleet, node, name):
+    return Path(fleet.agents[node].config.state_directory, f"replica-static_{name}")
+
+
+def edit_replica(path, **fields):
+    path.write_bytes(msgspec.json.encode(msgspec.json.decode(path.read_bytes()) | fields))
+
+
+async def start_watching_leader(fleet, server):
+    await server.stack.aclose()
+    server.stack.push_async_callback((driver := await fleet.create_driver(9)).close)
+    await driver.fence(9)
+    await driver.watch_state(lambda: True)
+    return driver
+
+
+async def test_no_replica_is_replaced_before_every_node_was_read(fleet, server):
+    """A silent node may have the only sign that the database is outdated."""
+    await server.apply("ready_to_finalize")
+    driver = await start_watching_leader(fleet, server)
+    (path := get_replica_path(fleet, "node-0", "schema")).unlink()
+    fleet.agents["node-1"].kill_agent()
+    await driver.uncordon("node-0", "operator")
+    assert not path.exists()
+    await fleet.agents["node-1"].start()
+    await driver.uncordon("node-1", "operator")
+    assert path.exists()
+
+
+async def test_cordon_replica_of_another_fleet_removes_no_cordon(fleet, server):
+    await server.apply("finalized", finalize=True)
+    driver = await start_watching_leader(fleet, server)
+    await driver.cordon("node-1", "operator")
+    edit_replica(get_replica_path(fleet, "node-1", "schema"), fleet_id="staging")
+    edit_replica(get_replica_path(fleet, "node-1", "cordons"), revision=1 << 40, owners=[])
+    driver = await start_watching_leader(fleet, server)
+    await driver.uncordon("node-1", "another owner")
+    cordons = get_replica_path(fleet, "node-1", "cordons").read_bytes()
+    assert msgspec.json.decode(cordons)["owners"] == ["operator"]
+
+
+@mark_known_issue("database-with-old-disk")
+async def test_fleet_without_replicas_of_its_own_ignores_that_of_another(fleet, elect_leader):
+    driver = await elect_leader()
+    await fleet.switch_node("node-1", "2")
+    version = dict.fromkeys(("cap", "floor", "contracted"), "2")
+    replica = {"format_version": 1, "revision": 9, "version": version, "attempts": {}}
+    content = msgspec.json.encode(replica | {"fleet_id": "staging"})
+    get_replica_path(fleet, "node-1", "schema").write_bytes(content)
+    await driver.recover_state(is_outdated=True)
+    contracted = (await driver.get_version()).contracted
+    with expect_known_issue():
+        assert contracted == "1"

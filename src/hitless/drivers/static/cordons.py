@@ -130,8 +130,11 @@ class Cordons:
                     state.revision = max(state.revision, replica.revision)
                     state.set_cordons(node, set(replica.owners))
 
-    async def compare_owners(self, node: str, *, is_complete: bool) -> None:
-        """Take a newer replica; with `is_complete`, replace an older one. Raises BlockedError."""
+    async def compare_owners(self, node: str, *, is_complete: bool, is_foreign: bool) -> None:
+        """Take a newer replica; with `is_complete`, replace an older one. Raises BlockedError.
+
+        With `is_foreign`, another fleet has written it, so it is always replaced.
+        """
         if self._locks[node].locked():  # That call may last for a drain, and saves the replica.
             return
         async with self._locks[node]:
@@ -139,12 +142,17 @@ class Cordons:
             if (record := self._store.state.nodes.get(node)) is None:
                 return
             owners, copied = set(record.cordons), set(replica.owners if replica else ())
-            if replica and copied != owners and replica.revision >= record.revision:
+            if (
+                replica
+                and not is_foreign
+                and copied != owners
+                and replica.revision >= record.revision
+            ):
                 owners = (owners & copied) | replace_maintenance_owners(copied - owners)
                 async with self._store.edit() as state:
                     state.revision = max(state.revision, replica.revision)
                     state.set_cordons(node, owners)
-            if is_complete and copied != owners:
+            if (is_complete or is_foreign) and copied != owners:
                 await self._replicas.save_cordons(node, owners)
 
 

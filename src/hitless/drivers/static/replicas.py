@@ -3,6 +3,7 @@
 A node gets its copy before it runs a command, so the copies lack no command that has started.
 """
 
+import asyncio
 import collections
 import contextlib
 import uuid
@@ -56,6 +57,7 @@ class Replicas:
         self._store = store
         self._nodes = nodes
         self._saved_revisions: dict[str, int] = {}  # Of the schema, by node.
+        self._creation_lock = asyncio.Lock()
 
     async def save_schema(self, required_node: str = "") -> None:
         """Skip each node that fails, except `required_node`."""
@@ -124,11 +126,12 @@ class Replicas:
 
     async def _get_current_schema(self) -> SchemaReplica:
         await self._create_fleet_id()
-        if not (self.created and self.created[-1].describes_state(self._store.state)):
-            async with self._store.edit() as state:
-                state.revision += _SCHEMA_REVISION_STEP
-            fields = (state.version, state.schema_attempts, self._id_store.state.fleet_id)
-            self.created.append(SchemaReplica(1, state.revision, *fields))
+        async with self._creation_lock:
+            if not (self.created and self.created[-1].describes_state(self._store.state)):
+                async with self._store.edit() as state:
+                    state.revision += _SCHEMA_REVISION_STEP
+                fields = (state.version, state.schema_attempts, self._id_store.state.fleet_id)
+                self.created.append(SchemaReplica(1, state.revision, *fields))
         return self.created[-1]
 
     async def _save(self, node: str, name: str, replica: T) -> None:

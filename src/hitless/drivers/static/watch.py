@@ -24,6 +24,7 @@ class ReplicaWatch:
         self._is_complete: Callable[[], bool] | None = None
         self._known_revision = 0  # Any greater one is this leader's, or of a lost state.
         self._due_times: dict[str, float] = {}  # By node that this leader has compared.
+        self._lagging_nodes: set[str] = set()  # Their replica does not describe the state.
 
     async def watch_state(self, is_complete: Callable[[], bool]) -> None:
         if self._is_complete is None:
@@ -34,6 +35,10 @@ class ReplicaWatch:
         now = time.monotonic()
         due_nodes = [node for node in nodes if self._due_times.get(node, now) <= now]
         await map_concurrently(self._compare_node, due_nodes)
+        # A save raises the revision, and may create an ID. Either could hide a later replica.
+        if self._due_times.keys() >= (names := self._store.state.nodes.keys()):
+            lagging_nodes, self._lagging_nodes = self._lagging_nodes & names, set()
+            await map_concurrently(self._replace_replica, lagging_nodes)
 
     async def compare_new_node(self, node: str) -> None:
         """Call it before a change of the cordons of `node`, which overwrites their replica."""
@@ -44,7 +49,7 @@ class ReplicaWatch:
         if self._is_complete is None:
             return
         replica = await self._replicas.load_node_schema(node)
-        if replica and self._replicas.is_foreign(replica):
+        if is_foreign := bool(replica and self._replicas.is_foreign(replica)):
             replica = None
         state, known = self._store.state, self._known_revision
         if replica and replica.revision > known and replica not in self._replicas.created:
@@ -52,7 +57,13 @@ class ReplicaWatch:
                 f"it had revision {known}, and {node} has a replica of {replica.revision}"
             )
         with contextlib.suppress(NodeUnreachableError, NodeRefusedError):  # Of a save.
-            await self._cordons.compare_owners(node, is_complete=self._is_complete())
+            await self._cordons.compare_owners(
+                node, is_complete=self._is_complete(), is_foreign=is_foreign
+            )
             if self._is_complete() and not (replica and replica.describes_state(state)):
-                await self._replicas.save_node_schema(node)
+                self._lagging_nodes.add(node)
         self._due_times[node] = time.monotonic() + _COMPARISON_INTERVAL_S
+
+    async def _replace_replica(self, node: str) -> None:
+        with contextlib.suppress(NodeUnreachableError, NodeRefusedError):
+            await self._replicas.save_node_schema(node)
