@@ -14,13 +14,14 @@ local BOOT_HOLD_S = 10
 -- up its privileges, and cannot be truncated afterwards, so the state ends at the line "end".
 assert(io.open(STATE_PATH, "a")):close()
 local state_file = assert(io.open(STATE_PATH, "r+"))
-local saved_boot_id, saved_epoch, saved_holds = state_file:read("a"):match("^(%S+) (%d+)(.-)\nend\n")
+assert(state_file:setvbuf("no"))
 local boot_id_file = assert(io.open("/proc/sys/kernel/random/boot_id"))
 local boot_id = boot_id_file:read("l")
 boot_id_file:close()
-local min_epoch = tonumber(saved_epoch or "0")
+local min_epoch = 0
 -- Lines of OWNER PATH_PART EXPIRY_TIME (0 for none). HAProxy can interrupt a loop, so it is a string.
-local holds = saved_holds or ""
+local holds = ""
+local loaded_text = ""
 
 local function remove_holds(prefix)
     holds = holds:gsub("\n" .. prefix:gsub("%p", "%%%0") .. " [^\n]*", "")
@@ -28,6 +29,21 @@ end
 
 local function has_expired(expiry_time)
     return expiry_time ~= "0" and os.time() >= tonumber(expiry_time)
+end
+
+-- In a reload, both processes use the file, so each command and request first loads its changes.
+-- Returns the boot ID of a changed state. A power failure can have cut off its last line.
+local function load_state()
+    local text = state_file:seek("set") and state_file:read("a")
+    if not text or text == loaded_text then
+        return
+    end
+    loaded_text = text
+    local saved_boot_id, epoch, saved_holds = (text .. "\nend\n"):match("^(%S+) (%d+)(.-)\nend\n")
+    if saved_boot_id then
+        min_epoch, holds = math.max(min_epoch, tonumber(epoch)), saved_holds
+    end
+    return saved_boot_id
 end
 
 local function save_state()
@@ -49,14 +65,17 @@ local commands = {
 }
 
 -- A sync would block HAProxy, so a power failure can lose the latest holds. The leader adds them
--- again when it sees this one. `haproxy -c` runs no task, and so leaves the file unchanged.
+-- again when it sees these. `haproxy -c` runs no task, and so leaves the file unchanged.
+local saved_boot_id = load_state()
 if saved_boot_id and saved_boot_id ~= boot_id then
     commands.hold("boot", "/servers/", BOOT_HOLD_S)
+    commands.hold("boot-backups", "/backups", BOOT_HOLD_S)
     core.register_task(save_state)
 end
 
 local USAGE = "hitless show | fence EPOCH | hold OWNER PATH_PART DURATION_S | release OWNER"
 core.register_cli({ "hitless" }, USAGE, function(applet, _, name, ...)
+    load_state()
     if name == "show" then
         local lines = { min_epoch }
         for line, expiry_time in holds:gmatch("\n(%S+ %S+ (%d+))") do
@@ -87,6 +106,7 @@ core.register_action("hitless_hold", { "http-req" }, function(txn)
     end
     local epoch = tonumber(txn.sf:req_hdr("x-hitless-epoch") or "")
     for _ = 1, MAX_HOLD_MS // POLL_INTERVAL_MS do
+        load_state()
         if epoch and epoch < min_epoch then
             return txn:done({ status = 412, body = "HAProxy knows a later hitless leader." })
         elseif not is_held(path) then

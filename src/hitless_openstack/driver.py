@@ -105,8 +105,9 @@ class OpenStackDriver:
         fencing = self._tasks.spawn_isolated(fence_proxies(self._config, epoch))
         self._client.set_epoch(epoch, fencing)
         self._tasks.spawn_isolated(self._cordons.watch_cordons())
+        backup_holders: set[str] = set()
         for address in self._config.proxy_sockets:
-            self._tasks.spawn_isolated(watch_proxy(address, epoch, self._holds))
+            self._tasks.spawn_isolated(watch_proxy(address, epoch, self._holds, backup_holders))
 
     async def list_nodes(self) -> list[Node]:
         await self._membership.readmit_nodes()

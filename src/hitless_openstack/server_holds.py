@@ -28,14 +28,15 @@ class ServerHolds:
         self._store = store
         # The orchestrator releases no hold while a switch has no outcome, as when its node fails.
         self._duration_s = _PREPARATION_ALLOWANCE_S + config.max_restart_s
-        self._deadlines: dict[str, dict[str, float]] = {}  # By owner and path.
+        self._deadlines: dict[str, dict[str, float]] = {}  # By owner and path. Empty if released.
         self._restore_lock = asyncio.Lock()
 
     async def hold_servers(self, host: str, server_ids: Collection[str]) -> None:
         await self._confirm_epoch()
         paths = [f"/servers/{server_id}" for server_id in server_ids]
         owner, deadline = f"{host}/{COMPUTE_BINARY}", time.monotonic() + self._duration_s
-        self._deadlines.setdefault(owner, {}).update(dict.fromkeys(paths, deadline))
+        async with self._restore_lock:  # A repeated release must not follow the hold.
+            self._deadlines.setdefault(owner, {}).update(dict.fromkeys(paths, deadline))
         await self._call_proxies(holds.add_holds, owner, paths, self._duration_s)
 
     async def restore_holds(self, address: str) -> None:
@@ -46,6 +47,15 @@ class ServerHolds:
                     paths = list(deadlines)
                     await asyncio.to_thread(holds.add_holds, [address], owner, paths, remaining_s)
 
+    async def repeat_releases(self, address: str, owners: Collection[str]) -> None:
+        """End the holds of those `owners` that this leader has released. Raises CommandError."""
+        for owner in owners:
+            if self._deadlines.get(owner) == {}:
+                await self._confirm_epoch()
+                async with self._restore_lock:
+                    if not self._deadlines[owner]:
+                        await asyncio.to_thread(holds.release_holds, [address], owner)
+
     async def has_holds(self, host: str) -> bool:
         return await self._call_proxies(holds.has_holds, f"{host}/{COMPUTE_BINARY}")
 
@@ -53,7 +63,7 @@ class ServerHolds:
         await self._confirm_epoch()
         owner = f"{host}/{COMPUTE_BINARY}"
         async with self._restore_lock:  # A restore in progress must not follow the release.
-            self._deadlines.pop(owner, None)
+            self._deadlines[owner] = {}
         await self._call_proxies(holds.release_holds, owner)
 
     async def list_forwarded_requests(self) -> set[tuple[str, ...]]:

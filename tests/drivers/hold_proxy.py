@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import os
 import socket
 import subprocess
 import time
@@ -11,6 +12,8 @@ from pathlib import Path
 import httpx
 
 from hitless_openstack.node import proxy
+from hitless_openstack.node.programs import CommandError
+from tests.support.waiting import block_until
 
 SCRIPT = (Path(__file__).parents[2] / "deploy/openstack/hold-requests.lua").read_text()
 RULE = "http-request lua.hitless_hold if !METH_GET"
@@ -21,13 +24,13 @@ class HoldProxy:
         self.sockets = (str(directory / "admin"),)
         self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         self._directory, self._listener, self._executor = directory, listener, executor
-        self._process = None
+        self._process, self._previous_processes = None, []
         self.state_path = directory / "hitless-holds"
         self._boot_id_path = directory / "boot_id"
         self._boot_id_path.write_text(f"{uuid.uuid4()}\n")
 
     def start(self, api_address, *, script=SCRIPT, rule=RULE, server_options=""):
-        """Replaces the running process, as a reload does."""
+        """Replaces the running process."""
         self.stop()
         directory, descriptor = self._directory, self._listener.fileno()
         for path in ("/var/lib/haproxy/", "/proc/sys/kernel/random/"):
@@ -46,6 +49,29 @@ class HoldProxy:
             assert self._process.poll() is None
             time.sleep(0.01)
 
+    @contextlib.contextmanager
+    def reload(self):
+        """Yield the old process, which still serves after the new one has loaded the script."""
+        directory = self._directory
+        os.mkfifo(gate_path := directory / "gate")
+        (directory / "gate.lua").write_text(f'io.open("{gate_path}"):read("a")\n')
+        (directory / "gate.cfg").write_text(f"global\nlua-load {directory}/gate.lua\n")
+        previous = self._process
+        self._previous_processes.append(previous)
+        command = [*previous.args, "-f", directory / "gate.cfg", "-sf", str(previous.pid)]
+        self._process = subprocess.Popen(command, pass_fds=[self._listener.fileno()])
+        with gate_path.open("w"):
+            yield previous
+        block_until(self._is_serving, 50)
+
+    def _is_serving(self):
+        try:
+            return f"\nPid: {self._process.pid}\n" in proxy.send_command(
+                self.sockets[0], "show info"
+            )
+        except CommandError:
+            return False
+
     def reboot(self, api_address, synced_state=None, **options):
         """With `synced_state`, the power fails before any later state has reached the disk."""
         self.stop()
@@ -56,8 +82,9 @@ class HoldProxy:
 
     def stop(self):
         if self._process:
-            self._process.kill()
-            self._process.wait()
+            for process in (self._process, *self._previous_processes):
+                process.kill()
+                process.wait()
             (self._directory / "admin").unlink(missing_ok=True)
 
     def send_request(self, method, path, body=None):

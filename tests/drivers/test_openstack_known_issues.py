@@ -54,11 +54,12 @@ async def test_late_request_is_refused_by_a_proxy_that_missed_the_takeover(
 
 
 @mark_known_issue("openstack-holds-and-reboots")
-async def test_hold_on_backups_outlasts_a_power_failure(haproxy, create_leader):
+async def test_hold_on_backups_outlasts_a_power_failure_of_the_only_proxy(haproxy, create_leader):
     await create_leader()
     synced_state = haproxy.state_path.read_text()
     holds.add_holds(haproxy.sockets, "a/cinder-backup", ["/backups"], 600)
     haproxy.reboot(haproxy.api_address, synced_state)
+    holds.release_holds(haproxy.sockets, "boot-backups")  # As by its expiry.
     is_delayed = haproxy.is_delayed(haproxy.send_request("POST", "/v3/backups"))
     with expect_known_issue():
         assert is_delayed

@@ -2,6 +2,7 @@
 # ruff: noqa: F811
 
 import asyncio
+import re
 import time
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack import proxy_fence, server_holds
 from hitless_openstack.node import holds
-from tests.drivers.hold_proxy import SCRIPT
+from tests.drivers.hold_proxy import SCRIPT, create_hold_proxy
 from tests.drivers.test_openstack import agents, nova, pytestmark  # noqa: F401
 from tests.drivers.test_openstack_restarts import (  # noqa: F401
     create_leader,
@@ -63,6 +64,95 @@ async def test_leader_restores_the_holds_that_a_power_failure_has_lost(nova, hap
     run_command(haproxy, "release", "boot")
     assert send_action(haproxy, released.id).result().is_success
     assert held.task_state is None
+    await leader.finish_switch("a")
+    assert action.result().is_success
+
+
+async def test_leader_repeats_a_release_that_a_power_failure_has_lost(nova, haproxy, leader):
+    held, released = nova.add_server("a"), nova.add_server("b")
+    await leader.finish_switch("a")  # An earlier switch, whose release must not be repeated.
+    for host in ("a", "b"):
+        await leader.prepare_switch(host)
+    synced_state = haproxy.state_path.read_text()
+    await leader.finish_switch("b")
+    haproxy.reboot(haproxy.api_address, synced_state, script=LONG_BOOT_HOLD_SCRIPT)
+    assert list_held_ids(haproxy) == {held.id, released.id}
+    await wait_until(lambda: list_held_ids(haproxy) == {held.id}, 60)
+
+
+async def test_superseded_leader_repeats_no_release(nova, haproxy, leader, create_leader):
+    server = nova.add_server("a")
+    await leader.finish_switch("a")
+    await (await create_leader()).prepare_switch("a")
+    with pytest.raises(StaleEpochError):
+        await leader._holds.repeat_releases(haproxy.sockets[0], {"a/nova-compute"})
+    assert list_held_ids(haproxy) == {server.id}
+
+
+async def test_state_without_its_end_is_loaded_after_a_boot(nova, haproxy, leader):
+    """A file system can write a file's data before its new size."""
+    server, _ = nova.add_server("a"), nova.add_server("b")
+    await leader.prepare_switch("a")
+    await leader.close()
+    synced_size = haproxy.state_path.stat().st_size
+    holds.add_holds(haproxy.sockets, "b/nova-compute", ["/servers/b"], 600)
+    truncated_state = haproxy.state_path.read_text()[:synced_size]
+    haproxy.reboot(haproxy.api_address, truncated_state, script=LONG_BOOT_HOLD_SCRIPT)
+    assert holds.has_holds(haproxy.sockets, "boot")
+    assert (get_epoch(haproxy), list_held_ids(haproxy)) == (1, {server.id})
+
+
+@pytest.fixture
+def standby(haproxy, tmp_path):
+    (directory := tmp_path / "standby").mkdir()
+    with create_hold_proxy(directory) as hold_proxy:
+        hold_proxy.start(haproxy.api_address)
+        yield hold_proxy
+
+
+async def test_backups_are_held_after_a_power_failure_while_another_proxy_holds_them(
+    haproxy, standby, create_leader, monkeypatch
+):
+    def get_expiry_time():
+        return int(re.search(r"boot-backups /backups (\d+)", run_command(haproxy, "show"))[1])
+
+    monkeypatch.setattr(proxy_fence, "BACKUP_RENEWAL_S", 5000)
+    await create_leader(sockets := haproxy.sockets + standby.sockets)
+    synced_state = haproxy.state_path.read_text()
+    holds.add_holds(sockets, "a/cinder-backup", ["/backups"], 600)
+    haproxy.reboot(haproxy.api_address, synced_state, script=LONG_BOOT_HOLD_SCRIPT)
+    first_expiry_time = get_expiry_time()
+    assert haproxy.is_delayed(haproxy.send_request("POST", "/v3/backups"))
+    await wait_until(lambda: get_expiry_time() > first_expiry_time, 60)
+    holds.release_holds(sockets, "a/cinder-backup")
+
+    async def is_renewal_stopped():
+        run_command(haproxy, "hold", "boot-backups", "/backups", "600")
+        await asyncio.sleep(10 * proxy_fence.WATCH_INTERVAL_S)
+        return get_expiry_time() <= time.time() + 600
+
+    await wait_until(is_renewal_stopped, 60)
+
+
+async def test_commands_during_a_reload_reach_the_new_process(nova, haproxy, leader):
+    held, released = nova.add_server("a"), nova.add_server("b")
+    await leader.prepare_switch("b")
+    with haproxy.reload() as old_process:
+        await leader.prepare_switch("a")
+        await leader.finish_switch("b")
+    old_process.kill()
+    old_process.wait()
+    assert haproxy.is_delayed(action := send_action(haproxy, held.id))
+    assert send_action(haproxy, released.id).result().is_success
+    await leader.finish_switch("a")
+    assert action.result().is_success
+
+
+async def test_request_in_the_old_process_follows_a_release(nova, haproxy, leader):
+    server = nova.add_server("a")
+    await leader.prepare_switch("a")
+    with haproxy.reload():
+        assert haproxy.is_delayed(action := send_action(haproxy, server.id))
     await leader.finish_switch("a")
     assert action.result().is_success
 

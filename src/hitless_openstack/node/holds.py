@@ -17,6 +17,7 @@ PROBE_PATH = "/hitless-hold-probe"
 EPOCH_HEADER = "X-Hitless-Epoch"
 SUPERSEDED_REPLY = "HAProxy knows a later hitless leader."
 BOOT_OWNER = "boot"  # Of the hold that the script adds after a boot of its machine.
+BOOT_BACKUPS_OWNER = "boot-backups"  # Of the same for backups.
 _STREAM_PATTERN = re.compile(r"(0x\w+): .*? be=(\S+) srv=(\S+) .*?epoch=(\w+)")
 
 
