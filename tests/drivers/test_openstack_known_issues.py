@@ -65,6 +65,18 @@ async def test_hold_on_backups_outlasts_a_power_failure_of_the_only_proxy(haprox
         assert is_delayed
 
 
+@mark_known_issue("openstack-holds-and-reboots")
+async def test_release_of_backups_outlasts_a_power_failure(haproxy, create_leader):
+    await create_leader()
+    holds.add_holds(haproxy.sockets, "a/cinder-backup", ["/backups"], 600)
+    synced_state = haproxy.state_path.read_text()
+    holds.release_holds(haproxy.sockets, "a/cinder-backup")
+    haproxy.reboot(haproxy.api_address, synced_state)
+    is_held = holds.has_holds(haproxy.sockets, "a/cinder-backup")
+    with expect_known_issue():
+        assert not is_held
+
+
 @mark_known_issue("openstack-api-limits")
 def test_hosts_change_before_rollback_ends(nova, tmp_path):
     nova.services["control"] = nova.services["a"] | {"host": "control", "binary": "nova-conductor"}
