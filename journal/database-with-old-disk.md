@@ -43,7 +43,29 @@ A model-run test of the fleet ID found three more bugs.
 
 While one node is silent, missing replicas are therefore written only by the next schema step.
 
-**Still open.** If a moved node is there at a fleet's first leader of this version, the fleet has no ID, and that node's replica wins
-(`test_fleet_without_replicas_of_its_own_ignores_that_of_another`). Ignoring a replica that few nodes have was rejected: a lost database
-beside new nodes, or beside agents of 0.2.0, looks the same, and would then repeat schema steps. A recovery also takes a foreign node's cordons. By reading, an old disk loses a later cordon of a
-node whose entry in the inventory has changed since.
+## A fleet without an ID
+
+The same test (fixes-11/01) moved a node into a fleet before its first leader of this version. The fleet had no ID, so it took that
+node's release, and switched every node to it without schema steps.
+
+**Fix.** A schema replica lists its fleet's nodes. A state without that ID takes it only if those are its own:
+
+- A state that 0.2.0 has written: the replica lists most of the nodes that it had then, and that are still in the inventory. The
+  first leader saves their names, since a later one could not tell them from added nodes.
+- An empty database: the nodes in common outnumber either the replica's other nodes, or the other nodes that run `initial_release`.
+
+A cordon replica has the ID too. A recovery ignores it beside a foreign schema replica, and one with another ID removes no cordon.
+
+**Cost.** A replica grows by the names of all nodes, and a change of the inventory rewrites it on each node. If a fleet loses its
+database and replaces half its nodes at once, by ones on `initial_release`, its replicas count as foreign. It then pauses as
+[without any](backup-lacks-driver-state.md).
+
+**Tests.** `test_fleet_without_replicas_of_its_own_ignores_that_of_another` and the three after it.
+
+**Rejected.** Ignoring a replica that few nodes have: a lost database beside new nodes, or beside agents of 0.2.0, looks the same,
+and would then repeat schema steps.
+
+**Still open.** A new fleet whose first inventory has most nodes of another takes that fleet's state
+(`test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains`). No fix is possible: the database and every node are exactly as
+after that fleet has lost its database. By reading, fleets that share an ID, because one was built from the other's backup, take each
+other's replicas, and an old disk loses a later cordon of a node whose entry in the inventory has changed since.

@@ -573,14 +573,84 @@ async def test_cordon_replica_of_another_fleet_removes_no_cordon(fleet, server):
     assert msgspec.json.decode(cordons)["owners"] == ["operator"]
 
 
-@mark_known_issue("database-with-old-disk")
+def write_replicas(fleet, node, fleet_nodes):
+    """Those of a fleet of `fleet_nodes` that has finalized release 2, and has cordoned `node`."""
+    shared = {"format_version": 1, "revision": 1 << 40, "fleet_id": "other"}
+    version = dict.fromkeys(("cap", "floor", "contracted"), "2")
+    schema = {"version": version, "attempts": {}, "nodes": fleet_nodes}
+    for name, fields in (("schema", schema), ("cordons", {"owners": ["operator"]})):
+        get_replica_path(fleet, node, name).write_bytes(msgspec.json.encode(shared | fields))
+
+
 async def test_fleet_without_replicas_of_its_own_ignores_that_of_another(fleet, elect_leader):
     driver = await elect_leader()
     await fleet.switch_node("node-1", "2")
-    version = dict.fromkeys(("cap", "floor", "contracted"), "2")
-    replica = {"format_version": 1, "revision": 9, "version": version, "attempts": {}}
-    content = msgspec.json.encode(replica | {"fleet_id": "staging"})
-    get_replica_path(fleet, "node-1", "schema").write_bytes(content)
+    write_replicas(fleet, "node-1", ["node-1", "staging-0"])
+    for _ in range(2):  # Without and with an ID of its own.
+        await driver.recover_state(is_outdated=True)
+        assert (await driver.get_version()).contracted == "1"
+        assert (await driver.get_host("node-1")).cordons == ()
+
+
+@pytest.mark.parametrize(
+    ("fleet_nodes", "switched_nodes"),
+    [
+        (["node-1"], ["node-1"]),
+        (["node-0", "node-1", "removed-0", "removed-1"], ["node-1"]),
+        (["node-1", "replaced"], ["node-0", "node-1"]),
+    ],
+)
+async def test_empty_database_takes_the_replica_of_another_inventory(
+    fleet, elect_leader, fleet_nodes, switched_nodes
+):
+    driver = await elect_leader()
+    for name in switched_nodes:
+        await fleet.switch_node(name, "2")
+    write_replicas(fleet, "node-1", fleet_nodes)
+    await driver.recover_state(is_outdated=True)
+    assert (await driver.get_version()).contracted == "2"
+    assert (await driver.get_host("node-1")).cordons == ("operator",)
+
+
+@pytest.mark.parametrize("fleet_nodes", [["node-1"], ["node-0", "node-1"]])
+async def test_state_of_an_earlier_version_is_outdated_only_by_a_replica_of_its_nodes(
+    fleet, elect_leader, fleet_nodes
+):
+    fleet.write_inventory(["node-0"])
+    await elect_leader()
+    database = Database(fleet.database_config)
+    await JournalStore(database).create_tables()
+    await database.execute("DROP TABLE static_driver_removed_nodes")  # As under 0.2.0.
+    await database.close()
+    fleet.write_inventory(fleet.agents)
+    write_replicas(fleet, "node-1", fleet_nodes)
+    await elect_leader()  # It registers node-1, which its successor must not count.
+    driver = await elect_leader()
+    await driver.watch_state(lambda: True)
+    with pytest.raises(StaleEpochError) if "node-0" in fleet_nodes else contextlib.nullcontext():
+        await driver.list_members()
+        assert (await driver.get_host("node-1")).cordons == ()
+        replica = msgspec.json.decode(get_replica_path(fleet, "node-1", "schema").read_bytes())
+        assert (replica["version"]["contracted"], set(replica["nodes"])) == ("1", {*fleet.agents})
+
+
+async def test_cordon_survives_a_stay_in_a_fleet_without_an_upgrade(fleet, server):
+    driver = await start_watching_leader(fleet, server)
+    await driver.recover_state(is_outdated=True)
+    await driver.cordon("node-1", "operator")
+    path = get_replica_path(fleet, "node-1", "cordons")
+    edit_replica(path, revision=1 << 40, owners=[], fleet_id="staging")
+    await driver.recover_state(is_outdated=True)
+    driver = await start_watching_leader(fleet, server)
+    await driver.list_members()
+    assert (await driver.get_host("node-1")).cordons == ("operator",)
+
+
+@mark_known_issue("database-with-old-disk")
+async def test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains(fleet, elect_leader):
+    driver = await elect_leader()
+    await fleet.switch_node("node-1", "2")
+    write_replicas(fleet, "node-1", ["node-1"])
     await driver.recover_state(is_outdated=True)
     contracted = (await driver.get_version()).contracted
     with expect_known_issue():

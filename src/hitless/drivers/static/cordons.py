@@ -124,11 +124,14 @@ class Cordons:
             record = self._store.state.nodes.get(node)
             if replica is None or record is None or replica.owners == set(record.cordons):
                 return
+            if replica.fleet_id and replica.fleet_id in self._replicas.foreign_ids:
+                return
+            kept = record.cordons if self._replicas.has_other_id(replica) else ()
             # An uncordon saves the replica first, so that one can have the record's revision.
             if is_outdated or replica.revision >= record.revision:
                 async with self._store.edit() as state:
                     state.revision = max(state.revision, replica.revision)
-                    state.set_cordons(node, set(replica.owners))
+                    state.set_cordons(node, {*replica.owners, *kept})
 
     async def compare_owners(self, node: str, *, is_complete: bool, is_foreign: bool) -> None:
         """Take a newer replica; with `is_complete`, replace an older one. Raises BlockedError.
@@ -148,7 +151,8 @@ class Cordons:
                 and copied != owners
                 and replica.revision >= record.revision
             ):
-                owners = (owners & copied) | replace_maintenance_owners(copied - owners)
+                kept = owners if self._replicas.has_other_id(replica) else owners & copied
+                owners = kept | replace_maintenance_owners(copied - owners)
                 async with self._store.edit() as state:
                     state.revision = max(state.revision, replica.revision)
                     state.set_cordons(node, owners)

@@ -63,7 +63,9 @@ class StaticDriver:
             config.inventory, self._store, self._removed_store, context.nodes, context.get_bundle
         )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
-        self._replicas = Replicas(self._store, self._removed_store, context.nodes)
+        self._replicas = Replicas(
+            self._store, self._removed_store, context.nodes, self._fleet.list_inventory_names
+        )
         self._cordons = Cordons(
             self._store,
             self._fleet,
@@ -92,6 +94,7 @@ class StaticDriver:
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
         await self._removed_store.fence(epoch)
+        await self._replicas.save_earlier_nodes()
         await self._fleet.list_nodes()
 
     async def list_nodes(self) -> list[Node]:

@@ -57,6 +57,10 @@ class Fleet:
                         state.set_cordons(node.name, set(owners))
         return [record.node for _, record in sorted(self._store.state.nodes.items())]
 
+    def list_inventory_names(self) -> set[str]:
+        """As of the latest `list_nodes`. An outdated state may still have removed nodes."""
+        return {node.name for node in self._inventory.nodes}
+
     async def get_status(self, node: str) -> NodeStatus:
         status = await self._request_status(node)
         await self._save_releases()

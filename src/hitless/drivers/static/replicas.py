@@ -7,7 +7,7 @@ import asyncio
 import collections
 import contextlib
 import uuid
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Literal, TypeVar
 
 import msgspec
@@ -32,9 +32,11 @@ class SchemaReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: CloudVersion
     attempts: dict[str, dict[str, SchemaAttempt]]
     fleet_id: str = ""
+    nodes: frozenset[str] = frozenset()  # They identify the fleet for a state without its ID.
 
     def describes_state(self, state: State) -> bool:
-        return (self.version, self.attempts) == (state.version, state.schema_attempts)
+        expected = (state.version, state.schema_attempts, frozenset(state.nodes))
+        return (self.version, self.attempts, self.nodes) == expected
 
 
 class CordonReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -43,6 +45,7 @@ class CordonReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format_version: Literal[1]
     revision: int
     owners: frozenset[str]
+    fleet_id: str = ""
 
 
 T = TypeVar("T", SchemaReplica, CordonReplica)
@@ -50,14 +53,26 @@ T = TypeVar("T", SchemaReplica, CordonReplica)
 
 class Replicas:
     def __init__(
-        self, store: StateStore, id_store: DocumentStore[RemovedNodes], nodes: NodeApi
+        self,
+        store: StateStore,
+        id_store: DocumentStore[RemovedNodes],
+        nodes: NodeApi,
+        list_inventory_names: Callable[[], set[str]],
     ) -> None:
         self.created: list[SchemaReplica] = []  # By this leader, the latest last.
+        self.foreign_ids: set[str] = set()  # Of the replicas that `load_schema` has rejected.
+        self._list_inventory_names = list_inventory_names
         self._id_store = id_store
         self._store = store
         self._nodes = nodes
         self._saved_revisions: dict[str, int] = {}  # Of the schema, by node.
         self._creation_lock = asyncio.Lock()
+
+    async def save_earlier_nodes(self) -> None:
+        """Call it before this leader registers a node."""
+        if self._id_store.state.earlier_nodes is None and not self._id_store.state.fleet_id:
+            async with self._id_store.edit() as document:
+                document.earlier_nodes = frozenset(self._store.state.nodes)
 
     async def save_schema(self, required_node: str = "") -> None:
         """Skip each node that fails, except `required_node`."""
@@ -77,7 +92,8 @@ class Replicas:
         await self._save(node, _SCHEMA_NAME, await self._get_current_schema())
 
     async def save_cordons(self, node: str, owners: Collection[str]) -> None:
-        replica = CordonReplica(1, self._store.state.revision, frozenset(owners))
+        fleet_id = self._id_store.state.fleet_id
+        replica = CordonReplica(1, self._store.state.revision, frozenset(owners), fleet_id)
         await self._save(node, _CORDONS_NAME, replica)
 
     async def load_schema(self, is_outdated: bool) -> tuple[SchemaReplica | None, list[Blocker]]:
@@ -89,7 +105,13 @@ class Replicas:
         nodes = list(self._store.state.nodes)
         replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
         found, own_id = list(filter(None, replicas.values())), self._id_store.state.fleet_id
-        found = [item for item in found if is_outdated or not self.is_foreign(item)]
+        other_ids = {item.fleet_id for item in found} - {own_id}
+        self.foreign_ids = other_ids - {
+            item.fleet_id
+            for item in found
+            if (is_outdated or not own_id) and self._has_same_nodes(item)
+        }
+        found = [item for item in found if item.fleet_id not in self.foreign_ids]
         counts = collections.Counter(item.fleet_id for item in found)
         if own_id:
             counts[own_id] += list(replicas.values()).count(None)
@@ -113,7 +135,31 @@ class Replicas:
         return await self._load(node, _SCHEMA_NAME, SchemaReplica)
 
     def is_foreign(self, replica: SchemaReplica) -> bool:
-        return self._id_store.state.fleet_id not in ("", replica.fleet_id)
+        own_id = self._id_store.state.fleet_id
+        return own_id != replica.fleet_id if own_id else not self._has_same_nodes(replica)
+
+    def _has_same_nodes(self, replica: SchemaReplica) -> bool:
+        """Whether `replica` lists most nodes that the state has had from hitless 0.2.0.
+
+        An empty database has none, and the inventory may have grown or shrunk since the replica.
+        An added node then counts against `replica` unless its release contradicts the state too.
+        """
+        if not replica.nodes:
+            return True
+        state = self._store.state
+        names = self._list_inventory_names() & state.nodes.keys() or set(state.nodes)
+        if earlier := names.intersection(self._id_store.state.earlier_nodes or ()):
+            return 2 * len(replica.nodes & earlier) > len(earlier)
+        added_count = sum(
+            set(state.nodes[name].releases.values()) <= {state.version.contracted}
+            for name in names - replica.nodes
+        )
+        return len(replica.nodes & names) > min(added_count, len(replica.nodes - names))
+
+    def has_other_id(self, replica: CordonReplica) -> bool:
+        """It is another fleet's, or predates a lost database. So it can lack a later cordon."""
+        own_id = self._id_store.state.fleet_id
+        return bool(own_id) and replica.fleet_id not in ("", own_id)
 
     async def load_cordons(self, node: str) -> CordonReplica | None:
         """Raises BlockedError."""
@@ -130,8 +176,9 @@ class Replicas:
             if not (self.created and self.created[-1].describes_state(self._store.state)):
                 async with self._store.edit() as state:
                     state.revision += _SCHEMA_REVISION_STEP
+                nodes = frozenset(state.nodes)
                 fields = (state.version, state.schema_attempts, self._id_store.state.fleet_id)
-                self.created.append(SchemaReplica(1, state.revision, *fields))
+                self.created.append(SchemaReplica(1, state.revision, *fields, nodes))
         return self.created[-1]
 
     async def _save(self, node: str, name: str, replica: T) -> None:

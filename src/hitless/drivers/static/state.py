@@ -54,6 +54,8 @@ class RemovedNodes(msgspec.Struct, forbid_unknown_fields=True):
     format_version: Literal[1]
     cordons: dict[str, tuple[str, ...]] = {}  # By node: the owners at its latest removal.
     fleet_id: str = ""  # Of the schema replicas, since a node can bring another fleet's.
+    # The registered nodes when the first leader that knows replicas started without a `fleet_id`.
+    earlier_nodes: frozenset[str] | None = None
 
 
 StateStore = DocumentStore[State]
