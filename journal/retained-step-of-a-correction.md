@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_inherited_expansion_is_retained_for_both_bundles`.
+
+**Later.** With a second correction, the one in the middle repeated the step (a lead of fixes-8). A succeeded attempt's ID now names
+every bundle that has inherited it. Test: `test_expansion_is_retained_for_the_middle_one_of_three_bundles`.

@@ -189,3 +189,13 @@ async def test_inherited_expansion_is_retained_for_both_bundles(fleet, elect_lea
     await driver.undo_schema_step(corrected, corrected.manifest.schema_steps[0])
     await advance_step(driver, first, "expand")
     assert fleet.count_runs("expand") == 1
+
+
+async def test_expansion_is_retained_for_the_middle_one_of_three_bundles(fleet, elect_leader):
+    driver, bundles = await elect_leader(), [fleet.create_bundle_without_undo()]
+    bundles += (fleet.add_bundle(name, omitted=["expand.undo"]) for name in ("2.1", "2.2"))
+    for bundle in bundles:
+        await advance_step(driver, bundle, "expand")
+    await driver.undo_schema_step(bundles[2], bundles[2].manifest.schema_steps[0])
+    await advance_step(driver, bundles[1], "expand")
+    assert fleet.count_runs("expand") == 1

@@ -27,6 +27,13 @@ def create_attempt(command: str, node: str, bundle: Bundle) -> SchemaAttempt:
     return SchemaAttempt(command, node, f"schema-{uuid.uuid4().hex}/{bundle.digest}", "sent")
 
 
+def mark_succeeded(attempt: SchemaAttempt, bundle: Bundle) -> SchemaAttempt:
+    """No node gets the step ID again, so it can also name each bundle that inherits `attempt`."""
+    parts = attempt.step_id.split("/")
+    step_id = "/".join(parts if bundle.digest in parts else [*parts, bundle.digest])
+    return msgspec.structs.replace(attempt, step_id=step_id, state="succeeded")
+
+
 def list_attempts(state: State, bundle: Bundle, step: SchemaStep) -> list[SchemaAttempt]:
     groups = (state.schema_attempts[release] for release in _list_releases(state, bundle))
     return [attempts[step.name] for attempts in groups if step.name in attempts]
@@ -56,10 +63,10 @@ def set_attempt(
 def retain_attempt(state: State, bundle: Bundle, step: SchemaStep, attempt: SchemaAttempt) -> None:
     """The effect of `attempt` outlives the rollback, so the same bundle must not repeat it.
 
-    Nor must the bundle from which `bundle` has inherited it.
+    Nor must the bundles from which `bundle` has inherited it.
     """
     retained = state.schema_attempts.setdefault(_RETAINED_KEY, {})
-    for digest in {bundle.digest, attempt.step_id.partition("/")[2] or bundle.digest}:
+    for digest in {bundle.digest, *attempt.step_id.split("/")[1:]}:
         retained[_compute_retained_key(digest, step)] = attempt
 
 

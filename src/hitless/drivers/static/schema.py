@@ -99,7 +99,7 @@ class SchemaRunner:
         """Return whether `attempt` is still the saved one, and so is not outdated."""
         async with self._store.edit() as state:
             if is_current := attempts.find_attempt(state, bundle, step) == attempt:
-                attempts.set_attempt(state, bundle, step, replace(attempt, state="succeeded"))
+                attempts.set_attempt(state, bundle, step, attempts.mark_succeeded(attempt, bundle))
         return is_current
 
     def _is_pending(self, attempt: SchemaAttempt) -> bool:
