@@ -21,7 +21,7 @@ async def check_signals(
     failures = await environment.check_signals(gate, plan.target_release)
     blockers = tuple(item for item in failures if item.subject not in excused)
     if gate == "activate" and plan.excused_signals:  # Their own gates may never come again.
-        for earlier in MIXED_FLEET_GATES:
+        for earlier in ("role", "soak"):  # One for only the preflight may fail in any upgrade.
             failures = await environment.check_signals(earlier, plan.target_release)
             names = set(plan.excused_signals) - {item.subject for item in blockers}
             blockers += tuple(item for item in failures if item.subject in names)
