@@ -14,3 +14,10 @@ upgrade reached its hold although it still failed.
 **Limit.** An outage of Prometheus at that moment still excuses its signals for the nodes' soaks. The plan lists them.
 
 **Test.** `test_excused_signal_must_pass_before_activation_whatever_its_gates`.
+
+**A bug of that fix** (a lead of fixes-8). A signal with only the gate `preflight` may fail during any upgrade, and then blocked the
+activation for good. The first release has passed it, so it is not evaluated again.
+Test: `test_signal_of_only_the_preflight_blocks_no_activation_of_a_correction`.
+
+**A related bug** (a lead of tools3). A correction that was adopted after a restore lost its excused signals, so the defect that it
+corrects blocked it. It now keeps those of the backup. Test: `test_signal_stays_excused_after_a_restore`.

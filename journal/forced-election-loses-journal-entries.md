@@ -20,6 +20,11 @@ silent node.
 **Cost.** A forced election that lost nothing also pauses an unfinished upgrade with `journal_restored`. So would over 33
 elections without a renewal by a server of this version.
 
+A forced election under a leader of 0.2.0 is noticed only by the next leader of this version, which then pauses, also in a self-upgrade.
+
+The adopted upgrade restores no harmed canary, since the journal may be outdated, and its pause did not show the harm (a lead of fixes-8). It
+now names the first cause of the latest recorded pause (`test_pause_after_a_restore_names_the_harm`).
+
 **Wrong guess.** A model-run test of this fix saw a window of 2 hours become one of 8. Keeping the window's end in the adopted upgrade changed
 nothing, and was undone: every `resume` without `--window` opens a new window, as documented.
 

@@ -10,11 +10,16 @@ old release, and it omitted the deferred ones, and the kernels of replaced relea
 
 **Fix.** It includes both (seed 36).
 
-**Still open.** A recovery of an upgrade runs no such `verify`. Doing so would make a later rollback undo and reboot every
-untouched host whose `verify` passes already, which is worse than this triple fault.
-`test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk` is expected to fail.
+A recovery of an upgrade ran no such `verify`. On every host it would do harm: a `verify` can pass before its install, and a rollback
+would then undo and reboot all untouched hosts. So once a role has a node with the new release, it now runs on the nodes of that role
+that are unlikely to be just waiting: those without the bundle, which the upgrade stages first, and the last one that needs a reboot
+(`test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk`).
 
-**Cost.** One request for each deferred host in such a recovery.
+**Still open.** An old disk that has the bundle, beside other hosts on the old release, looks like any host that waits
+(`test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle`). So does a role's only node.
+
+**Cost.** One request for each deferred host in such a recovery. If `verify` passes before the install, a rollback after a restore
+reboots a role's last untouched host, and one that has just joined.
 
 **Also seen.** In seed 39, a removed host returned with a replaced release that the restored journal no longer knew. The upgrade
 pauses, names it and advises `node switch`, which the test's remedies lack.

@@ -16,3 +16,6 @@ static driver admit it.
 
 **A bug of that fix** (fixes-8/03, from a model-run test of it). A manifest can put the hold before most nodes, which were all
 reported. Now only a hold after every switch reports any. Test: `test_hold_before_the_last_components_has_no_blocker`.
+
+That hid a reverted component whose step precedes an early hold (a lead of fixes-11). Such a hold now reports the components whose
+switch the journal has. Test: `test_hold_before_the_last_components_reports_a_reverted_one`.

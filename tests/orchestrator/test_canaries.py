@@ -186,3 +186,14 @@ async def test_harmful_expansion_stays_if_a_restore_hides_which_nodes_use_it():
         assert cloud.list_records(records.HarmFound)[0].steps == ()
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
+
+
+@on_virtual_loop
+async def test_pause_after_a_restore_names_the_harm():
+    async with Cloud() as cloud:
+        set_loss(cloud, 0.02, "host")
+        await cloud.apply(soak_s=60)
+        [harm] = (await wait_for_reversal(cloud)).blockers
+        await restore_journal(cloud, len(cloud.world.journal))
+        [blocker] = (await cloud.wait_for_state("paused")).blockers
+        assert f"was paused for {harm.reason} of {harm.subject}" in blocker.detail

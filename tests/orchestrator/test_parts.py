@@ -312,3 +312,12 @@ async def test_hold_before_the_last_components_has_no_blocker():
         await wait_for_state(leader, "ready_to_finalize")
         await leader.executor.jobs._scanner._list_unconfirmed_nodes("1")  # As a scan does.
         assert leader.get_status().blockers == ()
+
+
+async def test_hold_before_the_last_components_reports_a_reverted_one():
+    async with start_cloud(boundary=STEPS[-1]) as cloud, cloud.run_leader() as leader:
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+        cloud.router.selected["node-1"]["handed"] = "1"
+        await leader.executor.jobs._scanner._list_unconfirmed_nodes("1")  # As a scan does.
+        assert [item.subject for item in leader.get_status().blockers] == ["node-1"]

@@ -224,18 +224,34 @@ async def test_remedies_bring_every_node_to_the_clouds_release(
         violations[:] = [v for v in violations if any(s in v.detail for s in patterns)]
 
 
-@mark_known_issue("kernel-behind-an-old-disk")
-@on_virtual_loop
-async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk():
+async def roll_back_with_old_disks(host_count, *, has_bundle):
+    """Return the nodes with a wrong kernel that the status omits."""
     async with create_cloud([2]) as cloud:
-        disks, host = save_disks(cloud), cloud.hosts[1]
+        if has_bundle:
+            await cloud.orchestrator.stage("2", actor="test")
+        disks = save_disks(cloud)
         await cloud.apply()
         await cloud.wait_for_state("ready_to_finalize")
-        install_disk(cloud, host, disks[host])
+        for host in cloud.hosts[1 : 1 + host_count]:
+            install_disk(cloud, host, disks[host])
         await restore_journal(cloud, 0)
         await cloud.wait_for_state("paused")
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
-        unreported_nodes = list_unreported_nodes(cloud)
+        return list_unreported_nodes(cloud)
+
+
+@pytest.mark.parametrize(("host_count", "has_bundle"), [(1, False), (1, True), (2, False)])
+@on_virtual_loop
+async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk(
+    host_count, has_bundle
+):
+    assert await roll_back_with_old_disks(host_count, has_bundle=has_bundle) == []
+
+
+@mark_known_issue("kernel-behind-an-old-disk")
+@on_virtual_loop
+async def test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle():
+    unreported_nodes = await roll_back_with_old_disks(2, has_bundle=True)
     with expect_known_issue():
         assert unreported_nodes == []

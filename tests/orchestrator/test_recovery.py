@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from hitless.orchestrator import records
@@ -133,3 +134,49 @@ async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():
         hosts = [a.node for a in actions if a.action == "reboot" and a.node.startswith("host")]
         with expect_known_issue():
             assert len(hosts) == len(set(hosts))
+
+
+async def add_later_host(cloud, release):
+    """Return the status of the next leader."""
+    added = msgspec.structs.replace(cloud.world.layout.hosts[0], name="host-added")
+    cloud.world.add_host(added, release)
+    cloud.leaders.kill()
+    await asyncio.sleep(120)
+    return cloud.get_status()
+
+
+@on_virtual_loop
+async def test_node_that_joins_with_a_later_release_is_no_lost_upgrade():
+    async with Cloud(upgrade={"releases": [1, 2, 3]}) as cloud:
+        await cloud.apply(finalize=True)
+        await cloud.wait_for_state("finalized")
+        status = await add_later_host(cloud, "3")
+        blockers = [(item.subject, item.detail) for item in status.blockers]
+        assert blockers == [("host-added", "runs release 3, expected 2")]
+        assert status.state == "finalized"
+        await cloud.orchestrator.executor.jobs.run_request("switch", "host-added", "2", actor="a")
+        assert cloud.get_status().blockers == ()
+
+
+@on_virtual_loop
+async def test_upgrade_that_an_old_disk_of_the_journal_lacks_is_adopted():
+    async with Cloud(upgrade={"releases": [1, 2, 3]}) as cloud:
+        await cloud.apply(finalize=True)
+        await cloud.wait_for_state("finalized")
+        entry_count = len(cloud.world.journal)
+        await cloud.apply("3")
+        await cloud.wait_until(lambda: cloud.list_changed_hosts("3"))
+        cloud.leaders.kill()
+        await asyncio.sleep(1)
+        del cloud.world.journal[entry_count:]
+        status = await cloud.wait_for_state("paused", 120)
+        assert (status.blockers[0].reason, status.target_release) == ("journal_restored", "3")
+
+
+@mark_known_issue("joined-node-looks-like-an-upgrade")
+@on_virtual_loop
+async def test_node_that_joins_before_the_first_upgrade_is_no_lost_upgrade():
+    async with Cloud() as cloud:
+        status = await add_later_host(cloud, "2")
+    with expect_known_issue():
+        assert status.state == "idle"

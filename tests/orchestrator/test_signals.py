@@ -7,6 +7,7 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from tests.orchestrator.harness import Cloud, on_virtual_loop
+from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_replacement import FIX, create_cloud
 
 ALL_GATES = {"preflight", "role", "soak", "activate", "finalize"}
@@ -92,3 +93,30 @@ async def test_excused_signal_must_pass_before_activation_whatever_its_gates():
         assert not cloud.orchestrator.state.operation.is_activated
         failing_gates.clear()
         await cloud.wait_for_state("ready_to_finalize")
+
+
+async def apply_correction(cloud, failing_gate):
+    failing_gates = install_signal(cloud)
+    await cloud.apply(soak_s=60)
+    await cloud.wait_for_soak("role:control")
+    await cloud.orchestrator.pause(actor="test")
+    failing_gates.add(failing_gate)
+    await cloud.apply(FIX)
+
+
+@on_virtual_loop
+async def test_signal_of_only_the_preflight_blocks_no_activation_of_a_correction():
+    async with create_cloud() as cloud:
+        await apply_correction(cloud, "preflight")
+        await cloud.wait_for_state("ready_to_finalize")
+
+
+@on_virtual_loop
+async def test_signal_stays_excused_after_a_restore():
+    async with create_cloud() as cloud:
+        await apply_correction(cloud, "role")
+        await restore_journal(cloud, len(cloud.world.journal))
+        await cloud.wait_for_state("paused")
+        install_signal(cloud).add("role")
+        await cloud.resume()
+        await cloud.wait_until(lambda: cloud.list_changed_hosts(FIX) == cloud.hosts, interval_s=1)

@@ -40,6 +40,11 @@ class LostUpgrade:
         if self.operation is None:
             return f"has no record of {text}"
         kind = "the rollback of " if self.is_rollback else ""
+        if (pause := self.operation.pause) and pause.needs_resume:
+            causes = [item for item in pause.blockers if item.reason != "journal_restored"]
+            if causes:  # A resume accepts them too, and no harmed canary is restored any more.
+                text += f", which was paused for {causes[0].reason} of {causes[0].subject}"
+                text += f" ({causes[0].detail})"
         return f"is restored, and has lost the progress of {kind}{text}"
 
 

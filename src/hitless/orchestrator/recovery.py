@@ -16,8 +16,12 @@ from hitless.orchestrator.bundles import BundleCatalog, build_local_bundle
 from hitless.orchestrator.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, RecoveredState
 from hitless.orchestrator.environment import Environment, RefusedError, Transition
-from hitless.orchestrator.jobs.restored_reboots import list_postponed_undos, reconcile_reboots
-from hitless.orchestrator.jobs.rules import find_outdated_releases
+from hitless.orchestrator.jobs.restored_reboots import (
+    list_postponed_undos,
+    list_reverted_hosts,
+    reconcile_reboots,
+)
+from hitless.orchestrator.jobs.rules import have_only_joined, select_later_members
 from hitless.orchestrator.lost_cordons import remove_lost_cordons
 from hitless.orchestrator.lost_upgrade import LostUpgrade
 from hitless.orchestrator.maintenance import CORDON_OWNER
@@ -167,13 +171,12 @@ class UpgradeRecovery:
         state, discarded = self._state, self._state.discarded_operation
         is_self = discarded is not None and is_hitless_release(discarded.newer_release)
         version = await self._driver.get_version()
-        running = {
-            member.release
-            for member in await self._driver.list_members()
-            if member.node not in state.manually_switched_nodes
-        } - {version.contracted}
-        if running:
-            running -= find_outdated_releases(state, self._bundles, version.contracted)
+        members = await self._driver.list_members()
+        later = select_later_members(state, self._bundles, version.contracted, members)
+        running = {member.release for member in later}
+        is_settled = version.cap == version.contracted == state.cloud_release
+        if is_settled and have_only_joined(state, later, members):
+            running = set()  # The scan reports those nodes.
         stored = self._bundles.list_stored()
         unjournaled = lost_upgrade.list_unjournaled_releases(state, stored, version.contracted)
         unjournaled += self._recovered.started_releases if self._recovered else ()
@@ -240,6 +243,8 @@ class UpgradeRecovery:
             nodes, policy = [], replace(policy, soak_s=0, finalize=upgrade.is_committed)
         guarantees = environment.driver.guarantees
         plan = build_plan(transition, nodes, policy, guarantees)
+        if upgrade.operation:
+            plan = replace(plan, excused_signals=upgrade.operation.plan.excused_signals)
         rebooting = [
             name
             for name, host in hosts.items()
@@ -250,11 +255,18 @@ class UpgradeRecovery:
             if upgrade.is_rollback
             else []
         )
+        reverted = (
+            []
+            if upgrade.is_rollback or upgrade.is_decided
+            else await list_reverted_hosts(environment, transition, survey)
+        )
         await remove_lost_cordons(self._environment, excluded=rebooting)
         await self._bundles.save_transition(transition)
         if is_stale and not self._state.has_stale_driver_state:
             self._recorder.submit(_STALE_DRIVER_RECORD)
         self._submit_operation(transition, plan, survey, rebooting)
+        for name in reverted:  # Both directions reboot it.
+            self._recorder.submit(records.PlatformObserved(name, "changing"))
         detail = upgrade.describe() + (_STALE_DRIVER_DETAIL if is_stale else "")
         if upgrade.is_committed:
             self._submit_finished([step for step in plan.steps if step.kind != "contract"])

@@ -63,8 +63,10 @@ class JobQueue:
         stalled = {} if self._state.get_unfinished_operation() else self._observed.stalled
         statuses = list(describe_blockers(flatten_blockers(waiting | stalled), is_pause=False))
         remedy = "Run `hitless finalize`, which switches it first, or `hitless rollback`."
-        reverted = describe_blockers(self._scanner.list_reverted_nodes())
-        statuses += (replace(item, remedy=remedy) for item in reverted)
+        if not self._state.get_unfinished_operation():
+            remedy = f"Run `hitless node switch NODE --to {self._state.cloud_release}`."
+        mismatches = describe_blockers(self._scanner.list_mismatched_nodes())
+        statuses += (replace(item, remedy=remedy) for item in mismatches)
         for node, blockers in self._state.job_failures.items():
             reboot = self._state.pending_reboots.get(node)
             command = "host reboot" if reboot and not reboot.is_automatic else "node update"

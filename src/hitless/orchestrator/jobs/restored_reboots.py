@@ -67,9 +67,34 @@ async def list_postponed_undos(
         for name, status in (statuses | survey.statuses).items()
         if new.manifest.requires_reboot(name) and is_on_release(status, old)
     ]
+    return await _select_later_platforms(environment, transition, names)
 
+
+async def list_reverted_hosts(
+    environment: Environment, transition: Transition, survey: Survey
+) -> list[str]:
+    """Return the nodes that have the old release from an old disk, and the newer platform.
+
+    A `verify` may also pass before its install, so it counts only on a node that is unlikely to be
+    waiting for its turn: one that lacks the bundle, or the last that needs a reboot in its role.
+    """
+    old, new = transition.old.manifest, transition.new.manifest
+    releases = {bundle.manifest.release for bundle in (transition.new, *transition.replaced)}
+    names: list[str] = []
+    for role in sorted({status.role for status in survey.statuses.values()}):
+        statuses = [item for item in survey.statuses.values() if item.role == role]
+        waiting = [s for s in statuses if new.requires_reboot(s.name) and is_on_release(s, old)]
+        if any(releases.intersection(status.selected.values()) for status in statuses):
+            names += (s.name for s in waiting if len(waiting) == 1 or releases.isdisjoint(s.staged))
+    names = [name for name in names if name not in environment.recorder.state.pending_reboots]
+    return await _select_later_platforms(environment, transition, names)
+
+
+async def _select_later_platforms(
+    environment: Environment, transition: Transition, names: list[str]
+) -> list[str]:
     async def has_later_platform(node: str) -> bool:
-        for bundle in (new, *transition.replaced):
+        for bundle in (transition.new, *transition.replaced):
             if bundle.manifest.requires_reboot(node) and await _has_platform(
                 environment, bundle, node
             ):

@@ -36,6 +36,31 @@ def find_outdated_releases(
     return find_older_releases(state, bundles, floor).union(rolled_back) - {floor}
 
 
+def select_later_members(
+    state: JournalState, bundles: Mapping[str, Bundle], release: str, members: Iterable[Member]
+) -> list[Member]:
+    """Return those that run neither `release` nor an outdated one, and had no manual switch."""
+    others = [
+        member
+        for member in members
+        if member.release != release and member.node not in state.manually_switched_nodes
+    ]
+    outdated = find_outdated_releases(state, bundles, release) if others else set()
+    return [member for member in others if member.release not in outdated]
+
+
+def have_only_joined(
+    state: JournalState, later: Iterable[Member], members: Iterable[Member]
+) -> bool:
+    """Whether the `later` members have brought their release, and so show no lost upgrade."""
+    maintained = state.maintained_nodes
+    return (
+        not state.is_restored
+        and maintained.isdisjoint(member.node for member in later)
+        and not maintained.isdisjoint(member.node for member in members)
+    )
+
+
 def needs_update(
     state: JournalState,
     bundles: Mapping[str, Bundle],

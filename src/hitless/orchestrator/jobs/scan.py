@@ -8,6 +8,7 @@ from hitless.orchestrator.driver import Blocker, Member
 from hitless.orchestrator.environment import Environment
 from hitless.orchestrator.jobs import rules
 from hitless.orchestrator.jobs.effects import get_node_status
+from hitless.orchestrator.state import Operation
 from hitless.orchestrator.survey import has_other_successors
 from hitless.protocol.installation import is_hitless_release
 
@@ -23,22 +24,43 @@ class NodeScanner:
         self._examined: dict[str, _Observation] = {}
         self._members: list[Member] = []  # Of the latest scan.
         self._held_id = 0  # Of the operation that was in its hold at the start of that scan.
+        self._finished_id = 0  # Of the latest operation, if it had ended by then.
 
-    def list_reverted_nodes(self) -> list[Blocker]:
-        """A cloud that admits the old release after activation shows no unreachable member."""
-        operation = self._state.get_unfinished_operation()
-        if not (operation and operation.is_holding and operation.operation_id == self._held_id):
+    def list_mismatched_nodes(self) -> list[Blocker]:
+        """Return those that no job changes, and whose members the cloud has admitted."""
+        state, operation = self._state, self._state.operation
+        if operation is None:
             return []
-        switches = {s.name for s in operation.plan.steps if s.kind in ("role", "last_node")}
-        is_early = not switches <= operation.finished_steps.keys()  # Old members are expected.
-        if is_hitless_release(expected := operation.newer_release) or is_early:
+        if operation.result and operation.operation_id == self._finished_id:
+            expected, bundles = state.cloud_release, self._environment.bundles
+            members = rules.select_later_members(state, bundles, expected, self._members)
+        elif operation.is_holding and operation.operation_id == self._held_id:
+            expected, members = operation.newer_release, self._list_reverted_members(operation)
+        else:
             return []
-        releases = {
-            m.node: m.release for m in self._members if m.reachable and m.release != expected
-        }
+        releases = {m.node: m.release for m in members if m.reachable and expected}
         return [
             Blocker("member_version_mismatch", node, f"runs release {release}, expected {expected}")
             for node, release in sorted(releases.items())
+        ]
+
+    def _list_reverted_members(self, operation: Operation) -> list[Member]:
+        if operation.result or is_hitless_release(expected := operation.newer_release):
+            return []
+        members = [member for member in self._members if member.release != expected]
+        switches = {s.name for s in operation.plan.steps if s.kind in ("role", "last_node")}
+        if switches <= operation.finished_steps.keys():
+            return members
+        if (bundle := self._environment.bundles.get(expected)) is None:
+            return []
+        roles = {node.name: node.role for node in operation.plan.nodes}
+        parts = {role: bundle.manifest.build_component_parts(role) for role in {*roles.values()}}
+        completed = self._state.completed_releases  # An early hold precedes the other switches.
+        return [
+            m
+            for m in members
+            if m.node in roles
+            and completed.get((m.node, parts[roles[m.node]].get(m.component, ""))) == expected
         ]
 
     async def find_outdated_nodes(self, removed_nodes: frozenset[str]) -> list[str]:
@@ -79,9 +101,10 @@ class NodeScanner:
                 return {}  # Such a node pauses the operation.
             releases = operation.plan.list_releases()
         operation_id = state.operation.operation_id if state.operation else 0
+        finished_id = 0 if operation else operation_id
         members = collections.defaultdict(set)
         listed = await driver.list_members()
-        self._held_id, self._members = held_id, listed
+        self._held_id, self._finished_id, self._members = held_id, finished_id, listed
         for member in listed:
             members[member.node].add(member)
         observations = {
