@@ -71,8 +71,7 @@ Raising all revisions after every full restart would, but a checker of A1 counts
 A tick that network nodes witness would move routes' revisions every second. Neither was built.
 `test_restore_of_whole_control_nodes_repeats_no_revision` is expected to fail.
 
-**Limits.** A guest whose migration was in progress in the lost commits is only logged, and its volume is held.
-A host that was added in the lost commits is unknown until it returns.
+**Limits.** A host that was added in the lost commits is unknown until it returns.
 
 **Test.** `tests/control/test_lost_commits.py`, and two tests in `tests/agents/test_compute.py`.
 

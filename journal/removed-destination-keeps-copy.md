@@ -9,7 +9,7 @@ that this migration has finished as aborted. An older conductor only acknowledge
 
 **Rejected.** Deleting every unlisted copy: after lost commits, its source may be about to switch to it.
 
-**Limits.** The copy of a migration that lost commits held stays, and blocks that host's reboot until its process is ended. A removed source
+**Limits.** For the copy of a migration that lost commits held, see [lost-migration-in-progress.md](lost-migration-in-progress.md). A removed source
 keeps the interface of a departed guest.
 
 **Tests.** `test_returned_destination_learns_that_its_copy_is_aborted` in `tests/control/test_unfinished_migrations.py`, and

@@ -17,6 +17,7 @@ from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
     ABSENT_MARKER,
+    ENDED_MARKER,
     NOT_STARTED_MARKER,
     REVISION_STEP,
     START_FAILED_MARKER,
@@ -173,8 +174,11 @@ async def test_volumes_of_unlisted_guests_are_reported_after_lost_commits(host):
 
 
 # The recoveries of one backup that is restored twice are only seconds apart.
-@pytest.mark.parametrize("revision", [REVISION_STEP, 10**7])
-async def test_reports_are_repeated_after_the_database_has_lost_commits(host, revision):
+@pytest.mark.parametrize(
+    ("revision", "marker"),
+    [(REVISION_STEP, MigrationReport(ENDED_MARKER, "finished")), (10**7, None)],
+)
+async def test_reports_are_repeated_after_the_database_has_lost_commits(host, revision, marker):
     await host.create_guest()
     host.guests["guest"] = GuestReport("guest", "exited")
     await host.wait_for_report("exited")
@@ -183,7 +187,8 @@ async def test_reports_are_repeated_after_the_database_has_lost_commits(host, re
     host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=revision)
     host.set_desired("running")
 
-    await wait_until(lambda: build_report("exited") in host.list_reports())
+    expected = GuestReport("guest", "exited", migration=marker)
+    await wait_until(lambda: expected in host.list_reports())
 
 
 async def test_create_delete_and_erase(host):
@@ -387,3 +392,23 @@ async def test_unlisted_copy_is_discarded_once_the_conductor_calls_it_aborted(ho
     host.compute.link.call = refuse_report
 
     await wait_until(lambda: not host.guests and not host.list_modes())
+
+
+async def test_departure_without_a_migration_is_reported_repeatedly(host, monkeypatch):
+    monkeypatch.setattr(compute_agent, "_RETURN_INTERVAL_S", 0.01)
+    await host.create_guest()
+
+    host.guests["guest"] = build_report("departed", "switched")
+
+    await wait_until(lambda: host.list_reports().count(build_report("departed")) > 1)
+
+
+async def test_hypervisor_is_asked_to_refuse_an_unlisted_copy(host, monkeypatch):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    await host.compute.stop()
+    host.guests["guest"] = build_report("incoming", "listening")
+
+    await host.start_compute_agent(1)
+
+    await wait_until(lambda: host.requests)
+    assert set(host.requests) == {"AdvanceMigration"}

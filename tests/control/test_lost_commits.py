@@ -2,6 +2,7 @@
 
 import asyncio
 import uuid
+from unittest import mock
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ from hitless.orchestrator.driver import Move
 from hitless_cloud.compat import cap
 from hitless_cloud.services.messages import (
     ABSENT_MARKER,
+    ENDED_MARKER,
     UNLISTED_MARKER,
     VOLUME_USAGE_MARKER,
     VolumeUsage,
@@ -562,3 +564,134 @@ async def test_restored_reservation_does_not_keep_a_guest_from_its_host(
     [row] = await cloud.database.fetch("SELECT host, spare_host, phase FROM guests, migrations")
     expected = ("host-0", "host-1", "preparing") if is_started else ("host-1", None, "aborted")
     assert tuple(row) == expected
+
+
+async def lose_guest_after_a_recovery(cloud, host, monkeypatch):
+    """Return its spec. Its host was declared powered off, and still runs it."""
+    other = await cloud.add_node("host-1")
+    guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+    for link in host, other:
+        await report_volume_usage(link)
+    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
+    await cloud.run_operation(operations.remove_host, "host-0", powered_off=True)
+    return spec, other
+
+
+async def reuse_volume(cloud, volume_id, use):
+    """Return the ID of the volume's new server, if any."""
+    if use == "deleted":
+        assert (await cloud.client.delete(f"/v1/volumes/{volume_id}")).is_success
+    return (await cloud.create_server(volume_id=volume_id))["id"] if use == "attached" else None
+
+
+@pytest.mark.parametrize(
+    ("use", "is_held"),
+    [("none", False), ("attached", False), ("attached", True), ("deleted", True)],
+)
+async def test_guest_whose_volume_was_released_stays_lost(cloud, host, monkeypatch, use, is_held):
+    spec, other = await lose_guest_after_a_recovery(cloud, host, monkeypatch)
+    await reuse_volume(cloud, spec.volume.volume_id, use)
+    if is_held:
+        await cloud.database.execute("UPDATE database_history SET identity = 'another'")
+        await cloud.api.history.check_history()
+
+    await report_unlisted_guest(other, spec)
+
+    assert (await cloud.client.get(f"/v1/servers/{spec.guest_id}")).json()["status"] == "lost"
+
+
+@pytest.mark.parametrize("use", ["attached", "deleted"])
+async def test_unlisted_guest_takes_no_volume_that_was_released_and_reused(
+    cloud, host, monkeypatch, use
+):
+    spec, other = await lose_guest_after_a_recovery(cloud, host, monkeypatch)
+    server_id = await reuse_volume(cloud, spec.volume.volume_id, use)
+    spec = msgspec.structs.replace(spec, guest_id=str(uuid.uuid4()))  # As after its deletion.
+
+    await report_unlisted_guest(other, spec)
+
+    assert not await cloud.database.fetch("SELECT FROM guests WHERE id = $1", spec.guest_id)
+    assert await cloud.database.fetch_value("SELECT server_id::text FROM volumes") == server_id
+
+
+async def test_guest_whose_lost_migration_has_switched_moves_to_its_destination(
+    cloud, host, monkeypatch
+):
+    other = await cloud.add_node("host-1")
+    guest_id = await cloud.run_server(host)
+    spec = (await get_guests(host))[guest_id]
+    await save_tables(cloud)
+    await lose_commits(cloud, monkeypatch)
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
+    await report_volume_usage(host)
+
+    await report_guest(host, guest_id, "departed")  # `other` may have an older agent.
+    assert await get_checked_status(cloud, guest_id) == "running"
+    await report_volume_usage(other, spec.volume.volume_id)
+    await report_unlisted_guest(other, spec)
+    assert (await cloud.get_placement(guest_id))["host"] == "host-0"
+    await report_guest(host, guest_id, "departed")
+    assert await get_checked_status(cloud, guest_id) == "running"
+    await report_unlisted_guest(other, spec)
+    await report_volume_usage(other)
+    await report_guest(host, guest_id, "departed")
+
+    assert await get_checked_status(cloud, guest_id) == "running"
+    assert (await cloud.get_placement(guest_id))["host"] == "host-1"
+
+
+async def test_migration_cancels_the_exit_that_its_source_has_reported(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    monkeypatch.setattr(history.HistoryMonitor, "_confirm_exits", mock.AsyncMock())
+    spec, other = await report_absent_guest(cloud, host, monkeypatch)
+    moves = [Move("move", spec.guest_id, "host-0", "host-1")]
+    assert await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    await cloud.run_operation(start_migration, "move", 100, 0)
+    await report_guest(other, spec.guest_id, "incoming", "move", "listening")
+
+    await report_guest(other, spec.guest_id, "running", "move", "switched")
+
+    assert not await cloud.database.fetch("TABLE unverified_exits")
+
+
+async def test_guest_that_leaves_and_returns_during_a_recovery_does_not_exit(
+    cloud, host, monkeypatch
+):
+    guest_id = await cloud.run_server(host)
+    await save_tables(cloud)
+    await restore_tables(cloud)
+    await wait_for_rebase(cloud)
+    await report_guest(host, guest_id, "exited")
+    other = await cloud.add_node("host-1")
+
+    for name in "host-1", "host-0":  # As an older conductor records two migrations.
+        await cloud.database.execute("UPDATE guests SET host = $1", name)
+        await cloud.api.history.check_history()
+    for link in host, other:
+        await report_volume_usage(link)
+    await end_recovery(cloud, monkeypatch)
+    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
+
+    assert await get_checked_status(cloud, guest_id) == "running"
+
+
+async def test_exit_that_a_hypervisor_has_seen_is_not_deferred(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+
+    spec, _ = await report_absent_guest(cloud, host, monkeypatch, ENDED_MARKER)
+
+    assert (await cloud.get_placement(spec.guest_id))["status"] == "exited"
+
+
+@mark_known_issue("deferred-exit-blocks-drain")
+async def test_guest_that_its_host_has_lost_blocks_no_drain(cloud, host, monkeypatch):
+    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
+    await report_absent_guest(cloud, host, monkeypatch)
+
+    described = await cloud.run_operation(operations.get_host, "host-0")
+
+    with expect_known_issue():
+        assert not described.guests

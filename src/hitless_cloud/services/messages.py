@@ -25,6 +25,8 @@ START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
 # In the "exited" report of a guest that is listed as "running", and that the hypervisor never had
 # or has lost. If its row is `pending`, it was given back, and this counts as NOT_STARTED_MARKER.
 ABSENT_MARKER = "absent"
+# After lost commits, in the "exited" report of a guest whose end the hypervisor has seen.
+ENDED_MARKER = "ended"
 # In the report of an incoming guest that the desired state does not list; `detail` is its
 # migration's ID. A conductor answers with the error ABORTED_CODE if that migration has ended so.
 UNLISTED_COPY_MARKER, ABORTED_CODE = "unlisted-copy", "migration_aborted"

@@ -19,7 +19,7 @@ from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.checks import CONVERGENCE_TIMEOUT_S, GUESTS_QUERY, answer_check
 from hitless_cloud.services.compute.guest import GuestController
 from hitless_cloud.services.compute.guest_specs import GuestSpecFiles
-from hitless_cloud.services.compute.host import HostServices
+from hitless_cloud.services.compute.host import HostServices, build_copy_refusal
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, WatchGuests
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
@@ -44,6 +44,17 @@ _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
 _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
 _RETURN_INTERVAL_S = _UNLISTED_COPY_INTERVAL_S = 5.0
+
+
+def _may_be_ignored(report: GuestReport) -> bool:
+    """Return whether a conductor can acknowledge `report`, and go on listing the guest here.
+
+    An older one ignores a guest's return. A departure by a lost migration counts only once the
+    destination has reported.
+    """
+    if report.migration is None:
+        return report.state == "departed"
+    return report.migration.migration_id == NOT_STARTED_MARKER
 
 
 class ComputeAgent(AgentBase):
@@ -106,6 +117,7 @@ class ComputeAgent(AgentBase):
                 for controller in self._controllers.values():
                     controller.retired = True  # `_apply_state` schedules those that are listed.
             self._revision = state.revision
+            self._host.are_commits_lost = state.revision >= REVISION_STEP
             self._apply_state(state)
             self._state_known.set()
 
@@ -192,7 +204,10 @@ class ComputeAgent(AgentBase):
         return guest_id in self._controllers and not self._controllers[guest_id].retired
 
     async def _discard_aborted_copies(self) -> None:
-        """A migration finishes without a destination that is removed, and that can return."""
+        """A migration finishes without a destination that is removed, and that can return.
+
+        The copy of one that the database has lost is discarded only if it has no checkpoint yet.
+        """
         await asyncio.sleep(_UNLISTED_COPY_INTERVAL_S)
         await self._state_known.wait()
         for guest_id, copy in (self._host.guests or {}).items():
@@ -200,6 +215,7 @@ class ComputeAgent(AgentBase):
                 continue
             detail = copy.migration.migration_id
             marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail=detail)
+            is_aborted = False
             try:
                 await self.link.call(
                     ReportGuests((msgspec.structs.replace(copy, migration=marker),))
@@ -207,10 +223,13 @@ class ComputeAgent(AgentBase):
             except RemoteError as error:
                 if error.code != ABORTED_CODE:
                     raise
-                # The watch can lag, and another migration can have brought the guest since.
-                is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
-                if is_unchanged and not self._is_listed(guest_id):
-                    await self._host.hypervisor.call(DeleteGuest(guest_id))
+                is_aborted = True
+            # The watch can lag, and another migration can have brought the guest since.
+            is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
+            if is_unchanged and not self._is_listed(guest_id):
+                await self._host.hypervisor.call(
+                    DeleteGuest(guest_id) if is_aborted else build_copy_refusal(guest_id, detail)
+                )
 
     async def _report_volume_usage(self) -> None:
         """Only a database that has lost commits waits for this. An older conductor ignores it."""
@@ -294,13 +313,10 @@ class ComputeAgent(AgentBase):
     async def _send_report(self) -> None:
         if not (self._unreported or self._unreported_volume_ids):
             self._report_due.clear()
-            # An older conductor acknowledges and ignores a guest's return, and lists it on.
             returned = {
                 guest_id: report
                 for guest_id, report in self._published.items()
-                if report.migration
-                and report.migration.migration_id == NOT_STARTED_MARKER
-                and self._controllers[guest_id].spec.state == "running"
+                if _may_be_ignored(report) and self._controllers[guest_id].spec.state == "running"
             }
             if not returned:
                 await self._report_due.wait()

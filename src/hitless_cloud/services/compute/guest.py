@@ -23,6 +23,7 @@ from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
 from hitless_cloud.services.messages import (
     ABSENT_MARKER,
+    ENDED_MARKER,
     NOT_STARTED_MARKER,
     START_FAILED_MARKER,
     GuestReport,
@@ -145,6 +146,12 @@ class GuestController:
             return False
         return True
 
+    async def _has_ended_here(self, spec: GuestSpec) -> bool:
+        if not await self._is_launched(spec):
+            return False
+        observed = (await self._host.fetch_guests()).get(spec.guest_id)
+        return observed is not None and observed.state == "exited"
+
     async def _adopt(self, spec: GuestSpec) -> None:
         if self._start_deadline is not None:
             if not await self._is_launched(spec):
@@ -154,7 +161,9 @@ class GuestController:
             await self._host.network.call(ConnectPort(spec.guest_id))
             self._start_deadline = None
         # The watch can lag, so only a fresh listing shows that a guest is absent.
-        observed = self._get_observed() or (await self._host.fetch_guests()).get(spec.guest_id)
+        observed = self._get_observed()
+        if observed is None or observed.state == "departed":
+            observed = (await self._host.fetch_guests()).get(spec.guest_id)
         if observed is None:
             if not await self._is_launched(spec):  # The previous agent's start can still run.
                 marker = MigrationReport(ABSENT_MARKER, "finished")
@@ -164,7 +173,12 @@ class GuestController:
             observed = observed or GuestReport(spec.guest_id, "exited")
             if observed.state == "running":
                 await self._host.network.call(ConnectPort(spec.guest_id))
-        self._publish(msgspec.structs.replace(observed, migration=None))
+        ended = None
+        # The hypervisor also lists a guest that it does not have as exited, after a migration.
+        is_in_doubt = observed.state == "exited" and self._host.are_commits_lost
+        if is_in_doubt and await self._has_ended_here(spec):
+            ended = MigrationReport(ENDED_MARKER, "finished")
+        self._publish(msgspec.structs.replace(observed, migration=ended))
         if observed.state == "running" and self._host.attachments is not None:
             await self._host.attach_volume(spec, "writer")
 

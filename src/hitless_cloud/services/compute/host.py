@@ -3,9 +3,9 @@
 import asyncio
 
 from hitless_cloud.services.hypervisor import messages as hypervisor_messages
-from hitless_cloud.services.hypervisor.messages import WatchGuests
+from hitless_cloud.services.hypervisor.messages import AdvanceMigration, WatchGuests
 from hitless_cloud.services.local import LocalClient
-from hitless_cloud.services.messages import GuestReport, GuestSpec
+from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationSpec, VolumeSpec
 from hitless_cloud.services.network import messages as network_messages
 from hitless_cloud.services.network.messages import ListPorts
 from hitless_cloud.services.service import AgentBase
@@ -19,6 +19,16 @@ from hitless_cloud.services.storage.messages import (
 )
 
 
+def build_copy_refusal(guest_id: str, migration_id: str) -> AdvanceMigration:
+    """Ask a destination to discard its copy, unless the source could already switch to it.
+
+    The empty `source` marks the request. An older hypervisor ignores it.
+    """
+    migration = MigrationSpec(migration_id, "aborting", "", "", "", 0)
+    volume = VolumeSpec("", 0, "", "")
+    return AdvanceMigration(GuestSpec(guest_id, 0, "", volume, "", "running", migration))
+
+
 class HostServices:
     def __init__(self, agent: AgentBase) -> None:
         self.hypervisor = LocalClient(agent, hypervisor_messages.SOCKET_NAME)
@@ -27,6 +37,7 @@ class HostServices:
         # None until the service has answered. An unknown state is never treated as an empty one.
         self.guests: dict[str, GuestReport] | None = None
         self.attachments: dict[str, Attachment] | None = None  # By volume ID.
+        self.are_commits_lost = False  # At any time in the database's history.
 
     async def attach_volume(self, guest: GuestSpec, mode: AttachmentMode) -> None:
         attachment, volume_id = (

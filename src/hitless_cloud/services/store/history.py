@@ -216,7 +216,9 @@ class HistoryMonitor:
 
     async def _confirm_exits(self, *, ignores_reachable_hosts: bool) -> None:
         async with self._database.transaction() as connection, change_ledger(connection) as change:
-            if not await connection.fetchval(f"SELECT {IS_RECOVERING_SQL}"):
+            if await connection.fetchval(f"SELECT {IS_RECOVERING_SQL}"):
+                await unverified_exits.discard_moved_exits(change)  # By an older conductor.
+            else:
                 await unverified_exits.confirm_exits(
                     change, ignores_reachable_hosts=ignores_reachable_hosts
                 )

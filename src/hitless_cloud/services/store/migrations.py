@@ -144,7 +144,9 @@ FROM saved WHERE $2 AND id = saved.guest_id"""
 
 # After the swap. Until this holds, the route names the source, whose rules filter what it forwards.
 _HAS_SOURCE_RULES = "applied_rules_revision >= spare_applied_rules_revision"
+# An exit that the source has reported, and that is still deferred, was this migration.
 _SWAP_HOSTS_SQL = f"""
+WITH cancelled AS (DELETE FROM unverified_exits WHERE id = ANY ($1))
 UPDATE guests SET host = spare_host, spare_host = host,
     applied_rules_revision = spare_applied_rules_revision,
     spare_applied_rules_revision = applied_rules_revision,

@@ -31,6 +31,10 @@ _log = logging.getLogger(__name__)
 # Such a host, even a removed one, has not confirmed any of its guests since the lost commits.
 _SILENT_HOSTS_SQL = f"""
 SELECT name FROM unverified_hosts WHERE volume_ids IS NULL EXCEPT {RESPONSIVE_NODES_SQL}"""
+# Once its volume is released, `lost` is final: the tenant may attach or delete that volume.
+_HAS_HELD_VOLUME_SQL = f"""EXISTS (
+    SELECT FROM volumes v WHERE v.id = g.volume_id AND coalesce(v.server_id, g.id) = g.id
+    AND NOT v.deleted AND {build_unverified_sql("v.id")})"""
 # A `starting` guest may have a second process by now, unless the recovery still withholds it.
 # A network agent reports each `rules_revision` once, and the guest may stay on its host.
 _MOVE_SQL = f"""
@@ -40,7 +44,8 @@ FROM guests previous
 WHERE g.id = $1 AND previous.id = $1 AND NOT EXISTS (
     SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved'
 ) AND (
-    g.state IN ('pending', 'exited', 'lost') OR (g.id, g.host) IN (TABLE unverified_exits)
+    g.state IN ('pending', 'exited') OR (g.id, g.host) IN (TABLE unverified_exits)
+    OR (g.state = 'lost' AND {_HAS_HELD_VOLUME_SQL})
     OR (g.state = 'running' AND g.host <> $2 AND g.host IN ({_SILENT_HOSTS_SQL}))
     OR (g.state = 'starting' AND (
         (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
@@ -51,6 +56,10 @@ WITH cancelled AS (DELETE FROM unverified_exits WHERE id = $1)
 UPDATE volumes SET server_id = $1
 WHERE id = (SELECT volume_id FROM guests WHERE id = $1) AND server_id IS NULL AND NOT deleted"""
 
+# Only the server of a held volume may be one that the lost commits had deleted.
+_IS_VOLUME_TAKEN_SQL = f"""
+SELECT deleted OR (server_id IS NOT NULL AND NOT {build_unverified_sql("volumes.id")})
+FROM volumes WHERE id = $1 FOR NO KEY UPDATE"""
 _INSERT_TENANT_SQL = f"""
 INSERT INTO tenants VALUES ('{UNLISTED_TENANT}', uuid_send(gen_random_uuid()))
 ON CONFLICT DO NOTHING"""
@@ -133,6 +142,8 @@ async def _insert_guest(
     if await connection.fetch("SELECT FROM guests WHERE id = $1", spec.guest_id):
         return False
     volume = spec.volume
+    if await connection.fetchval(_IS_VOLUME_TAKEN_SQL, volume.volume_id):
+        return False
     if not await connection.fetch(
         _INSERT_GUEST_SQL,
         *(spec.guest_id, host, spec.memory_mib, spec.user_data, volume.volume_id, spec.address),

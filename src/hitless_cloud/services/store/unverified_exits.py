@@ -20,8 +20,21 @@ _DEFER_SQL = """
 INSERT INTO unverified_exits
 SELECT id, host FROM guests JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
 WHERE state = 'running' ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
+# The source of a lost migration never learns its end, and keeps reporting the guest as departed.
+# That counts as an exit only while another host reports the volume, and so can claim the guest.
+_DEFER_DEPARTURES_SQL = f"""
+INSERT INTO unverified_exits
+SELECT id, host FROM guests g JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
+WHERE state = 'running' AND migration_id IS NULL AND {build_unverified_sql("g.volume_id")}
+  AND volume_id = ANY ({REPORTED_VOLUME_IDS_SQL})
+ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
 
-# Also selects the exit of a guest that has moved since, which has no effect.
+# Such a row would end its guest after a migration back to that host.
+_DISCARD_MOVED_SQL = """
+DELETE FROM unverified_exits e
+WHERE NOT EXISTS (SELECT FROM guests g WHERE (g.id, g.host) = (e.id, e.host))"""
+
+# Also selects the exit of a guest that has moved since, which is then only deleted.
 _EXITS = f"""unverified_exits e WHERE NOT EXISTS (
     SELECT FROM guests g
     WHERE (g.id, g.host) = (e.id, e.host) AND {build_unverified_sql("g.volume_id")}
@@ -42,6 +55,15 @@ RETURNING g.host, g.spare_host"""
 async def defer_exits(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
     """Each of `guests` is the reporting host and the guest's ID."""
     await change.connection.execute(_DEFER_SQL, *map(list, zip(*guests, strict=True)))
+
+
+async def defer_departures(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
+    """Like `defer_exits`, for guests that have left their host without a listed migration."""
+    await change.connection.execute(_DEFER_DEPARTURES_SQL, *map(list, zip(*guests, strict=True)))
+
+
+async def discard_moved_exits(change: LedgerChange) -> None:
+    await change.connection.execute(_DISCARD_MOVED_SQL)
 
 
 async def confirm_exits(change: LedgerChange, *, ignores_reachable_hosts: bool = False) -> None:

@@ -55,6 +55,9 @@ class MigrationEngine:
         """Act on `spec.migration.phase`. Phases may be repeated or skipped."""
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
+        if not migration.source:  # From the compute agent's `build_copy_refusal`.
+            await self._refuse_copy(spec.guest_id, migration.migration_id)
+            return
         is_source = migration.source == self._table.context.config.node.name
         await self._finish_earlier_migration(spec.guest_id, migration, is_source)
         if is_source:
@@ -200,6 +203,16 @@ class MigrationEngine:
         if migration.phase in ("completed", "aborted"):
             self._absent_reports.pop(spec.guest_id, None)
             await self._finish(spec.guest_id)
+
+    async def _refuse_copy(self, guest_id: str, migration_id: str) -> None:
+        """No source switches before the stage "ready". `_finish` cancels the streams at once."""
+        guest = self._table.guests.get(guest_id)
+        record = None if guest is None else get_record(guest)
+        if record is None or record.migration_id != migration_id:
+            return
+        if record.stage in ("listening", "receiving"):
+            _log.warning("discarding the copy of %s: %s is not listed", guest_id, migration_id)
+            await self._finish(guest_id)
 
     async def _prepare_destination(self, spec: GuestSpec, migration: MigrationSpec) -> None:
         self._absent_reports.pop(spec.guest_id, None)

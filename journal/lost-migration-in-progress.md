@@ -1,0 +1,20 @@
+# A migration that was in progress in the lost commits never ended
+
+**Found by** model-run reviews of the recovery (the leads of record3 and fixes-9), by reading.
+
+**How it showed.** The destination kept its incoming copy, which blocked its reboot for good. If the source had switched, the guest's row named the
+source and its real host could not claim it, so that host's reboot was blocked too.
+
+**Cause.** Only the conductor ends a migration at either host, and it had no row. The source reported `departed`, which counted for nothing.
+
+**Fix.** A destination's compute agent asks its hypervisor every 5 s to discard an unlisted copy. The hypervisor does so only before it has
+accepted the checkpoint, so the source aborts, and the guest stays where the database has it. A source that has switched repeats `departed` every 5 s. While
+another host reports the guest's volume, that counts as a deferred exit, so that host adopts the guest. Otherwise it still counts for nothing, since beside
+a host of 0.2.0 an exit would cut off a guest that works.
+
+**Cost.** The request is an `AdvanceMigration` without a source, which older hypervisors ignore.
+
+**Open.** A copy that has its checkpoint stays if the source aborts after that, since the destination cannot rule out a switch. The blocker names this cause.
+`test_complete_copy_of_an_aborted_migration_is_discarded` is expected to fail.
+
+**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and two in `tests/agents/test_compute.py`.
