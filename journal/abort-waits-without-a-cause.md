@@ -9,6 +9,8 @@ meanwhile admitted no `AdvanceMigration`, which alone could end it.
 text, and admits requests again. Any other cancellation that takes 15 s is reported in the same way. Deleting a migration's files delays a request by at most 5 s each.
 
 **Why the guest still waits.** While neither the disk nor the conductor has the abort, a power loss would start the destination's checkpoint. A guest that had resumed would then repeat its work.
+Asking the destination to discard that checkpoint would be a third way, but most such aborts mean that it does not answer; that was not built.
+`test_guest_resumes_although_neither_disk_nor_conductor_takes_its_abort` is expected to fail.
 
 **Cost.** Such a host's upgrade step fails until the wait has ended.
 

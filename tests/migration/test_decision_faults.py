@@ -1,6 +1,7 @@
 """Faults between the checkpoint and the delivery of the source's decision."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
@@ -124,9 +125,10 @@ async def test_checkpoint_of_a_resumed_guest_never_starts_after_a_power_loss(gue
         assert (await migration.wait_for_outcome()).status == "aborted"
 
 
-@pytest.mark.parametrize("action", ["fail", "die"])
-async def test_abort_that_the_disk_refuses_waits_for_the_conductor(guest_path, action):
-    patch = BROKEN_DISK + ABORT_AFTER_CHECKPOINT.format(action=action)
+@contextlib.asynccontextmanager
+async def abort_with_failed_disk(guest_path, disk_patch=BROKEN_DISK, action="fail"):
+    """Yield the migration, whose abort no conductor has seen, and a connection to its guest."""
+    patch = disk_patch + ABORT_AFTER_CHECKPOINT.format(action=action)
     async with run_cluster(guest_path, patches=(patch, "")) as cluster:
         spec = await cluster.start_guest(4)
         connection = await connect(spec.address)
@@ -134,6 +136,12 @@ async def test_abort_that_the_disk_refuses_waits_for_the_conductor(guest_path, a
         cluster.hosts[0].arm_patch()
         migration = await cluster.start_migration(spec)
         assert (await migration.wait_for_outcome()).reason == "failed"
+        yield migration, connection
+
+
+@pytest.mark.parametrize("action", ["fail", "die"])
+async def test_abort_that_the_disk_refuses_waits_for_the_conductor(guest_path, action):
+    async with abort_with_failed_disk(guest_path, action=action) as (migration, connection):
         await migration.advance("aborting")
         echo = asyncio.create_task(connection.call(Operation.ECHO))
         assert not (await asyncio.wait([echo], timeout=0.5))[0]
@@ -142,19 +150,23 @@ async def test_abort_that_the_disk_refuses_waits_for_the_conductor(guest_path, a
 
 
 async def test_abort_that_the_disk_refuses_ends_once_the_disk_works(guest_path):
-    patch = BROKEN_DISK + ABORT_AFTER_CHECKPOINT.format(action="fail")
-    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
-        source, spec = cluster.hosts[0], await cluster.start_guest(4)
-        connection = await connect(spec.address)
-        await connection.call(Operation.ECHO)
-        source.arm_patch()
-        migration = await cluster.start_migration(spec)
-        assert (await migration.wait_for_outcome()).reason == "failed"
+    async with abort_with_failed_disk(guest_path) as (migration, connection):
         echo = asyncio.create_task(connection.call(Operation.ECHO))
         assert not (await asyncio.wait([echo], timeout=0.5))[0]
-        (source.directory / "armed-repaired").touch()
+        (migration.source.directory / "armed-repaired").touch()
         await asyncio.wait_for(echo, 30)  # Without the conductor.
         await migration.finish()
+
+
+@mark_known_issue("abort-waits-without-a-cause")
+async def test_guest_resumes_although_neither_disk_nor_conductor_takes_its_abort(guest_path):
+    async with abort_with_failed_disk(guest_path) as (migration, connection):
+        echo = asyncio.create_task(connection.call(Operation.ECHO))
+        is_answered = bool((await asyncio.wait([echo], timeout=1))[0])
+        await migration.finish()
+        await echo
+        with expect_known_issue():
+            assert is_answered
 
 
 @pytest.mark.parametrize(
@@ -165,14 +177,8 @@ async def test_abort_that_the_disk_refuses_ends_once_the_disk_works(guest_path):
 async def test_handoff_names_an_abort_that_waits_and_admits_the_conductor(
     guest_path, disk_patch, expected_cause
 ):
-    patch = disk_patch + ABORT_AFTER_CHECKPOINT.format(action="fail")
-    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
-        source, spec = cluster.hosts[0], await cluster.start_guest(4)
-        connection = await connect(spec.address)
-        await connection.call(Operation.ECHO)
-        source.arm_patch()
-        migration = await cluster.start_migration(spec)
-        assert (await migration.wait_for_outcome()).reason == "failed"
+    async with abort_with_failed_disk(guest_path, disk_patch) as (migration, connection):
+        source = migration.source
         result = await source.switch_release(2)
         assert result.state == "failed"
         assert f"{expected_cause} and no conductor has committed the abort" in result.detail
