@@ -6,11 +6,14 @@ from unittest import mock
 import msgspec
 import pytest
 
+from hitless.orchestrator import actions
 from hitless.orchestrator.driver import BlockedError
 from hitless.protocol.node_api import NodeRefusedError
 from hitless_cloud.driver import driver as builtin_driver
 from hitless_cloud.services.hypervisor.guests import GUEST_KEY_PREFIX
 from hitless_cloud.services.store.ledger import PROBE_POOL_PREFIX
+
+DEFAULT_DRAIN_TIMEOUT_S = builtin_driver.DRAIN_TIMEOUT_S
 
 
 async def prepare_reboot(create_driver, reply):
@@ -43,3 +46,7 @@ async def test_probe_guest_and_other_processes_block_nothing(cloud, host, create
 
 async def test_older_node_agent_blocks_nothing(create_driver):
     await prepare_reboot(create_driver, NodeRefusedError("the node agent has no query"))
+
+
+def test_last_attempt_to_prepare_a_reboot_ends_within_30_s():
+    assert actions._PREPARE_REBOOT_TIMEOUT_S + DEFAULT_DRAIN_TIMEOUT_S < 30

@@ -51,7 +51,7 @@ from hitless_cloud.failover.client import AgentClient, SwitchoverError
 from hitless_cloud.services.store import ledger, operations
 from hitless_cloud.services.store.group_commit import GroupCommitter
 
-DRAIN_TIMEOUT_S = 20.0
+DRAIN_TIMEOUT_S = 3.0  # The orchestrator repeats the call for 25 s, and must pause within 30 s.
 _TRANSACTION_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.02
 _FENCE_LOCK = 0x6665_6E63
@@ -80,8 +80,8 @@ class BuiltinDriver:
         self._database = Database(config.database, session_sql=USE_INTERFACE_SQL)
         self._nodes = nodes
         self._probes = ProbeCollector(config, self._database, self._change, nodes, context)
-        gate = GuestGate(self._database, nodes, self._probes.prober)
-        self._checks = GateChecks(gate, nodes, self._http, config.api_health_url)
+        self._gate = GuestGate(self._database, nodes, self._probes.prober)
+        self._checks = GateChecks(self._gate, nodes, self._http, config.api_health_url)
         self._schema = SchemaRunner(
             self._database, self._change_tables, self._checks.measure_api_latency
         )
@@ -174,6 +174,7 @@ class BuiltinDriver:
         await self._schema.undo(bundle, step)
 
     async def cordon(self, node: str, owner: str) -> Host | None:
+        self._gate.record_cordon(node, owner)
         content = await self._change_cordon(
             operations.CORDON_AND_DESCRIBE_SQL, node, [node], None, owner
         )
@@ -328,7 +329,7 @@ class BuiltinDriver:
         if is_drained:
             return None
         reason: PauseReason = "step_failed" if role == "host" else "member_unreachable"
-        return Blocker(reason, node, f"it still has guests or traffic after {DRAIN_TIMEOUT_S:g} s")
+        return Blocker(reason, node, "it still has guests or traffic")
 
     async def _get_role(self, node: str) -> str:
         if node not in self._roles:

@@ -25,6 +25,7 @@ async def find_guest_blocker(nodes: NodeApi, database: Database, host: str) -> B
         return None
     detail = (
         f"it runs {len(guest_ids)} guests that the database does not place there, such as"
-        f" {min(guest_ids)}; an older compute agent reports them only after an upgrade in place"
+        f" {min(guest_ids)}; an older compute agent reports them only after an upgrade in place,"
+        " and the complete copy of a lost migration stays until its process is ended"
     )
     return Blocker("step_failed", host, detail)

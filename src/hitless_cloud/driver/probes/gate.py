@@ -37,6 +37,9 @@ WHERE host = $1 AND (state = 'exited' OR NOT EXISTS (
 _GUEST_ROWS_SQL = f"""
 SELECT id::text, host(floating_address), host, tenant, state, {IS_PROBE} FROM guests g
 WHERE id = ANY ($1::uuid[]) AND NOT deleted"""
+_OPERATOR_CORDON_OWNER = "operator"
+_IS_IN_MAINTENANCE_SQL = f"""
+SELECT '{_OPERATOR_CORDON_OWNER}' <> ANY (cordons) FROM node_state WHERE name = $1"""
 _GATEWAYS_SQL = "SELECT name FROM nodes WHERE role = 'network' AND NOT removed"
 
 
@@ -78,8 +81,15 @@ class GuestGate:
         self._prober = prober
         self._survived_baselines: dict[str, int] = {}  # By host, a hash.
         self._consecutive_exit_hosts: set[str] = set()
+        self._maintained_nodes: set[str] = set()  # Since their last baseline.
+
+    def record_cordon(self, node: str, owner: str) -> None:
+        """The check of a manual switch follows its uncordon."""
+        if owner != _OPERATOR_CORDON_OWNER:
+            self._maintained_nodes.add(node)
 
     async def record_baseline(self, node: str, role: str) -> bytes:
+        self._maintained_nodes.discard(node)
         fetch = self._database.fetch
         if role == "host":
             running = await fetch(f"{_RUNNING_GUESTS_SQL} AND host = $1", node)
@@ -109,6 +119,11 @@ class GuestGate:
             and not (row.is_probe or (row.guest_id in stopped_ids and row.state == "exited"))
         }
         if not answering or self._survived_baselines.get(host) == hash(baseline):
+            return excused_ids
+        # A wave's check has baselines that can be hours old, and a new leader has seen no gate.
+        if host not in self._maintained_nodes and not await self._database.fetch_value(
+            _IS_IN_MAINTENANCE_SQL, host
+        ):
             return excused_ids
         guests = [row for row in rows if row.guest_id in answering_ids]
         exited = [row for row in guests if row.guest_id in exited_ids]
