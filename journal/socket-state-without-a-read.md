@@ -30,6 +30,9 @@ Test: `test_window_clamps_move_with_a_longer_accept_queue`.
 | Deny the option with seccomp, or refuse every group | Breaks guests that never migrate and misses older ones, or stops ordinary servers. |
 
 **An urgent byte** is missed if it was sent beyond the first 64 KiB in flight, and each segment of the 64 KiB up to it was lost, since no probe then shows it. So is one on a half-closed connection
-that was lost or has MD5 keys.
+that was lost or has MD5 keys. Waiting for every such connection would let one dead peer block a drain. `test_lost_urgent_byte_stays_urgent` shows both cases.
 
-Also not moved: a connection's use of ECN; `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.
+**ECN** is negotiated only in a handshake. `connect` skips that in repair mode, and `TCP_REPAIR_OPTIONS` has no code for it. The copy neither sends ECT nor echoes a mark;
+no data is lost. Restoring each connection through a forged handshake would keep it, but lengthens the pause, and was not built. Test: `test_connection_keeps_ecn`.
+
+Also not moved: `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.

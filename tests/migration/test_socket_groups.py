@@ -511,3 +511,60 @@ async def test_migration_waits_for_a_child_process_that_has_its_own_socket():
     async with run_scripted_guest() as (cluster, spec):
         assert await execute(spec, START_CHILD) is None
         await check_migration_waits(cluster, spec, "os.write(101, bytes([10]))")
+
+
+@mark_known_issue("socket-state-without-a-read")
+async def test_connection_keeps_ecn(stack):
+    read_flag = "result = open_socket(102).getsockopt(6, socket.TCP_INFO, 8)[5] & 8"
+    async with run_scripted_guest() as (cluster, spec):
+        Path("/proc/sys/net/ipv4/tcp_ecn").write_text("1")  # Of the cluster's namespace.
+        assert await execute(spec, CREATE_LISTENER) is None
+        await connect_client(stack, spec)
+        assert await execute(spec, f"{ACCEPT.format(102)}; {read_flag}") == 8
+        assert (await cluster.migrate(spec)).status == "switched"
+        flag = await execute(spec, read_flag)
+        with expect_known_issue():
+            assert flag == 8
+
+
+def open_initial_windows(cluster, spec):
+    """Let a new connection have 500 segments in flight."""
+    host = cluster.hosts[0]
+    prefix = ["nsenter", f"--net=/proc/{host.find_guest_pids()[spec.guest_id]}/ns/net", "ip"]
+    route = subprocess.check_output([*prefix, "route", "show", "default"], text=True).split()
+    subprocess.run([*prefix, "route", "change", *route, "initcwnd", "500"], check=True)
+    command = f"ip route change {spec.address} via {host.address} initrwnd 500"
+    subprocess.run(command.split(), check=True)
+
+
+SEND_LOST_URGENT_BYTE = """
+s = open_socket(102)
+s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+s.sendall(bytes({size})); s.send(b"!", socket.MSG_OOB); s.send(b"after")
+"""
+
+
+@mark_known_issue("socket-state-without-a-read", strict=False)  # A retransmission can show it.
+@pytest.mark.parametrize(
+    ("size", "statement"),
+    [(6, "s.shutdown(socket.SHUT_WR)"), (100_000, "")],
+    ids=["half-closed", "beyond-64-kib"],
+)
+async def test_lost_urgent_byte_stays_urgent(stack, size, statement):
+    async with run_scripted_guest() as (cluster, spec):
+        assert await execute(spec, CREATE_LISTENER) is None
+        open_initial_windows(cluster, spec)
+        client = stack.enter_context(socket.socket())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        client.settimeout(60)
+        client.connect((spec.address, PORT))
+        assert await execute(spec, ACCEPT.format(102)) is None
+        with socket_control.drop_packets(client):
+            assert await execute(spec, SEND_LOST_URGENT_BYTE.format(size=size) + statement) is None
+            migration = await cluster.start_migration(spec)
+            await asyncio.sleep(1.5)
+        finishing = asyncio.create_task(migration.finish())
+        content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, size + 5)
+        await finishing
+        with expect_known_issue():
+            assert content[size:] == b"after"
