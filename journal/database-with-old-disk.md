@@ -65,6 +65,13 @@ database and replaces half its nodes at once, by ones on `initial_release`, its 
 **Rejected.** Ignoring a replica that few nodes have: a lost database beside new nodes, or beside agents of 0.2.0, looks the same,
 and would then repeat schema steps.
 
+A model-run test of the operator's tools found two more ways (tools4/01, 03), and one that this fix covers (tools4/02).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A fleet with an ID took a foreign replica if its own node agents started late. | Only nodes that answered counted for its ID. | Silent ones count too. | `test_silent_node_counts_against_the_replica_of_another_fleet` |
+| A `rollback` on an old disk, while every node was silent, later undid a finalized expansion. | Lowering the cap created an ID and a revision, which hid the true replicas. | Until it has read one replica of its own, or every node, a leader saves one only for a command, and compares again before that. | `test_rollback_without_any_node_hides_no_old_disk` |
+
 **Still open.** A new fleet whose first inventory has most nodes of another takes that fleet's state
 (`test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains`). No fix is possible: the database and every node are exactly as
 after that fleet has lost its database. By reading, fleets that share an ID, because one was built from the other's backup, take each

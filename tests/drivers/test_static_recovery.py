@@ -655,3 +655,35 @@ async def test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains(fleet,
     contracted = (await driver.get_version()).contracted
     with expect_known_issue():
         assert contracted == "1"
+
+
+@pytest.mark.parametrize("has_id", [False, True])
+async def test_rollback_without_any_node_hides_no_old_disk(fleet, server, has_id):
+    await server.apply("ready_to_finalize")
+    snapshot = await server.create_backup()
+    bundle = fleet.bundles["2"]
+    await server.leader.environment.driver.commit_contract(bundle)
+    await server.stack.aclose()
+    await server.open_database()
+    lease = await server.store.get_lease()
+    await backups.restore_backup(server.database, snapshot, lease, snapshot.documents)
+    if not has_id:
+        await server.database.execute("DROP TABLE static_driver_removed_nodes")
+    for agent in fleet.agents.values():
+        agent.kill_agent()
+    await (await start_watching_leader(fleet, server)).set_cap("1")
+    for agent in fleet.agents.values():
+        await agent.start()
+    driver = await start_watching_leader(fleet, server)
+    with pytest.raises(StaleEpochError, match="database is outdated"):
+        await driver.undo_schema_step(bundle, bundle.manifest.schema_steps[0])
+
+
+async def test_silent_node_counts_against_the_replica_of_another_fleet(fleet, elect_leader):
+    driver = await elect_leader()
+    await driver.recover_state(is_outdated=True)
+    await fleet.switch_node("node-1", "2")
+    write_replicas(fleet, "node-1", ["node-1"])
+    fleet.agents["node-0"].kill_agent()
+    await driver.recover_state(is_outdated=True)
+    assert (await driver.get_version()).contracted == "1"

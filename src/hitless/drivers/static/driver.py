@@ -105,6 +105,7 @@ class StaticDriver:
         return (await self._store.get_confirmed_state()).version
 
     async def set_cap(self, release: str) -> None:
+        await self._confirm_state()
         version = await self.get_version()
         if release != version.contracted and (
             blockers := _find_stragglers(await self._fleet.list_members(), release)
@@ -116,6 +117,7 @@ class StaticDriver:
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
+        await self._confirm_state()
         await self._fleet.list_members()  # It outdates the migrate steps if a node has reverted.
         async with self._store.edit() as state:
             if state.version.cap != release:
@@ -184,10 +186,17 @@ class StaticDriver:
         return []
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
+        await self._confirm_state()
         return SchemaProgress(done=await self._schema.apply_step(bundle, step))
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
+        await self._confirm_state()
         await self._schema.undo_step(bundle, step)
+
+    async def _confirm_state(self) -> None:
+        """A node may have returned since the latest comparison, and a save replaces its replica."""
+        if self._replicas.is_state_unconfirmed:
+            await self.list_members()
 
     async def cordon(self, node: str, owner: str) -> Host | None:
         await self._watch.compare_new_node(node)

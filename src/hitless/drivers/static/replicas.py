@@ -61,6 +61,7 @@ class Replicas:
     ) -> None:
         self.created: list[SchemaReplica] = []  # By this leader, the latest last.
         self.foreign_ids: set[str] = set()  # Of the replicas that `load_schema` has rejected.
+        self.is_state_unconfirmed = False  # Only unread nodes can show that it is outdated.
         self._list_inventory_names = list_inventory_names
         self._id_store = id_store
         self._store = store
@@ -76,6 +77,8 @@ class Replicas:
 
     async def save_schema(self, required_node: str = "") -> None:
         """Skip each node that fails, except `required_node`."""
+        if self.is_state_unconfirmed and not (required_node or self.created):
+            return  # A new ID or revision could hide a later replica.
         replica = await self._get_current_schema()
 
         async def save_on_node(node: str) -> None:
@@ -100,7 +103,7 @@ class Replicas:
         """Return the latest replica, and a blocker for each node that does not answer.
 
         With `is_outdated`, the fleet's ID becomes that of most replicas. A fleet without any gets
-        its own, for which each node without a replica counts.
+        its own, for which each node counts that has no replica or does not answer.
         """
         nodes = list(self._store.state.nodes)
         replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
@@ -114,7 +117,7 @@ class Replicas:
         found = [item for item in found if item.fleet_id not in self.foreign_ids]
         counts = collections.Counter(item.fleet_id for item in found)
         if own_id:
-            counts[own_id] += list(replicas.values()).count(None)
+            counts[own_id] += list(replicas.values()).count(None) + len(blockers)
             found = [
                 r for r in found if r.fleet_id == own_id or counts[r.fleet_id] > counts[own_id]
             ]

@@ -29,6 +29,7 @@ class ReplicaWatch:
     async def watch_state(self, is_complete: Callable[[], bool]) -> None:
         if self._is_complete is None:
             self._is_complete, self._known_revision = is_complete, self._store.state.revision
+            self._replicas.is_state_unconfirmed = True
 
     async def compare_due_nodes(self, nodes: Iterable[str]) -> None:
         """Skip each node that fails. Raises StaleEpochError if the database is outdated."""
@@ -37,6 +38,7 @@ class ReplicaWatch:
         await map_concurrently(self._compare_node, due_nodes)
         # A save raises the revision, and may create an ID. Either could hide a later replica.
         if self._due_times.keys() >= (names := self._store.state.nodes.keys()):
+            self._replicas.is_state_unconfirmed = False
             lagging_nodes, self._lagging_nodes = self._lagging_nodes & names, set()
             await map_concurrently(self._replace_replica, lagging_nodes)
 
@@ -56,6 +58,8 @@ class ReplicaWatch:
             await self._store.declare_outdated(
                 f"it had revision {known}, and {node} has a replica of {replica.revision}"
             )
+        if replica:
+            self._replicas.is_state_unconfirmed = False
         with contextlib.suppress(NodeUnreachableError, NodeRefusedError):  # Of a save.
             await self._cordons.compare_owners(
                 node, is_complete=self._is_complete(), is_foreign=is_foreign
