@@ -202,3 +202,14 @@ async def test_epoch_exceeds_any_that_a_lost_database_has_given_out(predecessor,
     started_at = int(time.time())
     predecessor.renewal.cancel()
     assert (await wait_until(standby.get_term)).epoch >= started_at
+
+
+async def test_command_that_meets_a_later_epoch_ends_the_term(predecessor, standby):
+    async def call_moved_node():
+        raise StaleEpochError("epoch 2 is older than 3 on web-9")
+
+    predecessor.renewal.cancel()
+    term = await wait_until(standby.get_term)
+    with pytest.raises(StaleEpochError, match="web-9"):
+        await term.run_command(call_moved_node())
+    await wait_until(lambda: (current := standby.get_term()) and current.epoch > term.epoch)

@@ -83,6 +83,7 @@ class Term:
         self.manual = ManualOperations(self.orchestrator)
         self.forecaster = Forecaster(self.orchestrator)
         self._commands: set[asyncio.Task[Any]] = set()
+        self._refusals = asyncio.Queue[StaleEpochError]()  # Of commands.
         self._known_nodes: dict[str, Node] = {}
         self._nodes_listed_at = -float("inf")
         self._listing_lock = asyncio.Lock()
@@ -99,6 +100,7 @@ class Term:
                 self._run_orchestrator(),
                 self._keep_warm(),
                 self._mark_ready(),
+                self._raise_refusal(),
                 run_side_task(self._preconnect_nodes),
             )
         finally:
@@ -120,7 +122,13 @@ class Term:
         await asyncio.wait([task])
         if task.cancelled():
             raise StaleEpochError(f"the term of epoch {self.epoch} has ended")
+        if isinstance(error := task.exception(), StaleEpochError):
+            self._refusals.put_nowait(error)
         return task.result()
+
+    async def _raise_refusal(self) -> NoReturn:
+        """A node from another fleet can know a later epoch, which only a new election exceeds."""
+        raise StaleEpochError(str(await self._refusals.get()))
 
     def _get_bundle(self, release: str) -> Bundle:
         return self.orchestrator.environment.get_bundle(release)
