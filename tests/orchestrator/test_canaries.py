@@ -197,3 +197,34 @@ async def test_pause_after_a_restore_names_the_harm():
         await restore_journal(cloud, len(cloud.world.journal))
         [blocker] = (await cloud.wait_for_state("paused")).blockers
         assert f"was paused for {harm.reason} of {harm.subject}" in blocker.detail
+
+
+@on_virtual_loop
+async def test_soak_does_not_count_the_time_in_which_a_host_is_unreachable():
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=60)
+        await cloud.wait_until(lambda: "role:network" in cloud.get_status().soaks, interval_s=0.1)
+        cloud.stop_component(cloud.hosts[3], "compute_agent")
+        await asyncio.sleep(70)
+        cloud.continue_components(cloud.hosts[3])
+        await asyncio.sleep(45)
+        assert len(list_touched_nodes(cloud, "network")) == 1
+        await asyncio.sleep(25)
+        assert len(list_touched_nodes(cloud, "network")) == 2
+
+
+@on_virtual_loop
+async def test_pause_after_a_jump_of_the_wall_clock_does_not_shorten_a_soak(monkeypatch):
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=300)
+        await cloud.wait_for_soak("wave:1")
+        clock = cloud.orchestrator.environment.clock
+        get_time = clock.get_time
+        monkeypatch.setattr(clock, "get_time", lambda: get_time() + 600)
+        for _ in range(2):
+            await cloud.orchestrator.pause(actor="test")
+            await cloud.resume()
+            await asyncio.sleep(140)
+        assert cloud.list_records(records.SoakFinished) == []
+        await asyncio.sleep(40)
+        assert cloud.list_records(records.SoakFinished) != []

@@ -45,9 +45,22 @@ async def test_delivery_is_repeated_after_any_error(tmp_path, monkeypatch):
 
 @on_virtual_loop
 async def test_event_that_expired_in_the_queue_gets_one_attempt(tmp_path, monkeypatch):
-    sender, send = create_sender(tmp_path, monkeypatch, [httpx.Response(500)])
+    sender, send = create_sender(tmp_path, monkeypatch, lambda _: httpx.Response(500))
+    await asyncio.wait_for(
+        sender._deliver(create_notification(notifications.MAX_AGE_S)), notifications.MAX_AGE_S + 60
+    )
+    send.reset_mock()
     await sender._deliver(create_notification(notifications.MAX_AGE_S))
     assert send.await_count == 1
+
+
+@on_virtual_loop
+async def test_jump_of_the_wall_clock_drops_no_event(tmp_path, monkeypatch):
+    sender, send = create_sender(tmp_path, monkeypatch, map(httpx.Response, [503, 200] * 2))
+    for count in (2, 4):
+        await sender._deliver(create_notification(2 * notifications.MAX_AGE_S))
+        assert send.await_count == count
+        await asyncio.sleep(notifications.MAX_AGE_S)
 
 
 @on_virtual_loop

@@ -48,6 +48,7 @@ class Executor:
         self._recorder = environment.recorder
         self._tasks = asyncio.TaskGroup()
         self._pass: _PassRunner | None = None
+        self._ended_pass: PassObservations | None = None
         self._suspension_count = 0
         self._is_fenced = asyncio.Event()  # No request of an ended pass can take effect.
         self._is_fenced.set()
@@ -135,12 +136,14 @@ class Executor:
             self._tasks,
             self._apply_next_decision,
         )
+        if self._ended_pass and self._ended_pass.operation is operation:
+            self._pass.observed.inherit_soak_starts(self._ended_pass)
         self.observed.current_pass = self._pass.observed
         self._recorder.notify_change()
 
     def _end_pass(self) -> None:
         assert self._pass is not None
-        cancelled_tasks = self._pass.cancel_actions()
+        cancelled_tasks, self._ended_pass = self._pass.cancel_actions(), self._pass.observed
         self._pass = self.observed.current_pass = None
         self._is_fenced.clear()
         self._count_suspension(1)

@@ -79,6 +79,7 @@ class WebhookSender:
             else ssl.create_default_context()
         )
         self._leadership = leadership
+        self._failing_since_s: float | None = None  # Monotonic, since the wall clock can jump.
 
     async def run(self) -> NoReturn:
         await self._leadership.has_tables.wait()
@@ -113,12 +114,16 @@ class WebhookSender:
                     client.stream("POST", self._url, content=body, headers=headers) as reply,
                 ):
                     if reply.is_success:
+                        self._failing_since_s = None
                         return
                     cause = f"status {reply.status_code}"
             except Exception as error:  # httpx lets those of TLS and of a malformed URL escape.
                 cause = type(error).__name__ + _describe_tls_cause(error)
             _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
-            if time.time() - notification.time >= MAX_AGE_S:
+            now_s = asyncio.get_running_loop().time()
+            if self._failing_since_s is None:
+                self._failing_since_s = now_s
+            if min(time.time() - notification.time, now_s - self._failing_since_s) >= MAX_AGE_S:
                 break
             await asyncio.sleep(backoff.take_delay_s())
         _log.error("dropped an expired notification", name=self._name, id=notification.id)

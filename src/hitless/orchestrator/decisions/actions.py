@@ -268,6 +268,8 @@ class Evidence:
     )
     # The owners of the cordons of those hosts that lack samples.
     cordons: Mapping[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
+    # By the start time of each soak that an outage has interrupted: its time with all samples.
+    sampled_durations_s: Mapping[float, float] = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass(frozen=True)

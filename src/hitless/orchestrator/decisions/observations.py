@@ -122,6 +122,14 @@ class PassObservations:
     def __post_init__(self) -> None:
         self.has_initial_harm = self.operation.soaks.has_harm
 
+    def inherit_soak_starts(self, previous: "PassObservations") -> None:
+        """Their monotonic times, since the wall clock may have jumped."""
+        self.outcomes |= {
+            action: outcome
+            for action, outcome in previous.outcomes.items()
+            if isinstance(action, actions.CommitSoakStart) and outcome.value
+        }
+
     def record_start(self, action: Action[Any]) -> None:
         self.running.add(action)
         match action:

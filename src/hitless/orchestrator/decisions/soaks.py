@@ -107,7 +107,7 @@ def may_end_soak(
     commit = actions.CommitSoakStart(name, started_at)
     if not (draft.require(commit) and (outcome := draft.get_outcome(commit))):
         return False
-    # Only the part before this pass is measured by the wall clock, which can jump.
+    # Only the part before this leader is measured by the wall clock, which can jump.
     earlier_s = max(outcome.started.unix_s - started_at, 0)
     end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(draft.operation, name)
     checked_s = math.inf
@@ -151,6 +151,7 @@ def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
     return bool(
         draft.may_start
         and evidence.observed_s >= min_observation_s
+        and evidence.sampled_durations_s.get(started_at, math.inf) >= min_observation_s
         and not (evidence.missing_durations_s or evidence.is_undecided)
         and not evidence.inconclusive_durations_s
         and draft.require(actions.RecordEvidence(name, started_at))

@@ -45,6 +45,10 @@ class EvidenceCollector:
         self._started_s: float | None = None
         self._missing_since_s: dict[tuple[str, str], float] = {}
         self._inconclusive_since_s: dict[tuple[str, str], float] = {}
+        self._collected_s: float | None = None  # When the latest interval ended.
+        # By a soak's start time: for how long every node was reachable.
+        self._sampled_durations_s: dict[float, float] = {}
+        self._interrupted_soaks: set[float] = set()
         self._intervals = collections.deque[bytes](maxlen=_MAX_RECORDED_INTERVAL_COUNT)
 
     def list_comparisons(self) -> Sequence[Comparison]:
@@ -65,7 +69,7 @@ class EvidenceCollector:
 
     async def stop_collection(self) -> None:
         self._started_s, self._previous_states, self._missing_since_s = None, {}, {}
-        self._inconclusive_since_s = {}
+        self._inconclusive_since_s, self._collected_s = {}, None
         await call_with_retry(self._environment.driver.stop_evidence)
 
     async def collect_interval(
@@ -113,7 +117,20 @@ class EvidenceCollector:
             self._probed_roles,
             {key: now_s - since_s for key, since_s in self._inconclusive_since_s.items()},
             await self._find_cordons({node for node, _ in self._missing_since_s}),
+            self._count_sampled_time(action, now_s),
         )
+
+    def _count_sampled_time(self, action: CollectEvidence, now_s: float) -> dict[float, float]:
+        """Return the time with complete samples of each soak that an outage has interrupted."""
+        operation, durations_s = self.operation, self._sampled_durations_s
+        soaks = {*operation.soaks.start_times.values()}
+        soaks |= set() if operation.soak_started_at is None else {operation.soak_started_at}
+        interval_s = 0 if self._collected_s is None else now_s - self._collected_s
+        if action.is_outage or action.unreachable_nodes:
+            self._interrupted_soaks, interval_s = soaks, 0
+        self._collected_s = now_s
+        self._sampled_durations_s = {key: durations_s.get(key, 0) + interval_s for key in soaks}
+        return {key: self._sampled_durations_s[key] for key in self._interrupted_soaks & soaks}
 
     def _omit_foreign_failures(
         self, samples: list[Sample], action: CollectEvidence
