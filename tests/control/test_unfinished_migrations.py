@@ -13,6 +13,7 @@ from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
+    ENDED_MARKER,
     UNLISTED_COPY_MARKER,
     ReportPorts,
     WatchPorts,
@@ -194,3 +195,16 @@ async def test_returned_destination_learns_that_its_copy_is_aborted(cloud, fleet
     with pytest.raises(RemoteError) as error:
         await report_copy(fleet.destination)
     assert error.value.code == ABORTED_CODE
+
+
+@pytest.mark.parametrize("marker", [None, ENDED_MARKER])
+async def test_exit_cancels_the_reservation_of_its_guest(cloud, marker):
+    source, _ = await cloud.add_node("source"), await cloud.add_node("destination")
+    guest_id = await cloud.run_server(source)
+    moves = [Move("move", guest_id, "source", "destination")]
+    assert await cloud.run_operation(operations.reserve, moves, cordon="source", owner="test")
+
+    await report_guest(source, guest_id, "exited", marker, "finished")
+
+    assert await cloud.run_operation(operations.list_migrations) == []
+    assert await cloud.run_operation(operations.is_drained, "source")

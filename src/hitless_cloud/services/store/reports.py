@@ -40,11 +40,6 @@ UPDATE guests g SET host = NULL, applied_rules_revision = 0
 FROM unnest($1::text[], $2::uuid[]) r (host, id)
 WHERE g.id = r.id AND g.host = r.host AND state = 'pending' RETURNING g.id, r.host"""
 
-# No other host can run such a guest, so its exit is not deferred.
-_ENDED_GUESTS_SQL = """
-UPDATE guests g SET state = 'exited' FROM unnest($1::text[], $2::uuid[]) r (host, id)
-WHERE g.id = r.id AND g.host = r.host AND state = 'running' RETURNING g.host, g.spare_host"""
-
 _DIRTY_RATES_SQL = """
 UPDATE guests g SET dirty_mib_per_s = r.rate, working_set_mib = r.size
 FROM unnest($1::text[], $2::uuid[], $3::float8[], $4::float8[]) r (host, id, rate, size)
@@ -216,10 +211,8 @@ def _get_marker(guest: GuestReport) -> str:
 async def _record_exits(
     change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
 ) -> None:
-    ended = [key for key, guest in guests.items() if _get_marker(guest) == ENDED_MARKER]
-    for host, spare_host in await _run_for_rows(change, _ENDED_GUESTS_SQL, ended):
-        change.notified_hosts.add(host)
-        change.changed_hosts.add(spare_host)
+    if ended := [key for key, guest in guests.items() if _get_marker(guest) == ENDED_MARKER]:
+        await unverified_exits.record_verified_exits(change, ended)
     unmarked = {key: guest for key, guest in guests.items() if guest.migration is None}
     if departed := [key for key, guest in unmarked.items() if guest.state == "departed"]:
         await unverified_exits.defer_departures(change, departed)

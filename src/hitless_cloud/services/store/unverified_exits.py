@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Sequence
 
 from hitless_cloud.services.store.ledger import LedgerChange
+from hitless_cloud.services.store.migrations import edit_migrations
 from hitless_cloud.services.store.unverified_volumes import (
     REPORTED_VOLUME_IDS_SQL,
     SILENT_HOSTS_SQL,
@@ -49,7 +50,11 @@ _CONFIRM_SQL = """
 WITH confirmed AS (DELETE FROM {} RETURNING id, host)
 UPDATE guests g SET state = 'exited' FROM confirmed
 WHERE (g.id, g.host) = (confirmed.id, confirmed.host) AND state = 'running'
-RETURNING g.host, g.spare_host"""
+RETURNING g.host, g.spare_host, g.migration_id"""
+_RECORD_VERIFIED_SQL = """
+UPDATE guests g SET state = 'exited' FROM unnest($1::text[], $2::uuid[]) r (host, id)
+WHERE (g.id, g.host) = (r.id, r.host) AND state = 'running'
+RETURNING g.host, g.spare_host, g.migration_id"""
 
 
 async def defer_exits(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
@@ -68,6 +73,24 @@ async def discard_moved_exits(change: LedgerChange) -> None:
 
 async def confirm_exits(change: LedgerChange, *, ignores_reachable_hosts: bool = False) -> None:
     exits_sql = _UNOPPOSED_EXITS if ignores_reachable_hosts else _VERIFIED_EXITS
-    for host, spare_host in await change.connection.fetch(_CONFIRM_SQL.format(exits_sql)):
+    await _end_guests(change, _CONFIRM_SQL.format(exits_sql))
+
+
+async def record_verified_exits(
+    change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]
+) -> None:
+    """Like `defer_exits`, for guests whose end the host has seen, and so no other one runs."""
+    await _end_guests(change, _RECORD_VERIFIED_SQL, *map(list, zip(*guests, strict=True)))
+
+
+async def _end_guests(change: LedgerChange, sql: str, *arguments: object) -> None:
+    rows = await change.connection.fetch(sql, *arguments)
+    for host, spare_host, _ in rows:
         change.notified_hosts.add(host)
         change.changed_hosts.add(spare_host)
+    # A planner never starts the migration of an exited guest, whose claim would then stay.
+    if migration_ids := [row["migration_id"] for row in rows if row["migration_id"]]:
+        async with edit_migrations(change, migration_ids) as migrations:
+            for migration in migrations.values():
+                if migration.phase == "reserved":
+                    migration.request_abort("cancelled", "the guest has exited")
