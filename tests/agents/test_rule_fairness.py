@@ -1,5 +1,6 @@
 """One tenant's valid rules do not keep another tenant's removed rules open."""
 
+import asyncio
 import itertools
 import math
 import threading
@@ -10,6 +11,7 @@ import pytest
 from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network import agent, port_queue
 from hitless_cloud.services.network.host import HostNetworkAgent
+from hitless_cloud.services.network.messages import ConnectPort
 from hitless_cloud.services.network.port_queue import PortQueue
 from hitless_cloud.services.network.ruleset import RulesetReader
 from tests.agents.overlay import is_received
@@ -170,3 +172,26 @@ def test_event_loop_runs_while_many_rules_are_read_back(overlay, monkeypatch):
 
     with expect_known_issue():
         assert host.call(threading.current_thread) not in threads
+
+
+def test_requests_for_a_port_load_no_rules(overlay, monkeypatch):
+    """Those of all starting guests arrive in one iteration of the event loop."""
+    guest, host = overlay.guests[2], overlay.hosts[1]
+    update_rules, tasks, is_blocked = HostNetworkAgent.update_rules, [], [True]
+
+    def record_task(*arguments):
+        tasks.append(asyncio.current_task())
+        return not is_blocked[0] and update_rules(*arguments)
+
+    async def connect_port():
+        await host.agent._connect_port(None, ConnectPort(guest.guest_id))
+        return asyncio.current_task()
+
+    monkeypatch.setattr(HostNetworkAgent, "update_rules", record_task)
+    host.conductor.update_state(ports=(guest.build_port((), 2),))
+    block_until(lambda: tasks)
+
+    assert host.run(connect_port()) not in tasks
+
+    is_blocked[0] = False
+    overlay.wait_until_applied()

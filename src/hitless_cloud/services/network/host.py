@@ -348,7 +348,10 @@ class HostNetworkAgent(NetworkAgent):
             )
 
     async def _connect_port(self, peer: Peer, request: ConnectPort) -> Acknowledgement:
-        self.converge(rules_changed=False)
+        # While rules load, the audit repeats this. One step for each of hundreds of requests
+        # would block the event loop for minutes.
+        if not self._is_loading():
+            self.converge(rules_changed=False)
         deadline = time.monotonic() + _CONNECT_TIMEOUT_S
         while request.guest_id not in self._connected_guest_ids:
             if not await self.converged.wait(deadline - time.monotonic()):
