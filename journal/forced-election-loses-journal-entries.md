@@ -29,7 +29,11 @@ now names the first cause of the latest recorded pause (`test_pause_after_a_rest
 nothing, and was undone: every `resume` without `--window` opens a new window, as documented.
 
 **Still open.** A host that was in maintenance is installed and rebooted again, while it is empty, even if no entry was lost. The
-leader cannot tell an intact journal from one that lacks a later `undo` of that host, and a repeat is safe in both. No fix was tried.
+leader cannot tell an intact journal from one that lacks a later `undo` of that host, and a repeat is safe in both.
+
+**Attempt.** Recording the reboot as done if the host runs the new release, and repeating only `install` and `verify`, saved the second
+reboot in the simulator, and passed the recovery and model tests. It was not kept. By reading, a lost rollback may have started a reboot
+that has yet to take the host down, which a node's status does not show. The host would then pass its gate, get guests, and lose them.
 
 **Tests.** `test_forced_election_counts_as_a_restore` and `test_ordinary_elections_never_add_up_to_a_restore` in
 `tests/server/test_store.py`, and `test_rollback_that_the_registry_has_lost_too_ends_by_itself` in
