@@ -13,3 +13,9 @@
 **Test.** `test_delivery_that_outlasts_a_restore_hides_no_later_event`.
 
 **Reruns.** tools3/03 passes.
+
+## A restore dropped the events that were still due
+
+A later test of the same tools (tools4/06) restored a backup while the receiver was down. `journal restore` had moved every cursor to the
+backup's end. It now keeps a cursor whose next entry the backup has (`test_restore_keeps_the_cursor_before_entries_that_the_backup_has`).
+A backup has no cursors, so a new database still starts at its end.

@@ -158,3 +158,15 @@ async def test_invalid_file_changes_nothing(journal, tmp_path):
         path.write_bytes(content)
         assert message in await journal.run_command("restore", path, "--yes", expected_code=1)
     assert await journal.store.read_page(0) == entries
+
+
+async def test_restore_keeps_the_cursor_before_entries_that_the_backup_has(journal):
+    await journal.append_entries(range(1, 4))
+    content = await backup.fetch_backup(journal.database)
+    await journal.append_entries([4, 5])
+    await journal.database.execute(
+        "INSERT INTO webhook_cursors VALUES ('behind', 1), ('later', 4), ('current', 5)"
+    )
+    await backup.restore_backup(journal.database, content, await journal.store.get_lease())
+    cursors = dict(map(tuple, await journal.database.fetch("TABLE webhook_cursors")))
+    assert cursors == {"behind": 1, "later": 3, "current": 3}

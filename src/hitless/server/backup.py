@@ -44,9 +44,13 @@ _RESTORE_BUNDLE_SQL = "INSERT INTO bundles VALUES ($1, $2, $3, $4) ON CONFLICT D
 _RESTORE_UPLOAD_SQL = """
 INSERT INTO uploaded_bundles SELECT $1, $2, $3
 WHERE NOT EXISTS (SELECT FROM bundles WHERE release = $1 AND digest <> $2) ON CONFLICT DO NOTHING"""
-_FINISH_RESTORE_SQL = """
-UPDATE webhook_cursors SET sequence = (SELECT coalesce(max(sequence), 0) FROM journal);
-UPDATE restore_marker SET transaction_id = '0'"""
+_NEXT_UNSENT_SQL = """
+SELECT name, journal.sequence, format_version, entry
+FROM webhook_cursors JOIN journal ON journal.sequence = webhook_cursors.sequence + 1"""
+_RESET_CURSORS_SQL = """
+UPDATE webhook_cursors SET sequence = (SELECT coalesce(max(sequence), 0) FROM journal)
+WHERE name <> ALL($1::text[])"""
+_FINISH_RESTORE_SQL = "UPDATE restore_marker SET transaction_id = '0'"
 
 
 class BackupError(Exception):
@@ -170,6 +174,9 @@ async def restore_backup(
         arguments = (lease.epoch, lease.renewal_count, backup.epoch)
         if not await connection.fetch(_TAKE_LEASE_SQL, *arguments):
             raise BackupError("a server has become the leader; stop every server before a restore")
+        # The cursor of a webhook stays if the backup has the entry that it has yet to read.
+        unsent = await connection.fetch(_NEXT_UNSENT_SQL)
+        pending_webhooks = [name for name, *row in unsent if tuple(row) in backup.entries]
         await connection.execute("DELETE FROM journal")
         await connection.copy_records_to_table("journal", records=backup.entries)
         save_orders = itertools.count(-len(backup.bundles))
@@ -179,4 +186,5 @@ async def restore_backup(
         await connection.executemany(_RESTORE_BUNDLE_SQL, rows)
         for table, _, document in documents:
             await driver_documents.restore_document(connection, table, document)
+        await connection.execute(_RESET_CURSORS_SQL, pending_webhooks)
         await connection.execute(_FINISH_RESTORE_SQL)
