@@ -133,3 +133,23 @@ async def test_node_that_was_upgraded_by_hand_counts_as_staged(installations):
         await cloud.wait_for_state("ready_to_finalize", 600)
         await cloud.finalize()
         await cloud.wait_for_state("finalized", 600)
+
+
+@on_virtual_loop
+async def test_finalized_self_upgrade_that_a_restore_reopens_ends_again(installations):
+    async with Cloud() as cloud:
+        cloud.world.bundles[RELEASE] = BUNDLE
+        await cloud.apply(RELEASE)
+        await cloud.wait_for_state("ready_to_finalize")
+        entry_count = len(cloud.world.journal)
+        await cloud.finalize()
+        await cloud.wait_for_state("finalized")
+        await cloud.apply(finalize=True)
+        await cloud.wait_for_state("finalized")
+        for digests in installations.digests.values():
+            del digests[OLD]
+        await restore_backup(cloud, entry_count)
+        await cloud.resume(soak_s=0, finalize=True)
+        await cloud.wait_for_state("finalized", 600)
+        await asyncio.sleep(30)
+        assert cloud.get_status().blockers == ()

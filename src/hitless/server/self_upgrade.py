@@ -201,7 +201,11 @@ class _Nodes:
         report = await self._nodes.check_readiness(node, replace(request, bundles=()))
         installation = await self._nodes.get_installation(node)
         version = _get_older_release(self._cloud.recorder.state).removeprefix(RELEASE_PREFIX)
-        if installation.daemons and version in installation.digests:
+        # A restore can reopen a finalized operation, after which the old version was deleted.
+        operation = _get_operation(self._cloud.recorder.state)
+        selected = RELEASE_PREFIX + (installation.selected_version or installation.agent_version)
+        has_target = operation is not None and selected == operation.newer_release
+        if installation.daemons and (version in installation.digests or has_target):
             return ReadinessReport(report.problems)  # Staging verifies the signature.
         problem = (
             f"its node agent (version {installation.agent_version}) does not run from the link"

@@ -25,6 +25,7 @@ class NodeScanner:
         self._members: list[Member] = []  # Of the latest scan.
         self._held_id = 0  # Of the operation that was in its hold at the start of that scan.
         self._finished_id = 0  # Of the latest operation, if it had ended by then.
+        self._floor = ""  # At that scan. After a restore, the journal may know an earlier one.
 
     def list_mismatched_nodes(self) -> list[Blocker]:
         """Return those that no job changes, and whose members the cloud has admitted."""
@@ -32,13 +33,13 @@ class NodeScanner:
         if operation is None:
             return []
         if operation.result and operation.operation_id == self._finished_id:
-            expected, bundles = state.cloud_release, self._environment.bundles
+            expected, bundles = self._floor, self._environment.bundles
             members = rules.select_later_members(state, bundles, expected, self._members)
         elif operation.is_holding and operation.operation_id == self._held_id:
             expected, members = operation.newer_release, self._list_reverted_members(operation)
         else:
             return []
-        releases = {m.node: m.release for m in members if m.reachable and expected}
+        releases = {m.node: m.release for m in members if m.reachable}
         return [
             Blocker("member_version_mismatch", node, f"runs release {release}, expected {expected}")
             for node, release in sorted(releases.items())
@@ -105,6 +106,7 @@ class NodeScanner:
         members = collections.defaultdict(set)
         listed = await driver.list_members()
         self._held_id, self._finished_id, self._members = held_id, finished_id, listed
+        self._floor = floor
         for member in listed:
             members[member.node].add(member)
         observations = {
