@@ -12,9 +12,14 @@ accepted the checkpoint, so the source aborts, and the guest stays where the dat
 another host reports the guest's volume, that counts as a deferred exit, so that host adopts the guest. Otherwise it still counts for nothing, since beside
 a host of 0.2.0 an exit would cut off a guest that works.
 
+**A repeated drain** (core4/05) made the source drop its forwarding, while the destination, which ran the guest, never reported `listening`. The guest was cut off
+until the planner's timeout, 25 s or more. Such a destination now aborts the new migration at once, and then reports it as switched. It also reports the
+unlisted guest every 1.5 s, where the delay grew to 60 s. A drain that precedes the adoption still loses packets, for a few round trips to the conductor, or for
+up to 2 s if it chooses another destination (by reading).
+
 **Cost.** The request is an `AdvanceMigration` without a source, which older hypervisors ignore.
 
 **Open.** A copy that has its checkpoint stays if the source aborts after that, since the destination cannot rule out a switch. The blocker names this cause.
 `test_complete_copy_of_an_aborted_migration_is_discarded` is expected to fail.
 
-**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and two in `tests/agents/test_compute.py`.
+**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and four in `tests/agents/test_compute.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import socket
+from unittest import mock
 
 import msgspec
 import pytest
@@ -412,3 +413,29 @@ async def test_hypervisor_is_asked_to_refuse_an_unlisted_copy(host, monkeypatch)
 
     await wait_until(lambda: host.requests)
     assert set(host.requests) == {"AdvanceMigration"}
+
+
+async def test_destination_that_already_runs_the_guest_ends_the_migration_as_switched(host):
+    host.guests["guest"] = build_report("running")
+
+    host.set_desired("running", "preparing", incoming=True)
+    await wait_until(
+        lambda: any(
+            item.migration.status == "aborted" for item in host.list_reports() if item.migration
+        )
+    )
+    host.set_desired("running", "aborted", incoming=True)
+
+    await host.wait_for_report("running", "switched")
+
+
+async def test_unlisted_guest_of_an_unfinished_migration_is_reported_without_backoff(
+    host, monkeypatch
+):
+    monkeypatch.setattr(compute_agent, "_MIN_UNLISTED_DELAY_S", 0.01)
+    monkeypatch.setattr(compute_agent, "_MAX_ARRIVAL_DELAY_S", 0.01)
+    monkeypatch.setattr(compute_agent, "Backoff", lambda *_: mock.Mock(take_delay_s=lambda: 3600))
+
+    host.guests["guest"] = build_report("running", "switched")
+
+    await wait_until(lambda: len(host.list_reports()) > 5)

@@ -40,6 +40,8 @@ from hitless_cloud.services.service import AgentBase
 from hitless_cloud.services.storage.messages import EraseVolume
 
 _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
+# For an unlisted guest whose migration has not ended here. Only its source forwards its packets.
+_MAX_ARRIVAL_DELAY_S = 1.0
 # Two recoveries of one backup differ only by the microseconds between them.
 _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
@@ -182,13 +184,16 @@ class ComputeAgent(AgentBase):
         backoff = Backoff(_MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S)
         self._comparison_due.clear()
         while self._find_unlisted_guests(self._host.guests or {}):
+            delay_s = backoff.take_delay_s()
             # The watch can lag, and a guest that was deleted since must not get a row again.
             revision, guests = self._revision, await self._host.fetch_guests()
             if revision == self._revision and (guest_ids := self._find_unlisted_guests(guests)):
                 reports = map(self._spec_files.build_unlisted_report, guest_ids)
                 await self.link.call(ReportGuests(tuple(reports)))
+                if any(guests[guest_id].migration for guest_id in guest_ids):
+                    delay_s = min(delay_s, _MAX_ARRIVAL_DELAY_S)
             await asyncio.sleep(_MIN_UNLISTED_DELAY_S)
-            await wait_for_event(self._comparison_due, backoff.take_delay_s())
+            await wait_for_event(self._comparison_due, delay_s)
             self._comparison_due.clear()
         if self._host.guests is not None:
             self._spec_files.delete_other_specs(self._controllers.keys() | self._host.guests.keys())

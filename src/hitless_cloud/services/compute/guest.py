@@ -213,6 +213,9 @@ class GuestController:
             observed = (await self._host.fetch_guests()).get(spec.guest_id)
             if observed and observed.migration and observed.migration.status == "aborted":
                 return True  # There is no interface; the hypervisor's report says why.
+            if observed and observed.state == "running" and observed.migration is None:
+                # The database has lost its arrival. `_finish_migration` then reports the switch.
+                raise RemoteError("refused", f"guest {spec.guest_id} already runs on {self._node}")
             await self._host.network.call(ConnectPort(spec.guest_id))
         except (OSError, RemoteError) as error:
             transient = isinstance(error, OSError) or error.code in ("unavailable", "overloaded")
