@@ -1,5 +1,5 @@
 BIN := .venv/bin
-RUN_LABS = $(BIN)/pytest -q --dist loadgroup --pin-workers -n $$(( ($$(nproc) + 7) / 8 ))
+RUN_LABS = $(BIN)/pytest -q --dist loadgroup --pin-workers
 
 .PHONY: chaos benchmark setup lock demo lint test test-timed test-upgrade test-known-issues test-openstack openstack-lab
 
@@ -47,18 +47,18 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Labs check time limits, so they run apart from the other tests and with 8 cores each. On a
-# virtual machine whose host steals CPU time, those with limits in milliseconds run one at a time.
+# Labs check time limits, so they run apart from the other tests and with 8 cores each. Those with
+# limits in milliseconds run one at a time: a virtual machine's host may not have CPU time for two.
 test: lint
 	@scripts/setup.sh chromium dropbear-bin etcd-client etcd-server fonts-dejavu-core openssh-client \
 		prometheus sqlite3 systemd
 	$(BIN)/pytest -q -m "not lab and not timed" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
-	$(RUN_LABS) -m "lab and not chaos and not timed"
+	$(RUN_LABS) -n $$(( ($$(nproc) + 7) / 8 )) -m "lab and not chaos and not timed"
 	cpus=$$($(BIN)/python -m tests.support.steady_cpus) && taskset -c $$cpus $(MAKE) test-timed
 
 test-timed:
 	$(BIN)/pytest -q -m "timed and not lab" --dist worksteal -n $$(( ($$(nproc) + 3) / 4 ))
-	$(RUN_LABS) -m "timed and lab and not chaos"
+	$(RUN_LABS) -n 1 -m "timed and lab and not chaos"
 
 # From both released commits, which it takes from Git history. `make test` includes these tests.
 test-upgrade:

@@ -120,3 +120,22 @@ must now agree. `test_window_probe_of_a_closed_connection_is_not_taken_for_its_r
   address a second or two after its link comes up. Reproduced without any agent. The test now waits for that.
 - `test_guide` listed a host's processes right after `finalize`, and one of them was gone later. By its PID it was a probe guest,
   which is deleted in the background. The test now requires their deletion first.
+
+## Two labs on a virtual machine with CPU time for one
+
+In one whole suite, `test_defect_stops_at_its_canary[host_admits_denied_traffic]` and the scenario `gap-and-empty-primary` paused a guest
+for 221 and 230 ms. The same commit had passed the hour before. Two labs ran at once, on 16 CPUs. The reports of that suite show the cause:
+
+| Labs' reports | CPUs busy | CPUs stolen | Longest handoff pause, ms |
+|---|---|---|---|
+| The two that failed | 6.3, 6.6 | 7.5, 6.2, for up to 120 ms at once | 195, 230 |
+| Eight others with handoffs and over 3 CPUs stolen | 5.4 to 8.8 | 3.5 to 8.7 | 5 to 38 |
+| Six with under 2 stolen | 4.5 to 6.4 | 0.1 to 1.4 | 1 to 15 |
+
+In those two the host gave the machine about 6.5 CPUs, and a ping needs several wake-ups, each of which can meet a stolen CPU. A measurement
+of 3 s before the labs was meant to detect such a host. It read 0 to 2% in every recorded suite, since the shortage comes and goes.
+On the otherwise idle machine, in 4 s each, timers on 8 CPUs had 0.03 CPUs stolen and were at most 4 ms late; on 16, 2.9 and 11 ms;
+on 32, 5.4 and 36 ms. Busy loops at `SCHED_IDLE`, to keep the CPUs from halting, made it worse: 53 ms on 16.
+
+These labs now always run one at a time, on 8 CPUs. No limit, workload or seed has changed. It costs about 12 minutes. The product
+still misses its limit where CPUs are withheld for that long ([limits on busy CPUs](limits-on-busy-cpus.md)).

@@ -4,6 +4,7 @@ import pytest
 
 from hitless.rpc import tasks
 from tests.support.postgres import database_config, postgres_server  # noqa: F401
+from tests.support.steady_cpus import LAB_CPU_COUNT
 
 # These check guests' pauses or other limits in milliseconds.
 TIMED_TESTS = (
@@ -40,7 +41,8 @@ def pytest_configure(config):
     """Labs that share CPUs delay each other's guests, and each sizes itself for all of them."""
     if config.getoption("--pin-workers") and (name := os.environ.get("PYTEST_XDIST_WORKER")):
         cpus, worker_count = sorted(os.sched_getaffinity(0)), config.workerinput["workercount"]
-        index, size = int(name.removeprefix("gw")) % worker_count, len(cpus) // worker_count
+        index = int(name.removeprefix("gw")) % worker_count
+        size = min(len(cpus) // worker_count, LAB_CPU_COUNT)
         os.sched_setaffinity(0, cpus[index * size : (index + 1) * size] or cpus)
 
 

@@ -1,7 +1,6 @@
 """Prints the CPUs on which the tests with limits in milliseconds run, as a list for taskset.
 
-That is the share of two labs, or of one on a virtual machine whose host is short of CPU time.
-More labs at once make a host delay the wake-ups of idle CPUs, which a busy loop does not show.
+That is 16 CPUs, or 8 on a virtual machine whose host is short of CPU time. A lab takes the first 8.
 """
 
 import multiprocessing
