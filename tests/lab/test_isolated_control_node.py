@@ -16,7 +16,16 @@ pytestmark = pytest.mark.lab
 
 
 async def test_node_leaves_the_load_balancer_only_while_another_serves(tmp_path):
-    path = write_scenario(tmp_path, "smoke", fleet={"control_node_count": 3})
+    # `open_lab` injects no fault, but only a declared skew makes the nodes' clocks adjustable.
+    skew = {
+        "id": "skew",
+        "when": {"event": "upgrade_started"},
+        "action": "skew_clock",
+        "target": {"host": 0},
+        "duration_s": 1,
+        "offset_s": 1,
+    }
+    path = write_scenario(tmp_path, "smoke", fleet={"control_node_count": 3}, faults=[skew])
     async with (
         open_lab(load_scenario(path), LaunchOptions(tmp_path / "lab")) as lab,
         httpx.AsyncClient(
@@ -34,6 +43,11 @@ async def test_node_leaves_the_load_balancer_only_while_another_serves(tmp_path)
 
         cut = ControlRequest("cut_link", ("control-2",), cut=LinkCut("isolation"))
         await wait_for_health(200)
+        # Two days ago no certificate was valid, so the node can verify no peer.
+        for offset_s, status_code in [(-2 * 86_400, 404), (0, 200)]:
+            step = ControlRequest("set_clock_offset", ("control-2",), offset_s)
+            await send_request(lab.directory, step)
+            await wait_for_health(status_code)
         await send_request(lab.directory, cut)
         await wait_for_health(404)
         response = await client.get(f"https://{address}/health/database")

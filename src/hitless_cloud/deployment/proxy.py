@@ -130,15 +130,18 @@ def format_proxy_config(
 ) -> str:
     """`directory` has haproxy.pem, authority.crt and the files of `list_error_files`."""
 
-    def format_server(peer: Node, port: int, network: str = "management") -> str:
+    def format_server(peer: Node, port: int) -> str:
         return (
-            f"{peer.format_endpoint(port, network)} ssl verify required"
+            f"{peer.format_endpoint(port, 'management')} ssl verify required"
             f" verifyhost {peer.name} ca-file {directory}/authority.crt"
         )
 
     others = [peer for peer in site.control_nodes if peer.name != node.name]
+    # A node with a wrong date or authority verifies no certificate, and must still see the others
+    # serve. These checks send no secret, and decide only whether a node that cannot serve leaves.
     proxies = [
-        f"server {peer.name} {format_server(peer, PROXY_PORT, 'public')} fall 1" for peer in others
+        f"server {peer.name} {peer.format_endpoint(PROXY_PORT, 'public')} ssl verify none fall 1"
+        for peer in others
     ]
     other_apis = [
         f"server {peer.name} {format_server(peer, API_PORT)} fastinter 200ms" for peer in others
