@@ -48,19 +48,18 @@ While one node is silent, missing replicas are therefore written only by the nex
 The same test (fixes-11/01) moved a node into a fleet before its first leader of this version. The fleet had no ID, so it took that
 node's release, and switched every node to it without schema steps.
 
-**Fix.** A schema replica lists its fleet's nodes. A state without that ID takes it only if those are its own:
-
-- A state that 0.2.0 has written: the replica lists most of the nodes that it had then, and that are still in the inventory. The
-  first leader saves their names, since a later one could not tell them from added nodes.
-- An empty database: the nodes in common outnumber either the replica's other nodes, or the other nodes that run `initial_release`.
+**Fix.** A schema replica lists its fleet's nodes. A state that 0.2.0 has written takes it only if it lists most of the nodes that the state
+had then, and that are still in the inventory. The first leader saves their names, since a later one could not tell them from added nodes.
 
 A cordon replica has the ID too. A recovery ignores it beside a foreign schema replica, and one with another ID removes no cordon.
 
-**Cost.** A replica grows by the names of all nodes, and a change of the inventory rewrites it on each node. If a fleet loses its
-database and replaces half its nodes at once, by ones on `initial_release`, its replicas count as foreign. It then pauses as
-[without any](backup-lacks-driver-state.md).
+**Cost.** A replica grows by the names of all nodes, and a change of the inventory rewrites it on each node.
 
-**Tests.** `test_fleet_without_replicas_of_its_own_ignores_that_of_another` and the three after it.
+**Tests.** `test_state_of_an_earlier_version_is_outdated_only_by_a_replica_of_its_nodes` and its neighbours.
+
+**Undone.** An empty database at first compared the replica's nodes with the inventory. A test of that (fixes-12/01) lost the database
+with one of two nodes, and replaced that node under a new name. The survivor's replica counted as foreign, and a rollback passed the
+contract (`test_empty_database_takes_the_replica_of_another_inventory`).
 
 **Rejected.** Ignoring a replica that few nodes have: a lost database beside new nodes, or beside agents of 0.2.0, looks the same,
 and would then repeat schema steps.
@@ -72,7 +71,7 @@ A model-run test of the operator's tools found two more ways (tools4/01, 03), an
 | A fleet with an ID took a foreign replica if its own node agents started late. | Only nodes that answered counted for its ID. | Silent ones count too. | `test_silent_node_counts_against_the_replica_of_another_fleet` |
 | A `rollback` on an old disk, while every node was silent, later undid a finalized expansion. | Lowering the cap created an ID and a revision, which hid the true replicas. | Until it has read one replica of its own, or every node, a leader saves one only for a command, and compares again before that. | `test_rollback_without_any_node_hides_no_old_disk` |
 
-**Still open.** A new fleet whose first inventory has most nodes of another takes that fleet's state
-(`test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains`). No fix is possible: the database and every node are exactly as
-after that fleet has lost its database. By reading, fleets that share an ID, because one was built from the other's backup, take each
+**Still open.** A fleet with a new database takes the state of a moved node that is in its first inventory
+(`test_new_fleet_ignores_the_replica_of_another`). The database and every node are then exactly as after the other fleet has lost its
+database and its other nodes, so only the operator could decide. So can moved nodes that outnumber those of a fleet without an upgrade. By reading, fleets that share an ID, because one was built from the other's backup, take each
 other's replicas, and an old disk loses a later cordon of a node whose entry in the inventory has changed since.

@@ -12,14 +12,17 @@ old release, and it omitted the deferred ones, and the kernels of replaced relea
 
 A recovery of an upgrade ran no such `verify`. On every host it would do harm: a `verify` can pass before its install, and a rollback
 would then undo and reboot all untouched hosts. So once a role has a node with the new release, it now runs on the nodes of that role
-that are unlikely to be just waiting: those without the bundle, which the upgrade stages first, and the last one that needs a reboot
+that lack the bundle, which the upgrade stages first
 (`test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk`).
 
-**Still open.** An old disk that has the bundle, beside other hosts on the old release, looks like any host that waits
+**Undone.** It also ran on a role's last host with the old release. A test of that (fixes-12/02) had such a `verify`, and the rollback
+ran `undo` on an untouched host (`test_untouched_host_whose_verify_passes_is_not_undone_after_a_restore`).
+
+**Still open.** An old disk that has the bundle looks like any host that waits
 (`test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle`). So does a role's only node.
 
 **Cost.** One request for each deferred host in such a recovery. If `verify` passes before the install, a rollback after a restore
-reboots a role's last untouched host, and one that has just joined.
+also undoes and reboots a host that has yet to get the bundle, unless the backup shows that it has joined since.
 
 **Also seen.** In seed 39, a removed host returned with a replaced release that the restored journal no longer knew. The upgrade
 pauses, names it and advises `node switch`, which the test's remedies lack.

@@ -582,14 +582,12 @@ def write_replicas(fleet, node, fleet_nodes):
         get_replica_path(fleet, node, name).write_bytes(msgspec.json.encode(shared | fields))
 
 
-async def test_fleet_without_replicas_of_its_own_ignores_that_of_another(fleet, elect_leader):
+async def test_fleet_without_an_upgrade_takes_no_cordon_of_another(fleet, elect_leader):
     driver = await elect_leader()
-    await fleet.switch_node("node-1", "2")
+    await driver.recover_state(is_outdated=True)
     write_replicas(fleet, "node-1", ["node-1", "staging-0"])
-    for _ in range(2):  # Without and with an ID of its own.
-        await driver.recover_state(is_outdated=True)
-        assert (await driver.get_version()).contracted == "1"
-        assert (await driver.get_host("node-1")).cordons == ()
+    await driver.recover_state(is_outdated=True)
+    assert (await driver.get_host("node-1")).cordons == ()
 
 
 @pytest.mark.parametrize(
@@ -598,6 +596,7 @@ async def test_fleet_without_replicas_of_its_own_ignores_that_of_another(fleet, 
         (["node-1"], ["node-1"]),
         (["node-0", "node-1", "removed-0", "removed-1"], ["node-1"]),
         (["node-1", "replaced"], ["node-0", "node-1"]),
+        (["node-1", "replaced"], ["node-1"]),
     ],
 )
 async def test_empty_database_takes_the_replica_of_another_inventory(
@@ -647,10 +646,10 @@ async def test_cordon_survives_a_stay_in_a_fleet_without_an_upgrade(fleet, serve
 
 
 @mark_known_issue("database-with-old-disk")
-async def test_new_fleet_ignores_the_replicas_of_a_fleet_that_it_contains(fleet, elect_leader):
+async def test_new_fleet_ignores_the_replica_of_another(fleet, elect_leader):
     driver = await elect_leader()
     await fleet.switch_node("node-1", "2")
-    write_replicas(fleet, "node-1", ["node-1"])
+    write_replicas(fleet, "node-1", ["node-1", "staging-0"])
     await driver.recover_state(is_outdated=True)
     contracted = (await driver.get_version()).contracted
     with expect_known_issue():

@@ -241,17 +241,15 @@ async def roll_back_with_old_disks(host_count, *, has_bundle):
         return list_unreported_nodes(cloud)
 
 
-@pytest.mark.parametrize(("host_count", "has_bundle"), [(1, False), (1, True), (2, False)])
+@pytest.mark.parametrize("host_count", [1, 2])
 @on_virtual_loop
-async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk(
-    host_count, has_bundle
-):
-    assert await roll_back_with_old_disks(host_count, has_bundle=has_bundle) == []
+async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_disk(host_count):
+    assert await roll_back_with_old_disks(host_count, has_bundle=False) == []
 
 
 @mark_known_issue("kernel-behind-an-old-disk")
 @on_virtual_loop
 async def test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle():
-    unreported_nodes = await roll_back_with_old_disks(2, has_bundle=True)
+    unreported_nodes = await roll_back_with_old_disks(1, has_bundle=True)
     with expect_known_issue():
         assert unreported_nodes == []

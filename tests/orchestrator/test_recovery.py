@@ -1,11 +1,13 @@
 """The journal loses its entries in the middle of an upgrade."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from hitless.orchestrator import records
+from hitless.orchestrator.jobs import restored_reboots
 from hitless.orchestrator.policy import Policy
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -180,3 +182,17 @@ async def test_node_that_joins_before_the_first_upgrade_is_no_lost_upgrade():
         status = await add_later_host(cloud, "2")
     with expect_known_issue():
         assert status.state == "idle"
+
+
+@on_virtual_loop
+async def test_untouched_host_whose_verify_passes_is_not_undone_after_a_restore(monkeypatch):
+    monkeypatch.setattr(restored_reboots, "_has_platform", AsyncMock(return_value=True))
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
+        await cloud.apply(soak_s=60, canary_hosts=(cloud.hosts[5],))
+        await cloud.wait_for_soak("wave:1")
+        assert cloud.list_changed_hosts() == [cloud.hosts[5]]
+        await restore_journal(cloud, len(cloud.world.journal))
+        await cloud.wait_for_state("paused")
+        await cloud.roll_back()
+        await cloud.wait_for_state("rolled_back")
+        assert cloud.world.nodes[cloud.hosts[0]].boot_count == 0

@@ -109,12 +109,12 @@ class Replicas:
         replicas, blockers = await map_concurrently(self.load_node_schema, nodes)
         found, own_id = list(filter(None, replicas.values())), self._id_store.state.fleet_id
         other_ids = {item.fleet_id for item in found} - {own_id}
-        self.foreign_ids = other_ids - {
+        accepted_ids = {own_id} | {
             item.fleet_id
             for item in found
             if (is_outdated or not own_id) and self._has_same_nodes(item)
         }
-        found = [item for item in found if item.fleet_id not in self.foreign_ids]
+        found = [item for item in found if item.fleet_id in accepted_ids]
         counts = collections.Counter(item.fleet_id for item in found)
         if own_id:
             counts[own_id] += list(replicas.values()).count(None) + len(blockers)
@@ -123,6 +123,7 @@ class Replicas:
             ]
         elif replicas and not (found or blockers):
             await self._create_fleet_id()
+        self.foreign_ids = other_ids - {item.fleet_id for item in found}
         latest = max(
             found,
             key=lambda r: (counts[r.fleet_id], r.fleet_id == own_id, r.revision),
@@ -144,20 +145,11 @@ class Replicas:
     def _has_same_nodes(self, replica: SchemaReplica) -> bool:
         """Whether `replica` lists most nodes that the state has had from hitless 0.2.0.
 
-        An empty database has none, and the inventory may have grown or shrunk since the replica.
-        An added node then counts against `replica` unless its release contradicts the state too.
+        An empty database has none. Any part of its fleet may have been lost and replaced with it.
         """
-        if not replica.nodes:
-            return True
-        state = self._store.state
-        names = self._list_inventory_names() & state.nodes.keys() or set(state.nodes)
-        if earlier := names.intersection(self._id_store.state.earlier_nodes or ()):
-            return 2 * len(replica.nodes & earlier) > len(earlier)
-        added_count = sum(
-            set(state.nodes[name].releases.values()) <= {state.version.contracted}
-            for name in names - replica.nodes
-        )
-        return len(replica.nodes & names) > min(added_count, len(replica.nodes - names))
+        earlier = self._id_store.state.earlier_nodes or frozenset()
+        earlier &= self._list_inventory_names() or earlier
+        return not (replica.nodes and earlier) or 2 * len(replica.nodes & earlier) > len(earlier)
 
     def has_other_id(self, replica: CordonReplica) -> bool:
         """It is another fleet's, or predates a lost database. So it can lack a later cordon."""

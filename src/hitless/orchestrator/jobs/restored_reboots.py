@@ -75,18 +75,26 @@ async def list_reverted_hosts(
 ) -> list[str]:
     """Return the nodes that have the old release from an old disk, and the newer platform.
 
-    A `verify` may also pass before its install, so it counts only on a node that is unlikely to be
-    waiting for its turn: one that lacks the bundle, or the last that needs a reboot in its role.
+    A `verify` may also pass before its install, so it does not count on a node that may be waiting
+    for its turn: one that has the bundle, has joined since the plan, or has a postponed reboot.
     """
-    old, new = transition.old.manifest, transition.new.manifest
+    old, new, state = transition.old.manifest, transition.new.manifest, environment.recorder.state
     releases = {bundle.manifest.release for bundle in (transition.new, *transition.replaced)}
-    names: list[str] = []
-    for role in sorted({status.role for status in survey.statuses.values()}):
-        statuses = [item for item in survey.statuses.values() if item.role == role]
-        waiting = [s for s in statuses if new.requires_reboot(s.name) and is_on_release(s, old)]
-        if any(releases.intersection(status.selected.values()) for status in statuses):
-            names += (s.name for s in waiting if len(waiting) == 1 or releases.isdisjoint(s.staged))
-    names = [name for name in names if name not in environment.recorder.state.pending_reboots]
+    statuses, discarded = survey.statuses.values(), state.discarded_operation
+    started_roles = {item.role for item in statuses if releases & set(item.selected.values())}
+    planned = set(survey.nodes)
+    if discarded and not discarded.is_rollback:
+        planned = {node.name for node in discarded.plan.nodes}
+    names = [
+        item.name
+        for item in statuses
+        if item.role in started_roles
+        and item.name in planned
+        and item.name not in state.pending_reboots
+        and new.requires_reboot(item.name)
+        and is_on_release(item, old)
+        and releases.isdisjoint(item.staged)
+    ]
     return await _select_later_platforms(environment, transition, names)
 
 
