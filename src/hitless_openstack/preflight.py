@@ -40,10 +40,16 @@ async def find_setting_problems(api: NodeApi, nodes: Sequence[Node], bundle: Bun
         return list(filter(None, problems)) or [f"preflight {outcome.state}: {outcome.detail}"]
 
     statuses, _ = await map_concurrently(get_status, list(commands))
-    # Once the upgrade has begun, a replica may be out of its proxy on purpose.
-    has_begun = any(release in status.selected.values() for status in statuses.values())
+    problems_by_node, _ = await map_concurrently(list_problems, list(statuses))
+    # Once the upgrade has begun, a replica may be out of its proxy on purpose. A switch can begin
+    # during the commands.
+    later_statuses, _ = await map_concurrently(get_status, list(statuses))
+    has_begun = any(
+        release in status.selected.values()
+        for status in (*statuses.values(), *later_statuses.values())
+    )
     names_by_problem = collections.defaultdict(list)
-    for node, problems in (await map_concurrently(list_problems, list(statuses)))[0].items():
+    for node, problems in problems_by_node.items():
         for problem in problems:
             if not (has_begun and problem.endswith(NO_REPLICA_PROBLEM)):
                 names_by_problem[problem].append(node)

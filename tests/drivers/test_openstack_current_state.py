@@ -298,14 +298,18 @@ def test_one_host_is_unpinned_at_a_time_in_a_large_cloud():
     assert OpenStackConfig("openstack", "", "", "32", nodes).get_unpin_limit() == 1
 
 
-async def test_settings_are_checked_after_a_node_has_selected_the_release():
+@pytest.mark.parametrize("first_release", ["33", "32"])
+async def test_settings_are_checked_after_a_node_has_selected_the_release(first_release):
+    """With "32", the node selects it during the preflight."""
+    selected = {"nova-api": first_release}
     problems = ["nova needs a setting", f"the backend nova-api {NO_REPLICA_PROBLEM}"]
 
     class SwitchedNode:
         async def get_status(self, node):
-            return types.SimpleNamespace(selected={"nova-api": "33"}, staged={"33": "digest"})
+            return types.SimpleNamespace(selected=dict(selected), staged={"33": "digest"})
 
         async def run_command(self, *arguments):
+            selected["nova-api"] = "33"
             return StepOutcome("failed", detail="".join(f"\n{PROBLEM_PREFIX}{p}" for p in problems))
 
     commands = [types.SimpleNamespace(name="preflight-control")]

@@ -119,6 +119,19 @@ def test_replica_returns_only_after_its_warm_up(lab, tmp_path):
     assert list_serving(lab) == ["a", "b"]
 
 
+def test_preflight_accepts_a_replica_that_a_switch_drains(lab):
+    def list_problems():
+        facts = {"node": "b", "proxy_sockets": lab.sockets}
+        component = {"backend": "api", "holds_backups": False}
+        return list(preflight._check_proxies(facts, "api", component))
+
+    proxy.drain_replica(lab.sockets, "api", "a", 60)
+    assert list_problems() == []
+    proxy.send_command(lab.sockets[0], "set server api/a state maint")
+    [problem] = list_problems()
+    assert problem.endswith(preflight.NO_REPLICA_PROBLEM)
+
+
 def test_replica_stays_in_an_operators_maintenance(lab, tmp_path):
     proxy.send_command(lab.sockets[0], "set server api/a state maint")
     proxy.drain_replica(lab.sockets, "api", "a", 60)

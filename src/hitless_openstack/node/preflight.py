@@ -115,7 +115,11 @@ def _check_proxies(facts: NodeFacts, name: str, component: ComponentFacts) -> It
     for address in facts["proxy_sockets"] if backend else ():
         if proxy.send_command(address, "show cli level") != "admin":
             yield f"the HAProxy socket {address} needs `level admin`, or no replica can be drained"
-        elif not set(proxy.list_serving(proxy.list_servers(address, backend, node))) - {node}:
+            continue
+        servers = proxy.list_servers(address, backend, node)
+        # The preflight is repeated, also while the first switch drains a healthy replica.
+        drained = [server for server, row in servers.items() if row["status"] == "DRAIN"]
+        if not {*proxy.list_serving(servers), *drained} - {node}:
             yield f"the backend {backend} in {address} {NO_REPLICA_PROBLEM}"
 
 
