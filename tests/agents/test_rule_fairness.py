@@ -195,3 +195,20 @@ def test_requests_for_a_port_load_no_rules(overlay, monkeypatch):
 
     is_blocked[0] = False
     overlay.wait_until_applied()
+
+
+def test_successor_waits_for_a_slow_first_view(overlay, monkeypatch):
+    host, receive_state = overlay.hosts[1], HostNetworkAgent.receive_state
+
+    async def receive_state_slowly(self):
+        if self.revision < 0:
+            await asyncio.sleep(self.conductor_wait_s + 0.5)
+        await receive_state(self)
+
+    monkeypatch.setattr(HostNetworkAgent, "receive_state", receive_state_slowly)
+
+    successor = host.prepare_agent(2)
+    is_loaded = successor._generation.is_loaded
+    host.switch_agent(successor)
+
+    assert is_loaded

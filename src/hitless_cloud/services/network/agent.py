@@ -58,6 +58,9 @@ LOAD_TIMEOUT_S = 0.1  # Then the event loop runs before a generation's further r
 # Without a predecessor, an agent then starts and goes on loading. An older node agent would kill it
 # at its `start_timeout_s`, and so each next one, while the host's removed rules stay open.
 MAX_SOLE_PREPARATION_S = 5.0
+# Of `conductor_wait_s`, beside a predecessor. A conductor takes seconds for a full host's rules,
+# and a successor that starts without them fails its gate. The product is below `start_timeout_s`.
+_FIRST_VIEW_TIMEOUT_RATIO = 10
 # Subscribing to nftables' notifications would make each transaction send one for every element.
 _COMMIT_POLL_INTERVAL_S = 0.5
 _REPAIR_INTERVAL_S = 0.1  # Bounds the cost of changes that keep coming, and of retries.
@@ -186,6 +189,9 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.tasks.spawn(repeat_forever(self.receive_state))
         self.tasks.spawn(repeat_forever(self._audit))
         await asyncio.gather(super().prepare(), wait_for_event(self._loaded, self.conductor_wait_s))
+        is_view_due = self.revision < 0 and self.link.state_known.is_set()
+        if is_view_due and self._generation.has_live_peer():
+            await wait_for_event(self._loaded, self.conductor_wait_s * _FIRST_VIEW_TIMEOUT_RATIO)
         deadline = time.monotonic() + MAX_SOLE_PREPARATION_S
         while self._is_loading():
             if time.monotonic() >= deadline:
