@@ -8,8 +8,9 @@ import time
 
 import pytest
 
+from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless_cloud.services.messages import Port, SecurityRule
-from hitless_cloud.services.network import agent, port_queue
+from hitless_cloud.services.network import agent, generation, port_queue
 from hitless_cloud.services.network.host import HostNetworkAgent
 from hitless_cloud.services.network.messages import ConnectPort
 from hitless_cloud.services.network.port_queue import PortQueue
@@ -212,3 +213,28 @@ def test_successor_waits_for_a_slow_first_view(overlay, monkeypatch):
     host.switch_agent(successor)
 
     assert is_loaded
+
+
+def test_many_rules_are_read_in_a_thread_after_a_foreign_commit(overlay, monkeypatch):
+    monkeypatch.setattr(generation, "MIN_PREFETCHED_RULE_COUNT", 2000)
+    host, read_rules, threads = overlay.hosts[1], NftablesNetlink.read_rules, set()
+    host.conductor.update_state(ports=tuple(build_large_ports(1, 1)))
+    overlay.wait_until_applied()
+    assert host.query_problems() == ()
+    chains = host.agent._generation._loaded.chains
+    name = max(chains, key=lambda key: len(chains[key].rules))
+
+    def record_thread(netlink, table, chain):
+        if chain == name:
+            threads.add(threading.current_thread())
+        return read_rules(netlink, table, chain)
+
+    monkeypatch.setattr(NftablesNetlink, "read_rules", record_thread)
+    host.execute("nft", "add table ip other")
+    assert host.query_problems() == ()
+    assert threads and host.call(threading.current_thread) not in threads
+
+    damaged = host.agent._generation
+    host.execute("nft", f"insert rule inet hitless {name} accept")
+    block_until(lambda: host.agent._generation is not damaged)
+    block_until(lambda: host.agent._generation.active)

@@ -381,7 +381,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         if self.failure or self._is_filter_damaged() or time.monotonic() >= self._audit_at:
             # The random part lets nodes drift apart.
             self._audit_at = time.monotonic() + AUDIT_INTERVAL_S * random.uniform(0.8, 1)
-            async with self._generation.prefetch_maps():
+            async with self._generation.prefetch_maps(includes_rules=not self._is_loading()):
                 self._ruleset_outdated |= self.refresh_view()
                 self._apply("everything")
         elif is_changed:
@@ -405,7 +405,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         )
 
     async def _find_problems(self) -> list[str]:
-        async with self._generation.prefetch_maps():
+        async with self._generation.prefetch_maps(includes_rules=not self._is_loading()):
             if self.failure or self._ruleset_outdated:
                 return [self.failure or f"the rules of revision {self.revision} are still loading"]
             try:

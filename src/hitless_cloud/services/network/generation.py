@@ -21,6 +21,7 @@ from hitless.linux.nftables_netlink import NftablesError
 from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.ruleset import (
     ADDRESS_MAP_TYPE,
+    Chain,
     ElementSet,
     Ruleset,
     RulesetReader,
@@ -31,6 +32,7 @@ from hitless_cloud.services.network.ruleset import (
 
 ENTRY_CHAIN = "entry"  # Every layout defines PREFIX + ENTRY_CHAIN.
 MIN_PREFETCHED_ELEMENT_COUNT = 20_000  # A smaller map is dumped in under 0.1 s.
+MIN_PREFETCHED_RULE_COUNT = 50_000  # Of a generation. Fewer are read in under 0.5 s.
 _MAX_LOADED_ELEMENT_COUNT = 200  # In one transaction, which then takes about 1 ms.
 _MAX_LOADED_RULE_COUNT = 1000  # For each transaction, libnftables first reads every chain.
 _PREFIX_PATTERN = re.compile(r"r\d+_[0-9a-f]{8}_")
@@ -147,11 +149,12 @@ class Generation:
         return self.active and any(self._reader.find_differences(installed, self._base))
 
     @contextlib.asynccontextmanager
-    async def prefetch_maps(self) -> AsyncIterator[None]:
+    async def prefetch_maps(self, *, includes_rules: bool = False) -> AsyncIterator[None]:
         """Dump large maps in a thread, for the `verify` calls of a block that does not await.
 
         A dump of 180,000 elements takes a second or more, and beside an idle successor every
-        audit needs one (journal/scale.md).
+        audit needs one (journal/scale.md). With `includes_rules`, many rules are read there too:
+        800,000 take 10 s.
         """
         names = [
             name
@@ -159,7 +162,11 @@ class Generation:
             if item.data_type == ADDRESS_MAP_TYPE
             and len(item.elements) >= MIN_PREFETCHED_ELEMENT_COUNT
         ]
-        if not (names and self.has_foreign_commits()):
+        chains = {name: chain for name, chain in self._loaded.chains.items() if chain.rules}
+        rule_count = sum(len(chain.rules) for chain in chains.values())
+        if not includes_rules or rule_count < MIN_PREFETCHED_RULE_COUNT:
+            chains = {}
+        if not ((names or chains) and self.has_foreign_commits()):
             yield
             return
         foreign_commit_count, own_commit_count = (
@@ -167,8 +174,8 @@ class Generation:
             self._own_commit_count,
         )
         with contextlib.suppress(OSError):  # `verify` then dumps the maps, and reports a failure.
-            self._prefetched = await asyncio.to_thread(self._reader.dump_address_maps, names)
-        may_omit_elements = self._own_commit_count != own_commit_count
+            self._prefetched = await asyncio.to_thread(self._read_large_objects, names, chains)
+        may_omit_elements = bool(names) and self._own_commit_count != own_commit_count
         try:
             yield
         finally:
@@ -226,6 +233,12 @@ class Generation:
         self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _read_large_objects(self, map_names: list[str], chains: dict[str, Chain]) -> Ruleset:
+        return Ruleset(
+            self._reader.select_intact_chains(chains) if chains else {},
+            self._reader.dump_address_maps(map_names).sets if map_names else {},
+        )
 
     def _select_others(self, installed: Ruleset) -> dict[str, Ruleset]:
         matches = map(_PREFIX_PATTERN.match, (*installed.chains, *installed.sets))

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from hitless.linux.nftables_netlink import (
+    ChainContent,
     Hook,
     NftablesError,
     NftablesNetlink,
@@ -144,7 +145,8 @@ class RulesetReader:
         """Return the table's objects without their content, which suffices to delete them."""
         chains = self._netlink.list_chains(TABLE_ID)
         sets = self._netlink.list_sets(TABLE_ID) if with_sets else {}
-        self._digests = {name: item for name, item in self._digests.items() if name in chains}
+        digests = self._digests.copy()  # `select_intact_chains` can add to it meanwhile.
+        self._digests = {name: item for name, item in digests.items() if name in chains}
         return Ruleset(
             {name: Chain((), hook) for name, hook in chains.items()},
             {name: ElementSet(":" * is_map, frozenset()) for name, is_map in sets.items()},
@@ -185,12 +187,23 @@ class RulesetReader:
                     maps.add_set(name, ADDRESS_MAP_TYPE, elements)
         return maps
 
+    def select_intact_chains(self, chains: dict[str, Chain]) -> dict[str, Chain]:
+        """Read the rules on a socket of their own, so that another thread can run this."""
+        with contextlib.closing(NftablesNetlink()) as netlink:
+            return {
+                name: chain
+                for name, chain in chains.items()
+                if self._matches_rules(name, chain, netlink.read_rules(TABLE_ID, name))
+            }
+
     def _has_rules(self, name: str, chain: Chain) -> bool:
-        if name not in self._digests or self._digests[name][0] != chain:
-            self._digests[name] = chain, tuple(map(compute_digest, chain.rules))
-        comments, expressions_hash = self._netlink.read_rules(TABLE_ID, name)
-        recorded_hash = self._expression_hashes.get(name, expressions_hash)
-        return comments == self._digests[name][1] and expressions_hash == recorded_hash
+        return self._matches_rules(name, chain, self._netlink.read_rules(TABLE_ID, name))
+
+    def _matches_rules(self, name: str, chain: Chain, content: ChainContent) -> bool:
+        if (known := self._digests.get(name)) is None or known[0] != chain:
+            known = self._digests[name] = chain, tuple(map(compute_digest, chain.rules))
+        recorded_hash = self._expression_hashes.get(name, content.expressions_hash)
+        return content == (known[1], recorded_hash)
 
     def _compare_elements(
         self, name: str, expected: ElementSet, verified: ElementSet | None
