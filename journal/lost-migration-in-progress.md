@@ -17,9 +17,14 @@ until the planner's timeout, 25 s or more. Such a destination now aborts the new
 unlisted guest every 1.5 s, where the delay grew to 60 s. A drain that precedes the adoption still loses packets, for a few round trips to the conductor, or for
 up to 2 s if it chooses another destination (by reading).
 
+**The source kept the volume's attachment** after the adoption (fixes-13/01), so no later server of that volume could start there. An unlisted guest that has departed
+now loses it.
+
 **Cost.** The request is an `AdvanceMigration` without a source, which older hypervisors ignore.
 
 **Open.** A copy that has its checkpoint stays if the source aborts after that, since the destination cannot rule out a switch. The blocker names this cause.
 `test_complete_copy_of_an_aborted_migration_is_discarded` is expected to fail.
+The source also keeps the departed guest's interface and forwarding until it reboots. It cannot tell an adoption from a database that has lost the guest, whose route
+may still need it. `test_unlisted_departed_guest_is_deleted` is expected to fail.
 
-**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and four in `tests/agents/test_compute.py`.
+**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and five in `tests/agents/test_compute.py`.

@@ -44,6 +44,7 @@ from tests.agents.support import (
     start_agent,
     start_storage_agent,
 )
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -439,3 +440,31 @@ async def test_unlisted_guest_of_an_unfinished_migration_is_reported_without_bac
     host.guests["guest"] = build_report("running", "switched")
 
     await wait_until(lambda: len(host.list_reports()) > 5)
+
+
+async def unlist_departed_guest(host):
+    """As after the destination of a lost migration has adopted the guest."""
+    await host.create_guest()
+    host.guests["guest"] = build_report("departed", "switched")
+    await host.wait_for_report("departed")
+    host.conductor.update_state(guests=())
+    await wait_until(lambda: not host.list_modes())
+
+
+async def test_unlisted_departed_guest_releases_its_volume(host):
+    await unlist_departed_guest(host)
+
+    host.set_desired("starting")
+
+    await wait_until(lambda: host.list_modes() == ["writer"])
+
+
+@mark_known_issue("lost-migration-in-progress")
+async def test_unlisted_departed_guest_is_deleted(host, monkeypatch):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    await unlist_departed_guest(host)
+
+    await asyncio.sleep(0.5)
+
+    with expect_known_issue():
+        assert not host.guests

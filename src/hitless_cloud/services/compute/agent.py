@@ -292,7 +292,10 @@ class ComputeAgent(AgentBase):
             return
         for volume_id, attachment in list((self._host.attachments or {}).items()):
             guest_id = attachment.guest_id
-            if guest_id not in self._controllers and guest_id not in self._host.guests:
+            # No phase ever ends a lost migration at its source, which has closed the volume.
+            report = self._host.guests.get(guest_id)
+            is_gone = report is None or report.state == "departed"
+            if is_gone and guest_id not in self._controllers:
                 await self._host.detach_volume(guest_id, volume_id)
 
     async def _erase_volumes(self) -> None:
