@@ -28,9 +28,19 @@ at each progress, for about 10 minutes in all. A longer timeout in the manifest 
 the gate after every reboot. In one lab, a host with 300,000 rules prepared for 44 s and was upgraded. That upgrade paused for 6 s and resumed
 by itself, because the old agent missed a ping, probably while it read its rules back.
 
-**Open.** In one lab with 800,000 rules, the most that the limits admit, the agent missed 4 pings and was killed about every 150 s, and the rules were
-not all applied within 13 minutes. The likely cause is a step that handles all rules at once on the event loop, such as their read-back (9 µs a rule); it was not
-traced, and no fix was tried. `test_event_loop_runs_while_many_rules_are_read_back` is expected to fail.
+**Fourth fix: 800,000 rules**, the most that the limits admit. The agent missed 4 pings and was killed about every 150 s. The first guess, the rules' read-back, was
+wrong: that blocks for 9 to 12 s, and the watchdog allows 120 s. Each cause below showed in one lab, once the previous one was fixed.
+
+| Cause | Fix |
+|---|---|
+| Each `ConnectPort` made one step of the load, and 400 starting guests repeat theirs in one iteration of the event loop. All 99 samples of a profile were there. | While rules load, the request only waits. The load then took 343 to 372 s in three labs, without a restart. |
+| The conductor's first reply took over 2 s, so a successor started without rules, failed its gate and was restored. | Beside a live predecessor and a conductor, it waits 20 s for that reply. |
+| Each commit of the loading successor made its predecessor read all rules back. That one missed its heartbeats, and the upgrade kept pausing. | After a foreign commit, 50,000 rules or more are read in a thread. |
+
+The last lab was upgraded without a pause, after 224 s of preparation. If a conductor answers but sends no state, a successor now prepares for 20 s longer.
+
+**Open.** The first read-back after a load, and one in a switch that closely follows a rule change, are still on the event loop. With 800,000 rules that takes about 10 s,
+in which the agent applies nothing and sends no heartbeat. `test_event_loop_runs_while_many_rules_are_read_back` is expected to fail.
 
 **Limits.** After a crash of its agent, such a host applies no change until all rules are loaded again.
 
@@ -39,6 +49,6 @@ that an earlier release filled beyond the limits keeps its guests. On a host abo
 interface an operator takes down gets its port back only with its next change or the agent's restart.
 
 **Tests.** `test_exited_guest_adds_no_rules_or_user_data_to_its_host`, `tests/control/test_tenant_limits.py`, the
-tests of successors in `tests/agents/test_rule_fairness.py`, and `tests/node/test_long_preparation.py`.
+tests of successors, requests and threads in `tests/agents/test_rule_fairness.py`, and `tests/node/test_long_preparation.py`.
 
 **Reruns.** api/05 had no verdict in 3 runs on a busier machine, and passed unchanged in a later one.

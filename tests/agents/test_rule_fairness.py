@@ -157,7 +157,7 @@ def test_only_an_agent_without_a_predecessor_starts_before_its_rules_are_loaded(
 
 @mark_known_issue("host-state-overflow")
 def test_event_loop_runs_while_many_rules_are_read_back(overlay, monkeypatch):
-    """The time for which it is blocked grows with the rules, until the agent misses its pings."""
+    """The time for which it is blocked grows with the rules, until the agent misses heartbeats."""
     host, has_rules, threads = overlay.hosts[1], RulesetReader._has_rules, set()
 
     def record_thread(reader, name, chain):
