@@ -11,7 +11,7 @@ up to the same number again.
 
 **Cost.** Epochs are large and no longer consecutive. After the loss of a database, this depends on clocks that are not far behind.
 A server of 0.2.0 that follows on an empty database starts far below such an epoch. In one run the nodes refused it for all
-90 s observed. A node agent forgets the epoch when it restarts.
+90 s observed. A node agent forgets the epoch when it restarts: in a second run with that remedy, the first command succeeded.
 
 **Test.** `test_epoch_exceeds_any_that_a_lost_database_has_given_out`.
 
