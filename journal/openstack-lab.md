@@ -86,7 +86,7 @@ All ran on a shared machine, at load averages of 35 to 140. The lab gained cinde
 | The copy of openstack/12, and openstack/08, in that lab | Passed |
 | openstack/01, in that lab | Passed with no downgrade. One guest of the host **lost 1 of 2,311 pings** early in the switch, for an unknown cause |
 
-## Runs on the final driver
+## Runs after the fixes of the holds and the fence
 These followed the fixes of [the holds](openstack-holds-and-reboots.md) and [the fence](openstack-fence-epochs.md), at load
 averages of 10 to 190. `test_upgrade` reboots its three drained hosts again.
 
@@ -103,3 +103,16 @@ averages of 10 to 190. `test_upgrade` reboots its three drained hosts again.
 | openstack/01, in a new lab | Passed: no downgrade, and 0 of 3,944 pings lost |
 
 Each test of `make test-openstack` has thus passed or shown its known issue on this driver, but not in one invocation.
+
+## Runs on the final driver
+These followed the fix of [a reload](openstack-holds-and-reloads.md), at load averages of 10 to 35. The fix of
+[the preflight](openstack-preflight-during-first-drain.md) came later, and only the rows that say so include it.
+The scripts' labs give glance-api a `stop_timeout_s` of 120, and defer the drained hosts for openstack/01 and /08.
+
+| Run | Result |
+|---|---|
+| `make test-openstack`, before the fix of a reload | Stopped in `test_upgrade`, to start again with that fix. `test_messaging` and `test_rollback` had passed |
+| `make test-openstack` | Passed in 26 min: 0 of 447,637 pings lost, 0 of 17,891 requests failed, 112 backups. The three known issues showed |
+| openstack/01, /03, /04, /08 and /11 | Passed |
+| A copy of openstack/12, whose importer is the first replica to switch | **No verdict**: a deferral during its drain failed the preflight |
+| That copy with the deferral, and openstack/02 and /10, with the preflight's fix | Passed |
