@@ -7,6 +7,9 @@
 | After a step of 10 minutes, a short pause ended a soak of 300 s after 30 s. | Each pass measured the soak's earlier part by the wall clock. | A pass inherits the monotonic start from its leader's previous one. | `test_pause_after_a_jump_of_the_wall_clock_does_not_shorten_a_soak` |
 | After a step of 2 hours, one failed delivery dropped a webhook's event. | Only the event's age by the wall clock counted. | Deliveries must also have failed for an hour of monotonic time. | `test_jump_of_the_wall_clock_drops_no_event` |
 
+At first each success restarted that hour, so a receiver that refuses one kind of event would have delayed the others by an hour for each
+(a lead of fixes-12). Now only a page of the journal without a failure does (`test_refused_events_between_accepted_ones_share_one_hour`).
+
 **Cost.** A new leader repeats a failing delivery for another hour, and later events wait behind it.
 
 **Limit.** Leaders share no monotonic clock, so a new one whose clock is ahead still shortens a soak, to the 60 s that it observes itself.

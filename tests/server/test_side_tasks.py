@@ -12,6 +12,7 @@ import pytest
 
 from hitless.node.certificates import create_authority, issue_certificate, write_credential
 from hitless.node.client import NodeClient
+from hitless.orchestrator import records
 from hitless.protocol.node_api import NodeStatus, NodeUnreachableError
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import TlsConfig, create_context
@@ -54,13 +55,33 @@ async def test_event_that_expired_in_the_queue_gets_one_attempt(tmp_path, monkey
     assert send.await_count == 1
 
 
+async def send_expired_page(sender, event_count):
+    entry = records.Entry(
+        1, time.time() - 2 * notifications.MAX_AGE_S, 1, records.ReadyToFinalize()
+    )
+    sender._leadership = AsyncMock()
+    sender._leadership.store.read_page.return_value = [entry] * event_count
+    await sender._send_page(0, AsyncMock())
+
+
 @on_virtual_loop
 async def test_jump_of_the_wall_clock_drops_no_event(tmp_path, monkeypatch):
     sender, send = create_sender(tmp_path, monkeypatch, map(httpx.Response, [503, 200] * 2))
     for count in (2, 4):
-        await sender._deliver(create_notification(2 * notifications.MAX_AGE_S))
+        await send_expired_page(sender, 1)
         assert send.await_count == count
+        await send_expired_page(sender, 0)
         await asyncio.sleep(notifications.MAX_AGE_S)
+
+
+@on_virtual_loop
+async def test_refused_events_between_accepted_ones_share_one_hour(tmp_path, monkeypatch):
+    sender, send = create_sender(tmp_path, monkeypatch, lambda _: httpx.Response(400))
+    await send_expired_page(sender, 1)
+    send.reset_mock()
+    send.side_effect = map(httpx.Response, [200, 400, 400, 200])
+    await asyncio.wait_for(send_expired_page(sender, 3), 60)
+    assert send.await_count == 3
 
 
 @on_virtual_loop

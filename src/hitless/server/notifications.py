@@ -79,7 +79,9 @@ class WebhookSender:
             else ssl.create_default_context()
         )
         self._leadership = leadership
-        self._failing_since_s: float | None = None  # Monotonic, since the wall clock can jump.
+        # Monotonic, since the wall clock can jump. A page without a failure resets it.
+        self._failing_since_s: float | None = None
+        self._has_page_failed = False
 
     async def run(self) -> NoReturn:
         await self._leadership.has_tables.wait()
@@ -93,10 +95,13 @@ class WebhookSender:
 
     async def _send_page(self, sequence: int, term: Term) -> int:
         page = await self._leadership.store.read_page(sequence)
+        self._has_page_failed = False
         for notification in filter(None, map(build_notification, page)):
             await self._deliver(notification)
             arguments = (self._name, notification.id, term.epoch)
             await self._leadership.database.execute(_ADVANCE_SQL, *arguments)
+        if not self._has_page_failed:
+            self._failing_since_s = None
         await asyncio.sleep(_POLL_INTERVAL_S)
         return page[-1].sequence if page else sequence
 
@@ -114,13 +119,12 @@ class WebhookSender:
                     client.stream("POST", self._url, content=body, headers=headers) as reply,
                 ):
                     if reply.is_success:
-                        self._failing_since_s = None
                         return
                     cause = f"status {reply.status_code}"
             except Exception as error:  # httpx lets those of TLS and of a malformed URL escape.
                 cause = type(error).__name__ + _describe_tls_cause(error)
             _log.warning("delivery failed", name=self._name, id=notification.id, cause=cause)
-            now_s = asyncio.get_running_loop().time()
+            now_s, self._has_page_failed = asyncio.get_running_loop().time(), True
             if self._failing_since_s is None:
                 self._failing_since_s = now_s
             if min(time.time() - notification.time, now_s - self._failing_since_s) >= MAX_AGE_S:

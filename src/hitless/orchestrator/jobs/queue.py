@@ -64,7 +64,7 @@ class JobQueue:
         statuses = list(describe_blockers(flatten_blockers(waiting | stalled), is_pause=False))
         remedy = "Run `hitless finalize`, which switches it first, or `hitless rollback`."
         if not self._state.get_unfinished_operation():
-            remedy = "Run `hitless node switch NODE --to RELEASE` with the expected release."
+            remedy = "Run `hitless node stage`, and then `node switch`, with the expected release."
         mismatches = describe_blockers(self._scanner.list_mismatched_nodes())
         statuses += (replace(item, remedy=remedy) for item in mismatches)
         for node, blockers in self._state.job_failures.items():
