@@ -9,8 +9,12 @@ and the switchover waits up to 15 s for the byte to be acknowledged.
 The first fix provoked an ACK with a forged segment. That missed loopback connections, MD5 keys, and a byte in a lost segment, which precedes the ACK's sequence number. Now the kernel sends its own window probe,
 which precedes the data in flight, and a raw socket captures it on loopback. The forged segment remains for connections that are half closed or have 64 KiB in flight.
 
-**Cost.** One probe in the pause for each connection with a send queue, and one more listing of the guest's descriptors if there is any. With 1,300 stalled senders that took 45 and 52 ms of CPU time in two runs,
+**Cost.** One probe in the pause for each connection with a send queue. With 1,300 stalled senders that took 45 and 52 ms of CPU time in two runs,
 against 31 and 51 ms for the first fix. A separate capture for each connection took 81 ms, and made drains fail that had just passed, so the probes are batched.
+
+The probes and the clamp still made fixes-4/03 fail more often, whose pause is just below the limit of 350 ms. They now share the checkpoint's listing of the descriptors, which took 9 ms,
+and the destination skips the tables of options that a socket does not have. In alternating labs at a load of about 19, 9 of 9 drains passed before the probes and the clamp, 5 of 9 with them, and 8 of 9 now.
+Timing single migrations showed no difference beyond their noise. No test shows this, since it would depend on the machine's speed.
 
 **Tests.** The three `test_migration_waits_for_an_*urgent_byte*`.
 

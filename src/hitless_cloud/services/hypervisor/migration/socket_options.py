@@ -212,7 +212,9 @@ def set_final_options(connection: socket.socket, options: Mapping[str, bytes]) -
 def _set_listed_options(
     connection: socket.socket, table: _Table, options: Mapping[str, bytes]
 ) -> None:
-    for name in filter(options.__contains__, table) if options else ():
+    if table.keys().isdisjoint(options):  # As for most connections, thousands in one pause.
+        return
+    for name in filter(options.__contains__, table):
         try:
             connection.setsockopt(*table[name], options[name])
         except OSError as error:

@@ -10,7 +10,7 @@ import select
 import socket
 import stat
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -102,17 +102,22 @@ def describe_finished_connection(
 
 
 def read_sockets(
-    guest: Guest, orphans: Sequence[socket.socket], deadline: float, includes_clamps: bool
+    guest: Guest,
+    inodes: Mapping[int, int],
+    orphans: Sequence[socket.socket],
+    deadline: float,
+    includes_clamps: bool,
 ) -> list[SocketState]:
     """Return `orphans`, then the sockets of a parked guest by ascending descriptor.
 
+    `inodes` is from `read_socket_inodes`, in the same pause.
     An older destination refuses TCP_WINDOW_CLAMP, which the kernel sets for every connection.
     """
     states: list[SocketState] = []
     states_by_inode: dict[int, SocketState] = {}
     accept_counts = collections.Counter[Address]()
     unnumbered = ((None, orphan) for orphan in orphans)
-    for descriptor, connection in itertools.chain(unnumbered, _iterate_sockets(guest)):
+    for descriptor, connection in itertools.chain(unnumbered, _open_sockets(guest, inodes)):
         if time.monotonic() > deadline:
             raise TimeoutError(f"the deadline passed after {len(states)} sockets")
         inode = os.fstat(connection.fileno()).st_ino
@@ -282,7 +287,7 @@ def check_local_connections(states: Sequence[SocketState], guest_address: str) -
 
 def open_receive_windows(guest: Guest, sizes: Mapping[tuple[Address, Address], int]) -> None:
     """Make room for the last `sizes` bytes of loopback connections, by local and peer address."""
-    for descriptor in _list_socket_descriptors(guest):
+    for descriptor in read_socket_inodes(guest):
         with (
             contextlib.suppress(OSError),  # The guest runs, and may have closed it.
             socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection,
@@ -527,18 +532,18 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
 
 def check_socket_count(guest: Guest) -> None:
     """Refuse a running guest whose sockets cannot move within the pause."""
-    if (count := len(_list_socket_descriptors(guest))) > MAX_SOCKET_COUNT:
+    if (count := len(read_socket_inodes(guest))) > MAX_SOCKET_COUNT:
         detail = f"it has {count} sockets, and at most {MAX_SOCKET_COUNT} can move in one pause"
         raise MigrationError("not_migratable", detail)
 
 
-def map_inodes_to_descriptors(guest: Guest) -> dict[int, int]:
-    links = _read_socket_links(guest.pid).items()
-    return {int(link.removeprefix("socket:[")[:-1]): descriptor for descriptor, link in links}
-
-
-def _list_socket_descriptors(guest: Guest) -> list[int]:
-    return sorted(item for item in _read_socket_links(guest.pid) if item > USERFAULT_DESCRIPTOR)
+def read_socket_inodes(guest: Guest) -> dict[int, int]:
+    """Return the inode of each socket that can move, by ascending descriptor."""
+    return {
+        descriptor: int(link.removeprefix("socket:[")[:-1])
+        for descriptor, link in sorted(_read_socket_links(guest.pid).items())
+        if descriptor > USERFAULT_DESCRIPTOR
+    }
 
 
 def _read_socket_links(pid: int) -> dict[int, str]:
@@ -558,7 +563,11 @@ def _read_socket_links(pid: int) -> dict[int, str]:
 
 
 def _iterate_sockets(guest: Guest) -> Iterator[tuple[int, socket.socket]]:
-    for descriptor in _list_socket_descriptors(guest):
+    return _open_sockets(guest, read_socket_inodes(guest))
+
+
+def _open_sockets(guest: Guest, descriptors: Iterable[int]) -> Iterator[tuple[int, socket.socket]]:
+    for descriptor in descriptors:
         with socket.socket(fileno=libc.pidfd_getfd(guest.pidfd, descriptor)) as connection:
             yield descriptor, connection
 

@@ -99,6 +99,7 @@ class Switchover:
         # Those whose fragments were lost stay for 30 s.
         self._stale_packet_count = count_incomplete_packets(guest)
         self._enlarged_keys: set[object] = set()
+        self._inodes: dict[int, int] = {}  # By descriptor, once the guest is parked.
         self._states_without_descriptor: list[SocketState] = []
         self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
 
@@ -240,7 +241,8 @@ class Switchover:
             retry_reason = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
         if retry_reason:
             raise NotTransferableError(retry_reason)
-        urgent.check_urgent_data(self._guest, self._interceptor, entries)
+        self._inodes = sockets.read_socket_inodes(self._guest)
+        urgent.check_urgent_data(self._guest, self._interceptor, entries, self._inodes)
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
@@ -265,7 +267,7 @@ class Switchover:
         self._precopy.send_last_round(ranges)
         includes_clamps = self._stream.has_export_size_protocol()
         states = sockets.read_sockets(
-            self._guest, self._orphans.replacements, deadline, includes_clamps
+            self._guest, self._inodes, self._orphans.replacements, deadline, includes_clamps
         )
         states += self._states_without_descriptor
         if not self._stream.is_peer_current():

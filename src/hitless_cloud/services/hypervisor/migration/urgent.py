@@ -6,7 +6,7 @@ before that byte, and either within 64 KiB of it or of the unsent data.
 
 import contextlib
 import socket
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from hitless.linux import libc, packets, socket_control, tcp_repair
 from hitless.linux.packets import Segment
@@ -29,7 +29,7 @@ _ListSegments = Callable[[], list[Segment]]  # Returns those that the connection
 
 
 def check_urgent_data(
-    guest: Guest, interceptor: Interceptor, entries: Iterable[TableEntry]
+    guest: Guest, interceptor: Interceptor, entries: Iterable[TableEntry], inodes: Mapping[int, int]
 ) -> None:
     """Raise NotTransferableError if one of the parked guest's connections has such a byte."""
     senders = [
@@ -37,7 +37,7 @@ def check_urgent_data(
         for entry in entries
         if entry.has_descriptor and entry.send_size and entry.state is not TcpState.SYN_SENT
     ]
-    descriptors = sockets.map_inodes_to_descriptors(guest) if senders else {}
+    descriptors = {inode: descriptor for descriptor, inode in inodes.items()}
     senders = [entry for entry in senders if entry.inode in descriptors]  # A child's never move.
 
     def open_socket(entry: TableEntry) -> socket.socket:
