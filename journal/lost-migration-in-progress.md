@@ -20,6 +20,10 @@ up to 2 s if it chooses another destination (by reading).
 **The source kept the volume's attachment** after the adoption (fixes-13/01), so no later server of that volume could start there. An unlisted guest that has departed
 now loses it.
 
+**A guest that was returning to its recorded host** stayed cut off if that copy aborted (fixes-13/02): the copy hid its absence there. Such a copy is now discarded once
+no source is connected. Discarding it at once would end the outage sooner, but a source of 0.2.0 cannot claim the guest, which would then read `exited`. So the guest is
+still cut off for the rest of its copy.
+
 **Cost.** The request is an `AdvanceMigration` without a source, which older hypervisors ignore.
 
 **Open.** A copy that has its checkpoint stays if the source aborts after that, since the destination cannot rule out a switch. The blocker names this cause.
@@ -27,4 +31,4 @@ now loses it.
 The source also keeps the departed guest's interface and forwarding until it reboots. It cannot tell an adoption from a database that has lost the guest, whose route
 may still need it. `test_unlisted_departed_guest_is_deleted` is expected to fail.
 
-**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and five in `tests/agents/test_compute.py`.
+**Tests.** `tests/migration/test_unlisted_copies.py`, `test_guest_whose_lost_migration_has_switched_moves_to_its_destination`, and six in `tests/agents/test_compute.py`.

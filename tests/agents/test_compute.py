@@ -468,3 +468,16 @@ async def test_unlisted_departed_guest_is_deleted(host, monkeypatch):
 
     with expect_known_issue():
         assert not host.guests
+
+
+async def test_hypervisor_is_asked_to_refuse_the_copy_of_a_guest_that_is_listed_as_running(
+    host, monkeypatch
+):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    await host.compute.stop()
+    host.guests["guest"] = build_report("incoming", "listening")
+    host.set_desired("running")
+
+    await host.start_compute_agent(1)
+
+    await wait_until(lambda: "AdvanceMigration" in host.requests)

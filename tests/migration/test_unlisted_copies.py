@@ -1,6 +1,8 @@
 """The destination of a migration that the database has lost."""
 
 import asyncio
+import os
+import signal
 
 import pytest
 
@@ -21,9 +23,9 @@ intercept(record.Decision, {method!r}, wait_for_release)
 """
 
 
-async def refuse_copy(migration, migration_id=None):
+async def refuse_copy(migration, migration_id=None, **options):
     migration_id = migration_id or migration.row.migration_id
-    request = build_copy_refusal(migration.spec.guest_id, migration_id)
+    request = build_copy_refusal(migration.spec.guest_id, migration_id, **options)
     await migration.destination.call_hypervisor(request)
 
 
@@ -78,3 +80,24 @@ async def test_complete_copy_of_an_aborted_migration_is_discarded(guest_path):
         report = await migration.destination.get_report(spec)
         with expect_known_issue():
             assert report is None
+
+
+async def test_copy_of_a_listed_guest_is_discarded_once_its_source_has_gone(guest_path):
+    patch = BLOCK_SOURCE.format(method="create")  # With its stream open.
+    async with run_cluster(guest_path, patches=(patch, "")) as cluster:
+        source, spec = cluster.hosts[0], await cluster.start_guest(4)
+        pid = await source.get_hypervisor_pid()
+        source.arm_patch()
+        migration = await cluster.start_migration(spec)
+        await wait_until(lambda: not source.is_patch_armed())
+
+        async def is_discarded():
+            await refuse_copy(migration, only_if_idle=True)
+            return await migration.destination.get_report(spec) is None
+
+        assert not await is_discarded()
+        assert (await migration.destination.get_report(spec)).migration.status == "listening"
+        await asyncio.sleep(0.2)
+        assert not await is_discarded()
+        os.kill(pid, signal.SIGKILL)
+        await wait_until(is_discarded)

@@ -216,9 +216,12 @@ class ComputeAgent(AgentBase):
         await asyncio.sleep(_UNLISTED_COPY_INTERVAL_S)
         await self._state_known.wait()
         for guest_id, copy in (self._host.guests or {}).items():
-            if copy.state != "incoming" or not copy.migration or self._is_listed(guest_id):
+            if copy.state != "incoming" or not copy.migration:
                 continue
             detail = copy.migration.migration_id
+            if self._is_listed(guest_id):
+                await self._refuse_lost_return(copy, detail)
+                continue
             marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail=detail)
             is_aborted = False
             try:
@@ -235,6 +238,22 @@ class ComputeAgent(AgentBase):
                 await self._host.hypervisor.call(
                     DeleteGuest(guest_id) if is_aborted else build_copy_refusal(guest_id, detail)
                 )
+
+    async def _refuse_lost_return(self, copy: GuestReport, migration_id: str) -> None:
+        """The copy of a guest that is listed here hides its absence, so no host can adopt it.
+
+        One that is still being sent stays, since its arrival makes the listing right.
+        """
+        guest_id = copy.guest_id
+
+        def has_no_migration() -> bool:
+            return self._is_listed(guest_id) and self._controllers[guest_id].spec.migration is None
+
+        if has_no_migration():
+            is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
+            if is_unchanged and has_no_migration():
+                refusal = build_copy_refusal(guest_id, migration_id, only_if_idle=True)
+                await self._host.hypervisor.call(refusal)
 
     async def _report_volume_usage(self) -> None:
         """Only a database that has lost commits waits for this. An older conductor ignores it."""

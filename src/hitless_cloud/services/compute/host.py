@@ -19,12 +19,17 @@ from hitless_cloud.services.storage.messages import (
 )
 
 
-def build_copy_refusal(guest_id: str, migration_id: str) -> AdvanceMigration:
+def build_copy_refusal(
+    guest_id: str, migration_id: str, *, only_if_idle: bool = False
+) -> AdvanceMigration:
     """Ask a destination to discard its copy, unless the source could already switch to it.
 
-    The empty `source` marks the request. An older hypervisor ignores it.
+    With `only_if_idle`, a copy whose source is connected stays too. The empty `source` marks the
+    request. An older hypervisor ignores it in both phases.
     """
-    migration = MigrationSpec(migration_id, "aborting", "", "", "", 0)
+    migration = MigrationSpec(
+        migration_id, "copying" if only_if_idle else "aborting", "", "", "", 0
+    )
     volume = VolumeSpec("", 0, "", "")
     return AdvanceMigration(GuestSpec(guest_id, 0, "", volume, "", "running", migration))
 

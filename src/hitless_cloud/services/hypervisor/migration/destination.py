@@ -114,6 +114,9 @@ class Receiver:
             if guest_id in (None, merged_id):
                 merger.release()
 
+    def has_stream(self, guest_id: str) -> bool:
+        return guest_id in self._guest_ids.values()
+
     def get_merger(self, guest: Guest) -> PacketMerger:
         merger = self._mergers.get(guest.spec.guest_id)
         if merger is None or merger.guest is not guest:

@@ -56,7 +56,8 @@ class MigrationEngine:
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
         if not migration.source:  # From the compute agent's `build_copy_refusal`.
-            await self._refuse_copy(spec.guest_id, migration.migration_id)
+            if migration.phase == "aborting" or not self._receiver.has_stream(spec.guest_id):
+                await self._refuse_copy(spec.guest_id, migration.migration_id)
             return
         is_source = migration.source == self._table.context.config.node.name
         await self._finish_earlier_migration(spec.guest_id, migration, is_source)
