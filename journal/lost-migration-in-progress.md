@@ -22,7 +22,7 @@ now loses it.
 
 **A guest that was returning to its recorded host** stayed cut off if that copy aborted (fixes-13/02): the copy hid its absence there. Such a copy is now discarded once
 no source is connected. Discarding it at once would end the outage sooner, but a source of 0.2.0 cannot claim the guest, which would then read `exited`. So the guest is
-still cut off for the rest of its copy.
+still cut off for the rest of its copy; `test_returning_guest_is_reachable_through_its_recorded_host` is expected to fail.
 
 **Cost.** The request is an `AdvanceMigration` without a source, which older hypervisors ignore.
 

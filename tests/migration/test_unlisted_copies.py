@@ -1,6 +1,7 @@
 """The destination of a migration that the database has lost."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
@@ -82,22 +83,46 @@ async def test_complete_copy_of_an_aborted_migration_is_discarded(guest_path):
             assert report is None
 
 
-async def test_copy_of_a_listed_guest_is_discarded_once_its_source_has_gone(guest_path):
-    patch = BLOCK_SOURCE.format(method="create")  # With its stream open.
+@contextlib.asynccontextmanager
+async def begin_copy(guest_path):
+    """Yield the migration, and the PID of its source, which is blocked with its stream open."""
+    patch = BLOCK_SOURCE.format(method="create")
     async with run_cluster(guest_path, patches=(patch, "")) as cluster:
         source, spec = cluster.hosts[0], await cluster.start_guest(4)
         pid = await source.get_hypervisor_pid()
         source.arm_patch()
         migration = await cluster.start_migration(spec)
         await wait_until(lambda: not source.is_patch_armed())
+        yield migration, pid
 
-        async def is_discarded():
-            await refuse_copy(migration, only_if_idle=True)
-            return await migration.destination.get_report(spec) is None
 
-        assert not await is_discarded()
-        assert (await migration.destination.get_report(spec)).migration.status == "listening"
+async def discard_idle_copy(migration):
+    """Return whether the copy is gone."""
+    await refuse_copy(migration, only_if_idle=True)
+    return await migration.destination.get_report(migration.spec) is None
+
+
+async def test_copy_of_a_listed_guest_is_discarded_once_its_source_has_gone(guest_path):
+    async with begin_copy(guest_path) as (migration, pid):
+        assert not await discard_idle_copy(migration)
+        report = await migration.destination.get_report(migration.spec)
+        assert report.migration.status == "listening"
         await asyncio.sleep(0.2)
-        assert not await is_discarded()
+        assert not await discard_idle_copy(migration)
         os.kill(pid, signal.SIGKILL)
-        await wait_until(is_discarded)
+        await wait_until(lambda: discard_idle_copy(migration))
+
+
+@mark_known_issue("lost-migration-in-progress")
+async def test_returning_guest_is_reachable_through_its_recorded_host(guest_path):
+    """Either that host forwards its packets, or it gives way to the guest's real host."""
+    async with begin_copy(guest_path) as (migration, _):
+        migration.cluster.set_location(migration.spec, migration.destination)  # The restored route.
+        await discard_idle_copy(migration)
+        is_answered = False
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(1):
+                is_answered = bool(await connect(migration.spec.address))
+        is_discarded = await discard_idle_copy(migration)
+        with expect_known_issue():
+            assert is_answered or is_discarded
