@@ -130,7 +130,7 @@ The figures of this section are from one process on a shared machine, once each 
 
 **Installing routes.** 90,000 routes to 4,000 hosts took 23.1 s, 21 of them in the kernel. `perf` put 77% of the samples in `fib_find_info` and its
 comparisons: its hash has the interface and the protocol but not the tunnel, so all hosts shared a bucket. A route now has one of 64 unassigned
-protocols, chosen by its tunnel destination: 1.8 s. Released agents read, replace and delete routes of any protocol.
+protocols, chosen by its tunnel destination: 1.8 s. That released agents delete routes of any protocol was [wrong](undeletable-routes.md), so the scope varies now.
 Next-hop objects would remove the search, and were not built: they are further state to audit and delete, which no released agent knows.
 
 **Wrong guess:** that this was what blocked a network node in an upgrade, which reinstalls no route. The blocking call on that path is the dump of the address maps.

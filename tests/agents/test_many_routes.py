@@ -34,12 +34,16 @@ def verify_routes():
             assert table.read() == expected
             command = ["ip", "-json", "route", "show", "table", str(GUEST_TABLE_ID)]
             routes = json.loads(subprocess.check_output(command))
-            route_counts = collections.Counter(route["protocol"] for route in routes)
+            route_counts = collections.Counter(route.get("scope") for route in routes)
             assert route_counts.total() == HOST_COUNT
             assert max(route_counts.values()) < HOST_COUNT / 30
+        deleted = next(iter(expected))
+        # An agent of hitless 0.1.0 names this protocol in each deletion, also after a rollback.
+        command = ["ip", "route", "delete", deleted, "table", str(GUEST_TABLE_ID)]
+        subprocess.run([*command, "protocol", "static"], check=True)
         table.delete(list(expected))
         assert not table.read()
 
 
-def test_routes_are_spread_over_protocols_and_replace_each_other():
+def test_routes_are_spread_over_scopes_replace_each_other_and_are_static():
     run_in_thread(verify_routes)

@@ -37,7 +37,7 @@ _FR_ACT_TO_TBL = 1
 _NEXT_HOP_HEADER = struct.Struct("=HBBi")  # rtnexthop: length, flags, weight - 1, index.
 _IPV4_REQUEST = ROUTE_HEADER.pack(socket.AF_INET, 0, 0, 0, 0, 0, 0, 0, 0)
 _VNI = 1
-_TUNNEL_PROTOCOLS = range(112, 176)  # Assigned to no routing daemon.
+_TUNNEL_SCOPES = range(64)  # Any scope below that of a site routes like the global one.
 
 
 class NextHop(NamedTuple):
@@ -115,7 +115,9 @@ class RouteTable:
 
     def _build_route(self, destination: str, next_hops: tuple[NextHop, ...]) -> Message:
         route_type = _RTN_UNICAST if next_hops else _RTN_BLACKHOLE
-        payload = self._pack_destination(destination, _select_protocol(next_hops), 0, route_type)
+        payload = self._pack_destination(
+            destination, _RTPROT_STATIC, _select_scope(next_hops), route_type
+        )
         if next_hops:
             payload += pack_attribute(_RTA_MULTIPATH, b"".join(map(self._pack_next_hop, next_hops)))
         return Message(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, payload)
@@ -137,15 +139,16 @@ class RouteTable:
         return _NEXT_HOP_HEADER.pack(length, flags, 0, next_hop.interface_index) + attributes
 
 
-def _select_protocol(next_hops: tuple[NextHop, ...]) -> int:
+def _select_scope(next_hops: tuple[NextHop, ...]) -> int:
     """Spread tunnel destinations over the buckets that the kernel's `fib_find_info` searches.
 
-    Its hash covers the protocol and the interface but not the tunnel, so with one protocol each
-    insertion is linear in the number of tunnel destinations (journal/scale.md).
+    Its hash covers the scope and the interface but not the tunnel, so with one scope each
+    insertion is linear in the number of tunnel destinations (journal/scale.md). The protocol
+    must not vary, since an agent of hitless 0.1.0 deletes only static routes.
     """
     if len(next_hops) != 1 or not (address := next_hops[0].tunnel_destination):
-        return _RTPROT_STATIC
-    return _TUNNEL_PROTOCOLS[zlib.crc32(address.encode()) % len(_TUNNEL_PROTOCOLS)]
+        return 0
+    return _TUNNEL_SCOPES[zlib.crc32(address.encode()) % len(_TUNNEL_SCOPES)]
 
 
 def _parse_next_hops(attributes: dict[int, bytes]) -> Iterator[NextHop]:
