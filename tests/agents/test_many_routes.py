@@ -1,33 +1,45 @@
 """Routes to many tunnel destinations, which the kernel compares within a hash bucket."""
 
 import collections
+import contextlib
 import json
 import subprocess
 
 from hitless.linux import libc
 from hitless.linux.netlink import Netlink, build_link_change
 from hitless.linux.routes import NextHop, RouteTable
-from hitless_cloud.services.network.agent import GATEWAY_MAC, HOST_MAC
+from hitless_cloud.services.network.agent import GATEWAY_MAC, HOST_MAC, synchronize_routes
 from hitless_cloud.services.network.settings import GUEST_TABLE_ID, OVERLAY_NEXT_HOP, NodeSettings
 from tests.agents.test_large_maps import run_in_thread
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 HOST_COUNT = 1000
 
 
-def verify_routes():
+@contextlib.contextmanager
+def open_table():
+    """Yield the table and the overlay's index, in a new network namespace."""
     libc.unshare(libc.CLONE_NEWNET)
     with Netlink() as netlink:
         netlink.execute(build_link_change(1, up=True))
         settings = NodeSettings(netlink, GATEWAY_MAC, HOST_MAC)
         for drift in settings.find_overlay_drift():
             drift.repair()
-        table = RouteTable(netlink, GUEST_TABLE_ID, "10.3.0.1")
+        yield RouteTable(netlink, GUEST_TABLE_ID, "10.3.0.1"), settings.overlay_index
+
+
+def delete_static_route(destination):
+    """As an agent of hitless 0.1.0 does, also after a rollback. Return whether it existed."""
+    command = ["ip", "route", "delete", destination, "table", str(GUEST_TABLE_ID)]
+    return subprocess.run([*command, "protocol", "static"]).returncode == 0
+
+
+def verify_routes():
+    with open_table() as (table, overlay_index):
         suffixes = [f"{index // 256}.{index % 256}" for index in range(HOST_COUNT)]
         for hosts in suffixes, reversed(suffixes):  # The second pass moves every guest.
             expected = {
-                f"10.1.{guest}/32": (
-                    NextHop(settings.overlay_index, OVERLAY_NEXT_HOP, f"10.2.{host}"),
-                )
+                f"10.1.{guest}/32": (NextHop(overlay_index, OVERLAY_NEXT_HOP, f"10.2.{host}"),)
                 for guest, host in zip(suffixes, hosts, strict=True)
             }
             table.replace(expected)
@@ -37,13 +49,27 @@ def verify_routes():
             route_counts = collections.Counter(route.get("scope") for route in routes)
             assert route_counts.total() == HOST_COUNT
             assert max(route_counts.values()) < HOST_COUNT / 30
-        deleted = next(iter(expected))
-        # An agent of hitless 0.1.0 names this protocol in each deletion, also after a rollback.
-        command = ["ip", "route", "delete", deleted, "table", str(GUEST_TABLE_ID)]
-        subprocess.run([*command, "protocol", "static"], check=True)
+        assert delete_static_route(next(iter(expected)))
         table.delete(list(expected))
         assert not table.read()
 
 
 def test_routes_are_spread_over_scopes_replace_each_other_and_are_static():
     run_in_thread(verify_routes)
+
+
+def verify_inherited_route():
+    with open_table() as (table, _):
+        route = f"10.1.0.2 table {GUEST_TABLE_ID} via {OVERLAY_NEXT_HOP} dev overlay onlink"
+        # One of the protocols of hitless 0.2.0.
+        subprocess.run(["ip", "route", "add", *route.split(), "protocol", "112"], check=True)
+        installed = table.read()
+        assert list(installed) == ["10.1.0.2/32"]
+        synchronize_routes(table, installed, installed)
+        with expect_known_issue():
+            assert delete_static_route("10.1.0.2")
+
+
+@mark_known_issue("undeletable-routes")
+def test_route_that_0_2_0_wrote_becomes_static():
+    run_in_thread(verify_inherited_route)
