@@ -116,3 +116,4 @@ The scripts' labs give glance-api a `stop_timeout_s` of 120, and defer the drain
 | openstack/01, /03, /04, /08 and /11 | Passed |
 | A copy of openstack/12, whose importer is the first replica to switch | **No verdict**: a deferral during its drain failed the preflight |
 | That copy with the deferral, and openstack/02 and /10, with the preflight's fix | Passed |
+| openstack/05, /06, /07, /09 and /11, with the preflight's fix, at load averages of up to 68 | Passed |
