@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 from unittest import mock
 
-from hitless.node.certificates import issue_certificate
+from hitless.node.certificates.issuance import issue_certificate
 from hitless_lab.description import load_description
 from hitless_lab.launcher import configuration, database, lifecycle
 from hitless_lab.launcher.credentials import create_credentials

@@ -15,10 +15,10 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.orchestrator.drain.fleet import Fleet
-from hitless.orchestrator.drain.links import find_path, get_path_rate
-from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import Move
+from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.links import find_path, get_path_rate
+from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.placement.rules import find_refusal, get_free_mib
 from hitless.rpc.tasks import Signal
 from hitless_lab.report import Report

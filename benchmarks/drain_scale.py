@@ -13,8 +13,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hitless.orchestrator.drain.planner import Planner
-from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.planning.drain.planner import Planner
+from hitless.orchestrator.planning.forecast import compute_forecast
 from hitless_lab.layout import expand_scenario
 from hitless_lab.report import summarize_values
 from hitless_lab.scenario import Scenario, load_scenario

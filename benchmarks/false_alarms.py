@@ -20,9 +20,9 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from hitless.orchestrator.analysis.analyzer import Analyzer
-from hitless.orchestrator.analysis.model import Interval, Recording
-from hitless.orchestrator.analysis.sequential import FALSE_ALARM_RATE
+from hitless.orchestrator.control.analysis.analyzer import Analyzer
+from hitless.orchestrator.control.analysis.model import Interval, Recording
+from hitless.orchestrator.control.analysis.sequential import FALSE_ALARM_RATE
 
 MEAN_BLOCK_LENGTH = 60  # In intervals.
 

@@ -21,9 +21,9 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.report import Report, build_reports
-from hitless.server.messages import ApplyRequest
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.report import Report, build_reports
+from hitless.server.api.messages import ApplyRequest
 from hitless_lab.clients import create_api_client, create_operator_client
 from hitless_lab.description import LabDescription
 from hitless_lab.guest.protocol import RAW_ECHO_PORT

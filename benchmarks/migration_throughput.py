@@ -12,10 +12,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.tls import create_context
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.hypervisor.messages import WatchGuests
-from hitless_cloud.services.hypervisor.migration.stream import CONGESTION_CONTROL
+from hitless_cloud.services.hypervisor.migration.protocol.stream import CONGESTION_CONTROL
 from hitless_lab.guest.build import build_guest
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect

@@ -19,7 +19,7 @@ import sys
 import uvloop
 
 from benchmarks.handoff_pause import interrupt_host, summarize
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from tests.hypervisor.host import PROCESS_GUESTS, run_ip
 from tests.hypervisor.load import Pinger
 from tests.migration.cluster import create_namespace, run_cluster

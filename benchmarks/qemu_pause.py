@@ -23,7 +23,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.handoff_pause import summarize
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.config import HypervisorConfig
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.hypervisor.qemu.monitor import Monitor

@@ -29,11 +29,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.hollow_load import run_load, summarize_samples
-from hitless.node.certificates import issue_certificate, write_credential
-from hitless.orchestrator import records
+from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless.orchestrator.driver import Move
+from hitless.orchestrator.model import records
 from hitless.rpc.tls import ORCHESTRATOR_ROLE
-from hitless.server.messages import ApplyRequest
+from hitless.server.api.messages import ApplyRequest
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
 from hitless_cloud.services.limits import MAX_CLAIM_COUNT_PER_HOST

@@ -21,8 +21,8 @@ from pathlib import Path
 import msgspec
 
 from hitless.database.client import Database
-from hitless.orchestrator import records
-from hitless.server.messages import ApplyRequest, RollbackRequest
+from hitless.orchestrator.model import records
+from hitless.server.api.messages import ApplyRequest, RollbackRequest
 from hitless_lab.clients import create_api_client, create_operator_client, get_client_environment
 from hitless_lab.launcher import readiness
 from hitless_lab.launcher.control import ControlRequest, send_request

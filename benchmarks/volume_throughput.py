@@ -15,7 +15,7 @@ import subprocess
 
 import uvloop
 
-from hitless.linux import libc, seccomp
+from hitless_cloud.linux import libc, seccomp
 from hitless_cloud.services.hypervisor.launcher import VOLUME_PATH, get_user_id
 from tests.hypervisor.host import NBD_PORT, build_spec, run_host
 

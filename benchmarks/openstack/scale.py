@@ -20,13 +20,13 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.openstack.cloud import copy_server, run_sql, start_cloud, wait_until
-from hitless.orchestrator.drain.planner import create_planner
-from hitless.orchestrator.environment import Transition
-from hitless.orchestrator.forecast import compute_forecast
-from hitless.orchestrator.plan import NodePlan
-from hitless.orchestrator.planner import build_plan
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.model.plan import NodePlan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.planning.forecast import compute_forecast
+from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.runtime.environment import Transition
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.node_api import StepOutcome
 from hitless_openstack.client import Client

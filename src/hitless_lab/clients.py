@@ -7,12 +7,12 @@ from pathlib import Path
 import asyncpg
 import httpx
 
+from hitless.cli.client import OperatorClient
 from hitless.database.config import DatabaseConfig
 from hitless.database.primary import Connection
 from hitless.linux.files import read_secret
 from hitless.protocol.configuration import load_toml
 from hitless.rpc.tls import create_anonymous_context
-from hitless.server.client import OperatorClient
 from hitless.server.config import OperatorConfig
 from hitless_cloud.deployment.ports import POSTGRES_PORT
 from hitless_lab.description import LabDescription, LabError

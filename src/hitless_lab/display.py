@@ -5,7 +5,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from hitless.orchestrator.status import Status
+from hitless.orchestrator.model.status import Status
 from hitless_lab.observation import Counters
 
 _STYLES = {"pending": "dim", "running": "bold", "finished": "green"}

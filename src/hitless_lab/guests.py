@@ -11,7 +11,7 @@ from typing import Any
 
 import httpx
 
-from hitless.orchestrator.calls import run_concurrently
+from hitless.orchestrator.runtime.calls import run_concurrently
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.checker.limits import TOGGLED_PORTS
 from hitless_lab.clients import create_api_client

@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from hitless.linux.scheduling import set_real_time_priority
-from hitless.orchestrator.records import Entry, MigrationFinished
+from hitless.orchestrator.model.records import Entry, MigrationFinished
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.priority import WORKER_PRIORITY
 from hitless_lab.checker.history import (

@@ -5,9 +5,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from hitless.orchestrator.status import Status
-from hitless.server.client import ApiError, OperatorClient
-from hitless.server.messages import ApplyRequest, RollbackRequest
+from hitless.cli.client import ApiError, OperatorClient
+from hitless.orchestrator.model.status import Status
+from hitless.server.api.messages import ApplyRequest, RollbackRequest
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.launcher.units import count_cpus
 from hitless_lab.observation import Observation

@@ -8,11 +8,11 @@ from typing import Any
 
 import msgspec
 
+from hitless.cli.client import ApiError
 from hitless.database.client import Database
-from hitless.orchestrator import records
-from hitless.orchestrator.status import Status
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.status import Status
 from hitless.rpc.tasks import TaskSet
-from hitless.server.client import ApiError
 from hitless_lab.clients import create_operator_client
 from hitless_lab.description import LabDescription, LabError, load_description
 from hitless_lab.faults import sensors

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from hitless.orchestrator.driver import PauseReason
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.configuration import ConfigurationError, Name, Strict, load_toml
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.defects.model import Defect, resolve_defect

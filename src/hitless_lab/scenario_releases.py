@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.model.plan import Plan
 from hitless.protocol.configuration import Name, Strict
 from hitless_lab.scenario_values import RELEASE_NUMBERS, FormatVersion, Release
 

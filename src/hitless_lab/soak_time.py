@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 
 
 def measure_soak_s(entries: Iterable[records.Entry], end_time: float) -> float:

@@ -4,7 +4,7 @@ import ctypes
 import os
 import struct
 
-from hitless.linux import libc
+from hitless_cloud.linux import libc
 
 _SYS_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")

@@ -7,8 +7,8 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.jobs.effects import OPERATOR_CORDON_OWNER
-from hitless.orchestrator.jobs.runner import FAILURE_CORDON_OWNER
+from hitless.orchestrator.runtime.jobs.effects import OPERATOR_CORDON_OWNER
+from hitless.orchestrator.runtime.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies

@@ -4,8 +4,8 @@ import collections
 import secrets
 from collections.abc import Sequence
 
-from hitless.orchestrator.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.driver import Node
+from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeApi, NodeStatus
 from hitless_openstack.config import get_preflight_command

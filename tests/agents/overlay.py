@@ -13,8 +13,8 @@ import threading
 import msgspec
 import pytest
 
-from hitless.linux import libc
 from hitless.rpc.channel import close_descriptors
+from hitless_cloud.linux import libc
 from hitless_cloud.services.checks import FLOWS_QUERY
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import (

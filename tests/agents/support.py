@@ -6,7 +6,7 @@ import os
 
 import msgspec
 
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless_cloud.compat.membership import NodeDescription, VersionState
 from hitless_cloud.services.checks import CheckReply

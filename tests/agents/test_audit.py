@@ -7,7 +7,7 @@ import time
 import msgspec
 import pytest
 
-from hitless.linux import routes
+from hitless_cloud.linux import routes
 from hitless_cloud.services.network import agent as network_agent
 from hitless_cloud.services.network import host as host_agent
 from tests.agents.overlay import DENIED_PORT, is_received, list_paths

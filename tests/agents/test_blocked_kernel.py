@@ -2,7 +2,7 @@
 
 import threading
 
-from hitless.linux.netlink import RTM_NEWADDR, RTM_NEWROUTE, Netlink
+from hitless_cloud.linux.netlink import RTM_NEWADDR, RTM_NEWROUTE, Netlink
 from hitless_cloud.services.messages import ReportRoutes, Route
 from hitless_cloud.services.network import gateway as gateway_agent
 from tests.support.known_issues import expect_known_issue, mark_known_issue

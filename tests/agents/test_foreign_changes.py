@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from hitless.linux.nftables_netlink import NftablesError
+from hitless_cloud.linux.nftables_netlink import NftablesError
 from hitless_cloud.services.network import agent as network_agent
 from tests.agents.overlay import DENIED_PORT, is_received
 from tests.agents.test_audit import suspend_repairs

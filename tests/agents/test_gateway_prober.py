@@ -3,8 +3,8 @@ import subprocess
 
 import pytest
 
-from hitless.linux import libc
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.linux import libc
 from hitless_cloud.services.messages import Gateway
 from hitless_cloud.services.network.health import GatewayProber
 from hitless_cloud.services.network.messages import ConnectPort

@@ -7,8 +7,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from hitless.linux.packets import TCP_ACK, build_tcp_segment
 from hitless_cloud.driver.probes.packets import _build_probe
+from hitless_cloud.linux.packets import TCP_ACK, build_tcp_segment
 from hitless_cloud.services.hypervisor.messages import GuestList
 from hitless_cloud.services.local import LocalClient
 from hitless_cloud.services.messages import GuestReport, ReportPorts

@@ -5,7 +5,7 @@ import struct
 
 import pytest
 
-from hitless.linux.packets import build_udp_datagram, compute_checksum
+from hitless_cloud.linux.packets import build_udp_datagram, compute_checksum
 from hitless_cloud.services.messages import SecurityRule
 from tests.agents.overlay import ALLOW_ECHO, CLIENT_ADDRESS, EVERY_RELEASE, Namespace
 

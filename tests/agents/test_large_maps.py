@@ -9,9 +9,9 @@ import threading
 
 import pytest
 
-from hitless.linux import libc
-from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import Hook, NftablesError, NftablesNetlink, parse_element
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.nftables import Nftables
+from hitless_cloud.linux.nftables_netlink import Hook, NftablesError, NftablesNetlink, parse_element
 from hitless_cloud.services.network import generation as generation_module
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
 from hitless_cloud.services.network.names import TABLE_ID

@@ -5,9 +5,9 @@ import contextlib
 import json
 import subprocess
 
-from hitless.linux import libc
-from hitless.linux.netlink import Netlink, build_link_change
-from hitless.linux.routes import NextHop, RouteTable
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.netlink import Netlink, build_link_change
+from hitless_cloud.linux.routes import NextHop, RouteTable
 from hitless_cloud.services.network.agent import GATEWAY_MAC, HOST_MAC, synchronize_routes
 from hitless_cloud.services.network.settings import GUEST_TABLE_ID, OVERLAY_NEXT_HOP, NodeSettings
 from tests.agents.test_large_maps import run_in_thread

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from hitless.linux.packets import compute_checksum
+from hitless_cloud.linux.packets import compute_checksum
 from hitless_cloud.services.messages import Route, SecurityRule
 from hitless_cloud.services.network import udp_flows
 from hitless_cloud.services.network.ruleset import compute_digest

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from hitless.linux.nftables_netlink import NftablesNetlink
+from hitless_cloud.linux.nftables_netlink import NftablesNetlink
 from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network import agent, generation, port_queue
 from hitless_cloud.services.network.host import HostNetworkAgent

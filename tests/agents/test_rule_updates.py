@@ -5,9 +5,9 @@ import socket
 import subprocess
 import sys
 
-from hitless.linux import libc
-from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import Hook
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.nftables import Nftables
+from hitless_cloud.linux.nftables_netlink import Hook
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
 from hitless_cloud.services.network.ruleset import TABLE, Ruleset
 

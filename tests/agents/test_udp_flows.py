@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from hitless.linux.nftables_netlink import NftablesNetlink
-from hitless.linux.packets import compute_checksum
+from hitless_cloud.linux.nftables_netlink import NftablesNetlink
+from hitless_cloud.linux.packets import compute_checksum
 from hitless_cloud.services.messages import Route
 from hitless_cloud.services.network import udp_flows
 from tests.agents.overlay import CLIENT_ADDRESS, EVERY_RELEASE, is_received

@@ -8,9 +8,9 @@
 
 import array
 
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import Plan
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.policy import Policy
 from hitless_lab.checker.history import (
     EXCHANGE_ROW,
     ApiCall,

@@ -9,8 +9,8 @@ import subprocess
 import pytest
 
 from hitless.database.client import Database
-from hitless.orchestrator.policy import Policy
-from hitless.server.messages import ApplyRequest, PolicyChange
+from hitless.orchestrator.model.policy import Policy
+from hitless.server.api.messages import ApplyRequest, PolicyChange
 from hitless_lab.clients import create_operator_client
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.observation import Observation

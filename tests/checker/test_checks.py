@@ -5,8 +5,8 @@ import errno
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
 from hitless_lab.checker.history import (
     ApiCall,
     ArchiveChecksum,

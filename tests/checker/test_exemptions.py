@@ -2,8 +2,8 @@
 
 import pytest
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
 from hitless_lab.checker.history import (
     ApiCall,
     Attempt,

@@ -10,8 +10,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import PlanStep
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import PlanStep
 from hitless.rpc.peer import Frame, FrameKind
 from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
 from hitless_cloud.releases.v2.messages import CODEC

@@ -13,14 +13,14 @@ from starlette.applications import Starlette
 from structlog.testing import capture_logs
 
 from hitless.cli import host, upgrade
+from hitless.cli.client import ApiError, OperatorClient
 from hitless.cli.durations import Window
 from hitless.cli.session import exit_blocked
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.manual import ManualOperations
+from hitless.orchestrator.model import records
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.rpc.rate_limit import RateLimiter
-from hitless.server import fleet_routes, routing, upgrade_routes
-from hitless.server.client import ApiError, OperatorClient
+from hitless.server.api import fleet_routes, routing, upgrade_routes
 from hitless.server.config import ClientConfig, User
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
@@ -66,7 +66,7 @@ class Transport(httpx.ASGITransport):
 
 
 def create_client(transport, token="token"):
-    with patch("hitless.server.client.read_secret", return_value=token):
+    with patch("hitless.cli.client.read_secret", return_value=token):
         client = OperatorClient(ClientConfig(("https://server",), "", ""))
     client._http = httpx.AsyncClient(transport=transport, headers=client._http.headers)
     return client

@@ -3,8 +3,8 @@ import msgspec
 
 from hitless.cli.plan_view import format_plan
 from hitless.cli.status_view import format_status
-from hitless.orchestrator.forecast import compute_forecast
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.forecast import compute_forecast
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 

@@ -5,7 +5,7 @@ import socket
 import msgspec
 import pytest
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc.peer import RemoteError, connect_tls, serve
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat import link as link_module

@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from hitless.database.client import Database
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat import cap

@@ -2,11 +2,11 @@
 
 import pytest
 
-from hitless.linux import packets
 from hitless_cloud.driver.probes.flows import Flow, list_network_flows
 from hitless_cloud.driver.probes.packets import Hop, Probe, is_reply_to
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, detect_stalls
 from hitless_cloud.driver.probes.timeouts import AdaptiveTimeout
+from hitless_cloud.linux import packets
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import operations, probes
 

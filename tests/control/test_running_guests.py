@@ -6,8 +6,8 @@ from unittest import mock
 import msgspec
 import pytest
 
-from hitless.orchestrator import actions
 from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.runtime import actions
 from hitless.protocol.node_api import NodeRefusedError
 from hitless_cloud.driver import driver as builtin_driver
 from hitless_cloud.services.hypervisor.guests import GUEST_KEY_PREFIX

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from hitless.database.config import DatabaseUnavailableError, LockTimeoutError
-from hitless.node.certificates import create_release_keys
+from hitless.node.certificates.issuance import create_release_keys
 from hitless.protocol.bundle import open_bundle
 from hitless_cloud.compat import cap, schema
 from hitless_cloud.releases.build import build_release

@@ -2,8 +2,8 @@ import contextlib
 
 import pytest
 
-from hitless.orchestrator.policy import Policy
-from hitless.server.messages import ApplyRequest, PolicyChange
+from hitless.orchestrator.model.policy import Policy
+from hitless.server.api.messages import ApplyRequest, PolicyChange
 from tests.dashboard.servers import run_api, run_servers
 from tests.drivers.static_fleet import run_static_fleet
 from tests.support.waiting import wait_until

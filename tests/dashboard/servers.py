@@ -12,8 +12,8 @@ from pathlib import Path
 import httpx
 import msgspec
 
-from hitless.node import certificates
-from hitless.server.client import OperatorClient
+from hitless.cli.client import OperatorClient
+from hitless.node.certificates import issuance as certificates
 from hitless.server.config import ClientConfig, ServerConfig, User
 from tests.support.postgres import find_free_port
 from tests.support.waiting import wait_until

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from playwright.async_api import expect
 
-from hitless.orchestrator.policy import Policy
-from hitless.server.messages import ApplyRequest
+from hitless.orchestrator.model.policy import Policy
+from hitless.server.api.messages import ApplyRequest
 from hitless_lab.clients import create_operator_client
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.scenario import load_scenario

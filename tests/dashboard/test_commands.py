@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import pytest
 from playwright.async_api import expect
 
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.server.api.messages import PolicyChange
 from hitless.server.dashboard import commands
-from hitless.server.messages import PolicyChange
 from tests.dashboard.servers import TOKENS
 from tests.drivers.conftest import start_orchestrator  # noqa: F401
 from tests.support.browser import open_page, sign_in

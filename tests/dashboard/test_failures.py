@@ -5,7 +5,7 @@ import signal
 
 from playwright.async_api import expect
 
-from hitless.server.messages import PolicyChange, RollbackRequest
+from hitless.server.api.messages import PolicyChange, RollbackRequest
 from tests.dashboard import drivers
 from tests.dashboard.servers import TOKENS, run_servers
 from tests.support.browser import open_page, sign_in, wait_for_refreshes

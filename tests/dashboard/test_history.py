@@ -6,9 +6,9 @@ import types
 from prometheus_client import CollectorRegistry
 
 from hitless.database.client import Database
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless.server.dashboard.history import JournalFollower
-from hitless.server.store import JournalStore
+from hitless.server.storage.store import JournalStore
 from tests.support.waiting import wait_until
 
 

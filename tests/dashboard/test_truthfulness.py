@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from playwright.async_api import expect
 
-from hitless.orchestrator.policy import Policy
-from hitless.server.messages import ApplyRequest, PolicyChange
+from hitless.orchestrator.model.policy import Policy
+from hitless.server.api.messages import ApplyRequest, PolicyChange
 from tests.dashboard.servers import TOKENS
 from tests.support.browser import open_page, sign_in, wait_for_refreshes
 from tests.support.waiting import wait_until

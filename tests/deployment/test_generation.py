@@ -10,7 +10,7 @@ from click.testing import CliRunner
 
 from hitless.cli.certificate import certificate
 from hitless.drivers.discovery import load_driver_factory
-from hitless.node.authority import Authority
+from hitless.node.certificates.authority import Authority
 from hitless.protocol.configuration import ConfigurationError, NodeConfig, load_toml
 from hitless.server.config import OperatorConfig
 from hitless_cloud.cli.deploy import deploy

@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.linux.namespaces import enter_network_namespace
-from hitless.orchestrator.calls import call_with_retry
+from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from tests.deployment.machines import boot_machine
 from tests.node.conftest import NodeHarness
 from tests.support.waiting import wait_until

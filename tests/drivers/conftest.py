@@ -5,11 +5,11 @@ import pytest
 
 from hitless.database.client import Database
 from hitless.drivers.adapter import DriverAdapter
-from hitless.orchestrator.clock import SystemClock
-from hitless.orchestrator.core import Orchestrator
-from hitless.orchestrator.drain.planner import create_planner
-from hitless.server.election import Candidate
-from hitless.server.store import JournalStore, PostgresJournal
+from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.server.leadership.election import Candidate
+from hitless.server.storage.store import JournalStore, PostgresJournal
 from tests.drivers.static_fleet import NodeRouter, run_static_fleet
 
 

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from hitless.drivers.discovery import DriverContext, load_driver_factory
-from hitless.node.certificates import create_authority, create_release_keys
-from hitless.orchestrator.environment import NotFoundError
+from hitless.node.certificates.issuance import create_authority, create_release_keys
+from hitless.orchestrator.runtime.environment import NotFoundError
 from tests.node.conftest import NodeHarness
 
 NAMES = ("node-0", "node-1")

@@ -7,9 +7,9 @@ import uuid
 
 import pytest
 
-from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.protocol.node_api import StepOutcome
 from hitless_openstack import cache_expiry, cordons, migrations
 from hitless_openstack.config import OpenStackConfig, OpenStackNode

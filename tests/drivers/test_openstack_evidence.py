@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from hitless.orchestrator.analysis.analyzer import Analyzer
-from hitless.orchestrator.analysis.model import Interval, NodeState
+from hitless.orchestrator.control.analysis.analyzer import Analyzer
+from hitless.orchestrator.control.analysis.model import Interval, NodeState
 from hitless.orchestrator.driver import Node
 from hitless_openstack import evidence as evidence_module
 from hitless_openstack.canary_servers import CanaryServers

@@ -3,10 +3,10 @@
 # ruff: noqa: F811
 
 from benchmarks.openstack.scale import DRAIN_LIMIT, LINK_MIB_PER_S, build_transition
-from hitless.orchestrator.forecast import compute_forecast
-from hitless.orchestrator.plan import NodePlan
-from hitless.orchestrator.planner import build_plan, build_upgrade_steps
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.plan import NodePlan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.forecast import compute_forecast
+from hitless.orchestrator.planning.planner import build_plan, build_upgrade_steps
 from hitless.placement.model import Guest, Host
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
-from hitless.orchestrator.planner import build_upgrade_steps
+from hitless.orchestrator.planning.planner import build_upgrade_steps
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
 from hitless_openstack.driver import OpenStackDriver

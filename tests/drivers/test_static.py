@@ -7,7 +7,7 @@ import pytest
 
 from hitless.drivers.discovery import load_driver_factory
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.configuration import ConfigurationError
 from tests.drivers.static_fleet import NAMES, REBOOT
 from tests.support.waiting import wait_until

@@ -11,18 +11,18 @@ import pytest
 from hitless.database.client import Database
 from hitless.drivers.adapter import DriverAdapter
 from hitless.drivers.static.replicas import Replicas
-from hitless.orchestrator import recovery
-from hitless.orchestrator.clock import SystemClock
-from hitless.orchestrator.core import Orchestrator
-from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.runtime.manual import ManualOperations
+from hitless.orchestrator.runtime.recovery import restore as recovery
 from hitless.protocol.node_api import StaleEpochError
-from hitless.server import backup as backups
-from hitless.server.election import Candidate
-from hitless.server.store import JournalStore, PostgresJournal
+from hitless.server.leadership.election import Candidate
+from hitless.server.storage import backup as backups
+from hitless.server.storage.store import JournalStore, PostgresJournal
 from tests.drivers.static_fleet import NodeRouter
 from tests.drivers.test_static import POLICY
 from tests.support.known_issues import expect_known_issue, mark_known_issue

@@ -6,7 +6,7 @@ import pytest
 
 from hitless.drivers.static.state import SchemaAttempt
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model.policy import Policy
 from tests.drivers.test_static import POLICY, wait_for_state
 from tests.support.waiting import wait_until
 

@@ -16,12 +16,12 @@ from pathlib import Path
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.linux import libc
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.rpc.tls import TlsConfig, create_context
 from hitless_cloud.failover.client import AgentClient
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.status import Status
+from hitless_cloud.linux import libc
 from hitless_lab.launcher import database
 from hitless_lab.launcher.clock import CLOCK_SKEW_SOURCE
 from hitless_lab.launcher.commands import compile_library, create_namespaces, run_program

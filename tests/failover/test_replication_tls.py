@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.settings import Settings
 

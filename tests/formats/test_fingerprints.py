@@ -11,9 +11,9 @@ import msgspec
 
 from hitless.node import state as node_state
 from hitless.node.commands import CommandRecord
-from hitless.node.process import ProcessRecord
-from hitless.node.systemd import EnvironmentHeader
-from hitless.orchestrator import records
+from hitless.node.supervision.process import ProcessRecord
+from hitless.node.supervision.systemd import EnvironmentHeader
+from hitless.orchestrator.model import records
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.peer import Frame
@@ -23,8 +23,8 @@ from hitless_cloud.services import checks, messages
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.hypervisor import state as hypervisor_state
 from hitless_cloud.services.hypervisor.messages import HYPERVISOR_REQUESTS
-from hitless_cloud.services.hypervisor.migration import record as migration_record
-from hitless_cloud.services.hypervisor.migration.messages import (
+from hitless_cloud.services.hypervisor.migration.protocol import record as migration_record
+from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     EXPORT_SIZE_PROTOCOL,
     FALLBACK_PROTOCOL,
     STREAM_MESSAGES,

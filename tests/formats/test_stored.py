@@ -5,13 +5,13 @@ from pathlib import Path
 
 from hitless.database.client import Database
 from hitless.node.state import NodeState, Selection
-from hitless.orchestrator import records
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalState
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalState
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome
-from hitless.server.store import JournalStore, decode_entry
+from hitless.server.storage.store import JournalStore, decode_entry
 
 STORED_DIRECTORY = Path(__file__).with_name("stored")
 

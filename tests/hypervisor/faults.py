@@ -14,7 +14,7 @@ runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__mai
 """
 _PACKET_PROGRAM = """
 import os, runpy, signal
-from hitless.linux import libc
+from hitless_cloud.linux import libc
 from hitless_cloud.services.hypervisor.relay import PacketPath
 PacketPath.release = lambda self: self.divert(self.inject)
 def wrap(original, get_packet):

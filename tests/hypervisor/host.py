@@ -15,12 +15,12 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.linux import libc
-from hitless.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
 from hitless.rpc.peer import connect_unix, serve
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat.membership import HeartbeatReply, NodeDescription, VersionState
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 from hitless_cloud.releases.build import collect_bundle_files
 from hitless_cloud.releases.v1.messages import CODEC as CODEC_V1
 from hitless_cloud.releases.v3.messages import CODEC as CODEC_V3

@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.linux.cgroups import find_own_group
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.linux.cgroups import find_own_group
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
 from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.support.waiting import wait_until
@@ -30,7 +30,8 @@ while time.monotonic() < deadline: pass
 """
 UNWRITABLE_PROGRAM = """
 import os
-from hitless.linux import cgroups, libc
+from hitless_cloud.linux import cgroups
+from hitless_cloud.linux import libc
 path = cgroups.find_own_group().path
 libc.mount(path, path, flags=libc.MS_BIND)
 {statement}

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from hitless.linux.fuse import MAX_TRANSFER_BYTES
+from hitless_cloud.linux.fuse import MAX_TRANSFER_BYTES
 from hitless_cloud.services import nbd_protocol
 from hitless_cloud.services.hypervisor.nbd import NbdClient
 from hitless_cloud.services.hypervisor.poller import Poller

@@ -13,8 +13,8 @@ import sys
 
 import pytest
 
-from hitless.linux import tun
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux import tun
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.hypervisor import kernel_path, relay
 from hitless_cloud.services.hypervisor.gate import Field
 from hitless_cloud.services.hypervisor.messages import get_interface_name
@@ -39,7 +39,7 @@ for index in range({BATCH_COUNT * BATCH_LENGTH}):
 """
 NO_BPF_PROGRAM = """
 import runpy
-from hitless.linux import bpf
+from hitless_cloud.linux import bpf
 bpf._SYSTEM_CALLS.clear()
 runpy.run_module("hitless_cloud.releases.v2.hypervisor", run_name="__main__")
 """

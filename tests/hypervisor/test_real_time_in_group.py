@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from hitless.linux.cgroups import DEFAULT_WEIGHT, find_own_group
+from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 from hitless_cloud.services.hypervisor.messages import StartGuest
 from tests.hypervisor.host import build_spec, run_host
 
@@ -20,7 +20,7 @@ pytestmark = pytest.mark.skipif(
 
 UNPRIVILEGED_PROGRAM = """
 import sys
-from hitless.linux.cgroups import find_own_group
+from hitless_cloud.linux.cgroups import find_own_group
 from hitless_cloud.services.hypervisor import cpu_shares, priority
 group = find_own_group().get_child(sys.argv[1])
 group.add_process(0)

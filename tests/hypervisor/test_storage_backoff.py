@@ -13,7 +13,7 @@ pytestmark = pytest.mark.lab
 # Every kernel refuses this option number, as an old one refuses the real number.
 WITHOUT_RTO_LIMIT = """
 import runpy
-from hitless.linux import tcp_backoff
+from hitless_cloud.linux import tcp_backoff
 tcp_backoff._TCP_RTO_MAX_MS = 9999
 runpy.run_module("hitless_cloud.releases.v2.hypervisor", run_name="__main__")
 """

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.checker.history import load_history
 from tests.support.lab import SCENARIO_DIRECTORY, run_scenario_file
 

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from hitless.server.messages import LeaderReply
+from hitless.server.api.messages import LeaderReply
 from hitless_lab.description import LabNode
 from hitless_lab.faults.events import EventTranslator, LabEvent
 from hitless_lab.faults.node_faults import reset_connections

@@ -13,7 +13,7 @@ import types
 
 import pytest
 
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_lab.description import load_description
 from hitless_lab.guest.protocol import SERVICE_PORT, Operation, encode_request
 from hitless_lab.guests import build_rules

@@ -6,13 +6,13 @@ import uuid
 
 import pytest
 
-from hitless.linux.cgroups import DEFAULT_WEIGHT, find_own_group
+from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 
 pytestmark = pytest.mark.skipif(find_own_group() is None, reason="needs the CPU controller")
 
 LAB_PROGRAM = """
 import sys, types
-from hitless.linux.cgroups import find_own_group
+from hitless_cloud.linux.cgroups import find_own_group
 from hitless_lab.launcher.cpu_shares import NodeGroups
 find_own_group().get_child(sys.argv[1]).add_calling_thread()
 groups = NodeGroups(is_enabled=True)

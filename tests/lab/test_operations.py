@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from hitless.node.certificates import create_authority
+from hitless.node.certificates.issuance import create_authority
 from hitless.protocol.bundle import MAX_BUNDLE_BYTES, open_bundle, pack_bundle
 from hitless_lab.launcher.renewal import renew_certificates, write_authority
 from tests.support.cloud import DAY_S, Cloud

@@ -19,11 +19,11 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.linux import libc
-from hitless.linux.namespaces import enter_network_namespace
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import create_context
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.config import HypervisorConfig
 from hitless_cloud.services.hypervisor import messages
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec, VolumeSpec
@@ -38,8 +38,11 @@ MIGRATION_PORT = 7200
 PATCHED_PROGRAM = """
 import os, runpy, signal
 from hitless_cloud.services.hypervisor import guests
-from hitless_cloud.services.hypervisor.migration import destination, parking, record, sockets
-from hitless.linux import tcp_repair
+from hitless_cloud.services.hypervisor.migration.protocol import destination
+from hitless_cloud.services.hypervisor.migration.protocol import parking
+from hitless_cloud.services.hypervisor.migration.protocol import record
+from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
+from hitless_cloud.linux import tcp_repair
 
 def intercept(owner, name, action, after=False):
     original = getattr(owner, name)

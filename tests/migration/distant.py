@@ -9,8 +9,8 @@ import socket
 import struct
 from pathlib import Path
 
-from hitless.linux import tun
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux import tun
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from tests.hypervisor.host import run_ip
 from tests.migration.clients import Connection
 from tests.migration.cluster import CLIENT_ADDRESS, create_namespace

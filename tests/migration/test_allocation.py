@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from hitless_cloud.services.hypervisor.migration.allocation import MemoryAllocator
+from hitless_cloud.services.hypervisor.migration.memory.allocation import MemoryAllocator
 
 MIB = 1 << 20
 

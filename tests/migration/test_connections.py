@@ -7,8 +7,8 @@ import socket
 
 import pytest
 
-from hitless.linux import packets
-from hitless.linux.tcp_repair import TcpState
+from hitless_cloud.linux import packets
+from hitless_cloud.linux.tcp_repair import TcpState
 from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import Operation, StreamEnding, Workload
 from tests.migration.clients import Connection, connect
@@ -180,8 +180,8 @@ async def test_accept_queue_survives_an_abort_and_then_a_crash_of_the_source(gue
 
 
 CRASH_PATCH = """
-from hitless.linux.accept_ring import AcceptRing
-from hitless_cloud.services.hypervisor.migration.rebuild_log import RebuildLog
+from hitless_cloud.linux.accept_ring import AcceptRing
+from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import RebuildLog
 calls = []
 def count_call():
     calls.append(None)
@@ -250,7 +250,7 @@ async def test_closed_connection_survives_a_crash_while_it_is_rebuilt(guest_path
 
 
 WINDOW_PROBE_PATCH = """
-from hitless_cloud.services.hypervisor.migration.interception import IsolatedConnection
+from hitless_cloud.services.hypervisor.migration.sockets.interception import IsolatedConnection
 probe = IsolatedConnection.probe
 def return_window_probe_once(self):
     reply = probe(self)

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from hitless.linux.namespaces import enter_network_namespace
-from hitless_cloud.services.hypervisor.migration.destination import MAX_COPY_PROCESS_COUNT
-from hitless_cloud.services.hypervisor.migration.messages import PAGES_PROTOCOL
-from hitless_cloud.services.hypervisor.migration.process import COPY_PROCESS_MIN_MEMORY_MIB
+from hitless_cloud.linux.namespaces import enter_network_namespace
+from hitless_cloud.services.hypervisor.migration.protocol.destination import MAX_COPY_PROCESS_COUNT
+from hitless_cloud.services.hypervisor.migration.protocol.messages import PAGES_PROTOCOL
+from hitless_cloud.services.hypervisor.migration.protocol.process import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest.protocol import Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import MIGRATION_PORT, run_cluster

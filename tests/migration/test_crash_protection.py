@@ -7,16 +7,16 @@ import subprocess
 
 import pytest
 
-from hitless.linux.tcp_diag import TableEntry
-from hitless.linux.tcp_repair import TcpState
-from hitless_cloud.services.hypervisor.migration.rebuild_log import Rebuild, RebuildLog
+from hitless_cloud.linux.tcp_diag import TableEntry
+from hitless_cloud.linux.tcp_repair import TcpState
+from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import Rebuild, RebuildLog
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import connect
 from tests.migration.cluster import run_cluster
 
 KEY = ("10.0.0.1", 80), ("10.0.0.2", 5000)
 NO_IO_URING_PATCH = """
-from hitless.linux import accept_ring
+from hitless_cloud.linux import accept_ring
 accept_ring._call_kernel = lambda *_: fail()
 intercept(tcp_repair, 'close_without_reset', die, after=True)
 """

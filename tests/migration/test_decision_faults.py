@@ -26,7 +26,7 @@ intercept(record.Decision, 'record_switch', stop, after={is_decided})
 """
 # The destination is ready, and the source aborts.
 ABORT_AFTER_CHECKPOINT = """
-from hitless_cloud.services.hypervisor.migration.source import Source
+from hitless_cloud.services.hypervisor.migration.protocol.source import Source
 intercept(Source, 'decide', {action})
 """
 BROKEN_DISK = """
@@ -38,7 +38,7 @@ record.Decision.persist_abort = persist_on_repaired_disk
 STALLED_DISK = """
 import threading
 record.Decision.persist_abort = record.Decision.delete = lambda _: threading.Event().wait()
-from hitless_cloud.services.hypervisor.migration import engine
+from hitless_cloud.services.hypervisor.migration.protocol import engine
 engine._DELETION_TIMEOUT_S = 0.5
 """
 

@@ -2,12 +2,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless_cloud.services.hypervisor.migration.dirty import (
+from hitless_cloud.services.hypervisor.migration.memory.dirty import (
     WINDOWS_S,
     estimate_activity,
     is_sample_due,
 )
-from hitless_cloud.services.hypervisor.migration.pages import split_into_batches
+from hitless_cloud.services.hypervisor.migration.memory.pages import split_into_batches
 
 
 @pytest.mark.parametrize("dirty_mib_per_s", [0.05, 8, 40, 200, 1000])

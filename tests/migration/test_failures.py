@@ -8,13 +8,13 @@ import socket
 
 import pytest
 
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.peer import split_address
 from hitless.rpc.tls import create_context
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.releases.v1.messages import CODEC
 from hitless_cloud.services.hypervisor.messages import DeleteGuest
-from hitless_cloud.services.hypervisor.migration.messages import Forward, Hello
-from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.migration.protocol.messages import Forward, Hello
+from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster

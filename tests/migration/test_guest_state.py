@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from hitless_cloud.services.config import HypervisorConfig
-from hitless_cloud.services.hypervisor.migration.sockets import MAX_SOCKET_COUNT
+from hitless_cloud.services.hypervisor.migration.sockets.checkpoint import MAX_SOCKET_COUNT
 from tests.migration import scripted_guest
 from tests.migration.cluster import run_cluster
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -23,7 +23,7 @@ SCRIPTED_GUESTS = HypervisorConfig(
 # Delays the switchover, so the first round of the copy has ended when the marker disappears.
 WAIT_BEFORE_SWITCHOVER = """
 import asyncio
-from hitless_cloud.services.hypervisor.migration.switchover import Switchover
+from hitless_cloud.services.hypervisor.migration.protocol.switchover import Switchover
 settle = Switchover.settle
 async def wait_and_settle(self):
     if os.path.exists(MARKER):

@@ -9,8 +9,8 @@ import time
 
 import pytest
 
-from hitless.linux import libc, tcp_diag
-from hitless.linux.tcp_repair import TcpState
+from hitless_cloud.linux import libc, tcp_diag
+from hitless_cloud.linux.tcp_repair import TcpState
 from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import Operation, StreamEnding, Workload
 from tests.migration.clients import Connection, Load, connect

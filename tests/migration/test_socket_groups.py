@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from hitless.linux import socket_control
+from hitless_cloud.linux import socket_control
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.migration.test_socket_state import set_md5_key
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -252,7 +252,7 @@ def hold_between_fragments(self):
 PacketPath.hold = hold_between_fragments
 """
 LAST_ATTEMPT = """
-from hitless_cloud.services.hypervisor.migration import fragments
+from hitless_cloud.services.hypervisor.migration.sockets import fragments
 fragments._MAX_POSTPONEMENT_COUNT = 0
 """
 
@@ -264,7 +264,7 @@ async def test_lost_fragment_does_not_overflow_the_buffer_of_a_parked_guest():
     patch = SPLIT_DATAGRAM.replace("send_fragment(1, bytes(8))", send_datagrams)
     patch += LAST_ATTEMPT
     patch += """
-from hitless_cloud.services.hypervisor.migration import switchover
+from hitless_cloud.services.hypervisor.migration.protocol import switchover
 switchover._FRAGMENT_TIMEOUT_S = 0.2
 read_sockets = sockets.read_sockets
 def check_sockets(*arguments):

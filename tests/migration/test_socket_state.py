@@ -10,10 +10,10 @@ import struct
 
 import pytest
 
-from hitless.linux import packets, socket_control, tcp_repair
-from hitless.linux.tcp_repair import TcpState
-from hitless_cloud.services.hypervisor.migration import sockets
-from hitless_cloud.services.hypervisor.migration.messages import MigrationError
+from hitless_cloud.linux import packets, socket_control, tcp_repair
+from hitless_cloud.linux.tcp_repair import TcpState
+from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
+from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
 from tests.migration.test_sockets import (
     GUEST_ADDRESS,
     PEER_ADDRESS,

@@ -13,11 +13,14 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from hitless.linux import libc, tcp_repair, tun
-from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.tcp_repair import TcpState
-from hitless_cloud.services.hypervisor.migration import sockets
-from hitless_cloud.services.hypervisor.migration.messages import MigrationError, SocketState
+from hitless_cloud.linux import libc, tcp_repair, tun
+from hitless_cloud.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.tcp_repair import TcpState
+from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    MigrationError,
+    SocketState,
+)
+from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
 
 GUEST_ADDRESS = "10.0.0.2"
 PEER_ADDRESS = "10.0.0.1"

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from hitless.linux.fork_canary import ForkCanary
-from hitless_cloud.services.hypervisor.migration.untracked import UntrackedWrites
+from hitless_cloud.linux.fork_canary import ForkCanary
+from hitless_cloud.services.hypervisor.migration.memory.untracked import UntrackedWrites
 
 PROGRAM = """
 import ctypes, mmap, os, signal, struct, sys, threading

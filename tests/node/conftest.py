@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.node.client import NodeClient
 from hitless.protocol.bundle import open_bundle, pack_bundle
 from hitless.protocol.configuration import NodeConfig

@@ -5,7 +5,8 @@ import os
 
 import pytest
 
-from hitless.node import certificates, daemons
+from hitless.node.certificates import issuance as certificates
+from hitless.node.self_upgrade import daemons
 from hitless.protocol.installation import Daemon
 from hitless.rpc.tls import create_context
 

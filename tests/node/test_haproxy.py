@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.node.certificates import create_authority, issue_certificate
+from hitless.node.certificates.issuance import create_authority, issue_certificate
 from hitless.protocol.certificates import CERTIFICATES_QUERY, CertificateStatus
 from hitless.protocol.configuration import HaproxyConfig
 from hitless.protocol.usage import NODE_AGENT

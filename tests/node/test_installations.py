@@ -4,9 +4,9 @@ import subprocess
 
 import pytest
 
-from hitless.node.certificates import create_release_keys
-from hitless.node.installations import PACKAGES_PATH, InstallationError, Installations
-from hitless.node.replacement import Replacement
+from hitless.node.certificates.issuance import create_release_keys
+from hitless.node.self_upgrade.installations import PACKAGES_PATH, InstallationError, Installations
+from hitless.node.self_upgrade.replacement import Replacement
 from hitless.protocol.bundle import BundleError, open_bundle, pack_archive, pack_bundle
 from hitless.protocol.installation import collect_bundle_files
 from hitless.protocol.node_api import NodeRefusedError

@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from hitless.node.process import ServiceError, ServiceProcess
+from hitless.node.supervision.process import ServiceError, ServiceProcess
 from hitless.protocol import diagnostics
 from hitless.protocol.supervision import Reply
 

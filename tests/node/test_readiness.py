@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.protocol.certificates import CERTIFICATES_QUERY, CertificateStatus
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle

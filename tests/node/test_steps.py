@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.node.state import NodeState, NodeStateError, Selection, StepRecord
 from hitless.protocol.bundle import Bundle, pack_bundle
 from hitless.protocol.node_api import (

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from hitless.node.descriptors import DescriptorStore
+from hitless.node.supervision.descriptors import DescriptorStore
 from hitless.protocol.service import StoredEntry
 from hitless.protocol.stored_processes import fetch_process_keys
 from hitless.rpc.channel import close_descriptors

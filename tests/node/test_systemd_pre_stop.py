@@ -5,10 +5,10 @@ import types
 
 import pytest
 
-from hitless.node.process import ServiceError
 from hitless.node.releases import StagedRelease
-from hitless.node.supervisor import run_pre_stop_command
-from hitless.node.systemd import SystemdSupervisor
+from hitless.node.supervision.process import ServiceError
+from hitless.node.supervision.supervisor import run_pre_stop_command
+from hitless.node.supervision.systemd import SystemdSupervisor
 from hitless.protocol.manifest import Component
 
 SYSTEMCTL = """#!/bin/sh

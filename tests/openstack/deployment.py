@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from tests.deployment.machines import REPOSITORY
 from tests.openstack.cloud import enable_units
 from tests.openstack.guests import ECHO_PORT, RESOURCE_NAME

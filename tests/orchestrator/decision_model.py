@@ -2,10 +2,9 @@
 
 import random
 
-from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions
-from hitless.orchestrator.decisions.decide import decide
-from hitless.orchestrator.decisions.observations import (
+from hitless.orchestrator.control import actions
+from hitless.orchestrator.control.decide import decide
+from hitless.orchestrator.control.observations import (
     Failure,
     Instant,
     JobObservations,
@@ -13,14 +12,15 @@ from hitless.orchestrator.decisions.observations import (
     Outcome,
     PassObservations,
 )
-from hitless.orchestrator.decisions.pauses import get_pause_to_check, merge_failures
+from hitless.orchestrator.control.pauses import get_pause_to_check, merge_failures
 from hitless.orchestrator.driver import Blocker, Guarantees
-from hitless.orchestrator.environment import Transition
-from hitless.orchestrator.plan import NodePlan
-from hitless.orchestrator.planner import build_plan
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalState
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import NodePlan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.runtime.environment import Transition
 from tests.orchestrator.harness import ACTOR, create_world
 
 BUNDLES = create_world().bundles

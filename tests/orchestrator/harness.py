@@ -6,9 +6,9 @@ import inspect
 
 import msgspec
 
-from hitless.orchestrator import records
-from hitless.orchestrator.drain.planner import create_planner
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless_lab.layout import expand_scenario
 from hitless_lab.scenario import Scenario
 from hitless_lab.simulator.leaders import Leaders

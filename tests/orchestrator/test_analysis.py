@@ -6,9 +6,9 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator.analysis.analyzer import Analyzer
-from hitless.orchestrator.analysis.model import Interval, NodeState
-from hitless.orchestrator.analysis.sequential import Grade, SequentialTest
+from hitless.orchestrator.control.analysis.analyzer import Analyzer
+from hitless.orchestrator.control.analysis.model import Interval, NodeState
+from hitless.orchestrator.control.analysis.sequential import Grade, SequentialTest
 from hitless.orchestrator.driver import Metric, Sample
 
 LOSS = Metric("loss", "ratio", ("host",), min_effect=0.002)

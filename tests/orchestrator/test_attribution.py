@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.report import build_reports
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.report import build_reports
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.orchestrator.test_recovery import restore_journal
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions
+from hitless.orchestrator.control import actions
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.scripted_checks import ScriptedHooks, script_node_checks
@@ -243,7 +243,7 @@ async def test_finalize_waits_for_a_stopped_service_that_has_no_ping(monkeypatch
         """As a node agent does for a systemd unit."""
         return {}
 
-    monkeypatch.setattr("hitless.orchestrator.preflight.ping_services", report_no_failure)
+    monkeypatch.setattr("hitless.orchestrator.runtime.preflight.ping_services", report_no_failure)
     async with Cloud() as cloud:
         await cloud.apply()
         await cloud.wait_for_state("ready_to_finalize")

@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.decisions import actions
-from hitless.orchestrator.decisions.decide import decide
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.control import actions
+from hitless.orchestrator.control.decide import decide
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
 from tests.orchestrator.decision_model import Model, create_nodes, draw_policy
 
 SEEDS = range(60)

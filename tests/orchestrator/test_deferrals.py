@@ -4,10 +4,10 @@ import msgspec
 import pytest
 
 from hitless.cli.upgrade import _build_policy
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 
 

@@ -5,11 +5,11 @@ import msgspec
 import pytest
 
 from hitless.drivers.adapter import DriverAdapter
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop

@@ -1,6 +1,6 @@
 import pytest
 
-from hitless.orchestrator.forecast import compute_forecast
+from hitless.orchestrator.planning.forecast import compute_forecast
 from hitless_lab.layout import expand_scenario
 from hitless_lab.simulator.loop import run_virtual
 from hitless_lab.simulator.run import Simulation

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.state import JournalError
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import JournalError
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.manual import ManualOperations
+from hitless.orchestrator.model import records
+from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_canaries import set_loss
 

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model import records
 from hitless.protocol.node_api import ProcessStatus
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.node import SimulatedNode

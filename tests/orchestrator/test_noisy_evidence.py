@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import Metric, Sample
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.orchestrator.test_canaries import list_touched_nodes, set_loss

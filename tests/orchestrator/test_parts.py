@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.clock import SystemClock
-from hitless.orchestrator.core import Orchestrator
-from hitless.orchestrator.drain.planner import create_planner
 from hitless.orchestrator.driver import Blocker, CloudVersion, Guarantees, Member, Node
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.environment import RefusedError
 from tests.node.conftest import NodeHarness
 from tests.support.waiting import wait_until
 

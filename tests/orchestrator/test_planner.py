@@ -2,12 +2,12 @@ import hypothesis
 import hypothesis.strategies as st
 
 from hitless.orchestrator.driver import Guarantees
-from hitless.orchestrator.planner import (
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.planner import (
     build_rollback_steps,
     build_upgrade_steps,
     compute_wave_sizes,
 )
-from hitless.orchestrator.policy import Policy
 from hitless.protocol.manifest import Manifest, Role, SchemaStep
 
 seeded = hypothesis.settings(derandomize=True, database=None, deadline=None, max_examples=150)

@@ -4,10 +4,10 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.protocol.readiness import ReadinessReport
 from hitless_lab.simulator.node_api import SimulatedNodeApi
 from tests.orchestrator.harness import Cloud, on_virtual_loop

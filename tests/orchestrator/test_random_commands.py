@@ -7,10 +7,10 @@ import random
 import pytest
 
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.report import build_reports
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.report import build_reports
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 
 FLEET = {"reboot_required_ranges": [[0, 3]], "reboot_duration_s": 10}

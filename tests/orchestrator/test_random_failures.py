@@ -7,11 +7,11 @@ import random
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.manual import ManualOperations
+from hitless.orchestrator.model import records
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator import leaders
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.jobs import restored_reboots
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.recovery import restored_reboots
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 

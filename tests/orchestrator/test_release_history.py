@@ -7,11 +7,11 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
-from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError, CloudVersion
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.policy import Policy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.manifest import Role, SchemaStep
 from hitless.protocol.node_api import NodeRefusedError
 from hitless_lab.simulator import leaders

@@ -5,12 +5,12 @@ import asyncio
 import msgspec
 import pytest
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.manual import ManualOperations
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.report import build_reports
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.report import build_reports
+from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop

@@ -6,8 +6,8 @@ import random
 import pytest
 
 from hitless.orchestrator.driver import Guarantees
-from hitless.orchestrator.planner import build_rollback_steps, build_upgrade_steps
-from hitless.orchestrator.service_order import remove_schema_steps
+from hitless.orchestrator.planning.planner import build_rollback_steps, build_upgrade_steps
+from hitless.orchestrator.planning.service_order import remove_schema_steps
 from hitless.protocol.manifest import Component, Manifest, Role, SchemaStep, Service
 
 GUARANTEES = Guarantees(rollback_after_activation=False)

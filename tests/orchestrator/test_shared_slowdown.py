@@ -2,8 +2,8 @@
 
 import pytest
 
-from hitless.orchestrator.analysis.analyzer import Analyzer
-from hitless.orchestrator.analysis.model import Interval, NodeState
+from hitless.orchestrator.control.analysis.analyzer import Analyzer
+from hitless.orchestrator.control.analysis.model import Interval, NodeState
 from hitless.orchestrator.driver import Sample
 from hitless_cloud.driver.probes.measurements import METRICS
 

@@ -3,9 +3,9 @@ import copy
 import msgspec
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalError, JournalState
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalError, JournalState
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 

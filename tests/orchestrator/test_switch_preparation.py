@@ -1,6 +1,6 @@
 """The driver learns of a host's switch immediately before and after it."""
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.orchestrator.scripted_checks import script_node_checks

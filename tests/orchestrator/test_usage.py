@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from hitless.orchestrator.driver import Node
-from hitless.orchestrator.usage import UsageEvidence
+from hitless.orchestrator.runtime.usage import UsageEvidence
 from hitless.protocol.usage import NodeLoad, NodeUsage, ServiceUsage
 from tests.support.releases import create_bundle
 

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import serialization
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.node.certificates import create_release_keys
+from hitless.node.certificates.issuance import create_release_keys
 from hitless.protocol import bundle
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from hitless.orchestrator.preflight import check_nodes
+from hitless.orchestrator.runtime.preflight import check_nodes
 from hitless.protocol import bundle
 from hitless.protocol.readiness import ReadinessReport
 from tests.protocol.test_bundle import CONTENT, KEYS, MANIFEST

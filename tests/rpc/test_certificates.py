@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import uvloop
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc import pem_files
 from hitless.rpc.peer import connect_tls, serve
 from hitless.rpc.tls import create_context, follow_certificate

@@ -3,7 +3,7 @@ import socket
 
 from starlette.responses import Response, StreamingResponse
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc import http_server
 from hitless.rpc.tls import create_context
 

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import pytest
 import uvloop
 
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.rpc.acceptor import HANDSHAKES_PER_ITERATION
 from hitless.rpc.peer import (
     MAX_CONCURRENT_REQUESTS,

@@ -8,16 +8,16 @@ import msgspec
 import pytest
 
 from hitless.cli.durations import parse_duration, parse_window
-from hitless.linux import netlink, packets
 from hitless.node.state import Header, NodeState, NodeStateError, Selection, StepRecord
-from hitless.orchestrator.policy import MAX_DURATION_S
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalError, JournalState
+from hitless.orchestrator.model.policy import MAX_DURATION_S
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalError, JournalState
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import StepOutcome
-from hitless.server.store import decode_entry
+from hitless.server.storage.store import decode_entry
 from hitless_cloud.compat.codec import UnreadableFormatError
+from hitless_cloud.linux import netlink, packets
 from hitless_cloud.releases.build import collect_bundle_files
 from hitless_cloud.releases.v2.handoff import STATE_CODEC as CODEC_V2
 from hitless_cloud.releases.v3.handoff import STATE_CODEC as CODEC_V3

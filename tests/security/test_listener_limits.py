@@ -16,8 +16,8 @@ import httpx
 import pytest
 import pytest_asyncio
 
-from hitless.linux.namespaces import enter_network_namespace
 from hitless_cloud.deployment.ports import API_PORT
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.processes import list_node_processes
 from hitless_lab.scenario import load_scenario

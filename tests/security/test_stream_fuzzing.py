@@ -9,17 +9,17 @@ from types import SimpleNamespace
 
 import msgspec
 
-from hitless.linux import fuse
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.protocol import supervision
 from hitless.rpc import peer as rpc
 from hitless.rpc.channel import MAX_MESSAGE_BYTES
 from hitless.rpc.tls import create_context
+from hitless_cloud.linux import fuse
 from hitless_cloud.releases.v2.messages import CODEC
 from hitless_cloud.services import nbd_protocol
 from hitless_cloud.services.hypervisor import nbd, transfer
-from hitless_cloud.services.hypervisor.migration import messages
-from hitless_cloud.services.hypervisor.migration.stream import Stream
+from hitless_cloud.services.hypervisor.migration.protocol import messages
+from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.hypervisor.volume import Volume
 from tests.hypervisor.host import build_spec

@@ -10,14 +10,14 @@ from click.testing import CliRunner
 
 from hitless.cli.main import main
 from hitless.database.client import Database
-from hitless.orchestrator.records import Entry, HostDeferred, JournalRestored
+from hitless.orchestrator.model.records import Entry, HostDeferred, JournalRestored
 from hitless.protocol.node_api import StaleEpochError
 from hitless.rpc.tls import TlsConfig
-from hitless.server import backup
-from hitless.server.bundle_store import PostgresBundleStore
 from hitless.server.config import ServerConfig
-from hitless.server.election import Candidate, LeaseKeeper
-from hitless.server.store import JournalStore
+from hitless.server.leadership.election import Candidate, LeaseKeeper
+from hitless.server.storage import backup
+from hitless.server.storage.bundle_store import PostgresBundleStore
+from hitless.server.storage.store import JournalStore
 from tests.server.test_bundle_store import KEYS, NEW, OLD, REBUILT
 
 

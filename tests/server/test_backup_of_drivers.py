@@ -9,13 +9,13 @@ import pytest
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.config import InventoryNode
 from hitless.drivers.static.state import State
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import CloudVersion, Guarantees
-from hitless.orchestrator.environment import Transition
-from hitless.orchestrator.plan import PlanStep
-from hitless.orchestrator.planner import build_plan
-from hitless.orchestrator.policy import Policy
-from hitless.server import backup
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import PlanStep
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.runtime.environment import Transition
+from hitless.server.storage import backup
 from hitless_openstack.state import State as OpenStackState
 from tests.server.test_backup import Journal
 from tests.server.test_bundle_store import NEW, OLD

@@ -3,21 +3,25 @@
 import pytest
 
 from hitless.database.client import Database
-from hitless.node.certificates import create_release_keys
-from hitless.orchestrator import records
-from hitless.orchestrator.bundles import BundleCatalog
-from hitless.orchestrator.clock import SystemClock
+from hitless.node.certificates.issuance import create_release_keys
 from hitless.orchestrator.driver import Guarantees
-from hitless.orchestrator.environment import RefusedError, Transition
-from hitless.orchestrator.planner import build_plan
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.recorder import Recorder
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.runtime.bundles import BundleCatalog
+from hitless.orchestrator.runtime.environment import RefusedError, Transition
+from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.protocol.bundle import open_bundle, pack_bundle
 from hitless.protocol.node_api import StaleEpochError
-from hitless.server.bundle_store import MAX_UPLOAD_COUNT, RETAINED_BUNDLE_COUNT, PostgresBundleStore
-from hitless.server.bundles import BundleDirectory
-from hitless.server.election import Candidate
-from hitless.server.store import JournalStore, PostgresJournal
+from hitless.server.leadership.election import Candidate
+from hitless.server.storage.bundle_store import (
+    MAX_UPLOAD_COUNT,
+    RETAINED_BUNDLE_COUNT,
+    PostgresBundleStore,
+)
+from hitless.server.storage.bundles import BundleDirectory
+from hitless.server.storage.store import JournalStore, PostgresJournal
 
 KEYS = create_release_keys()
 

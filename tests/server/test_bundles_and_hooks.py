@@ -2,13 +2,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from hitless.node.certificates import create_release_keys
-from hitless.orchestrator.environment import RefusedError
+from hitless.node.certificates.issuance import create_release_keys
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.node_api import StaleEpochError
-from hitless.server.bundles import BundleDirectory
 from hitless.server.config import Hook
-from hitless.server.hooks import CommandHooks
+from hitless.server.leadership.hooks import CommandHooks
+from hitless.server.storage.bundles import BundleDirectory
 
 MANIFEST = b'format_version = 1\nrelease = "2"\nroles = []\ncomponents = []\n'
 

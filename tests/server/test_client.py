@@ -8,8 +8,8 @@ import ssl
 
 import pytest
 
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
-from hitless.server.client import ApiError, OperatorClient
+from hitless.cli.client import ApiError, OperatorClient
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.server.config import ClientConfig
 from tests.support.waiting import wait_until
 

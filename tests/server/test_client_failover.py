@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from hitless.orchestrator.records import ManualCommand
+from hitless.orchestrator.model.records import ManualCommand
 from hitless_lab.clients import create_operator_client
 from hitless_lab.faults.targets import ProcessHandles
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab

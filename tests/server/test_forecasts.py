@@ -1,7 +1,7 @@
 """The status's expected finish."""
 
-from hitless.orchestrator.status import Status
-from hitless.server.forecasts import Forecaster
+from hitless.orchestrator.model.status import Status
+from hitless.server.leadership.forecasts import Forecaster
 
 
 async def test_cached_estimate_never_lies_in_the_past():

@@ -8,13 +8,13 @@ import asyncpg
 import pytest
 
 from hitless.database.client import Database
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
-from hitless.orchestrator.records import Entry, HostDeferred, JournalRestored
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
+from hitless.orchestrator.model.records import Entry, HostDeferred, JournalRestored
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.config import ServerConfig
-from hitless.server.election import Candidate, LeaseKeeper
-from hitless.server.leadership import Leadership
-from hitless.server.store import JournalStore
+from hitless.server.leadership.election import Candidate, LeaseKeeper
+from hitless.server.leadership.leader import Leadership
+from hitless.server.storage.store import JournalStore
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
 from hitless_cloud.releases.build import get_initial_schema

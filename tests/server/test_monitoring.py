@@ -13,11 +13,11 @@ import pytest_asyncio
 from playwright.async_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.records import StepSoakFinished
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.records import StepSoakFinished
+from hitless.server.api.messages import ApplyRequest, PolicyChange
+from hitless.server.api.routing import MAX_BODY_BYTES, REQUESTS_PER_S
 from hitless.server.dashboard.snapshot import Snapshot
-from hitless.server.messages import ApplyRequest, PolicyChange
-from hitless.server.routing import MAX_BODY_BYTES, REQUESTS_PER_S
 from hitless_lab.clients import create_operator_client, get_client_environment
 from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab
 from hitless_lab.scenario import load_scenario

@@ -8,13 +8,13 @@ import httpx
 import pytest
 
 from hitless.database.client import Database
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
-from hitless.orchestrator import records
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
 from hitless.rpc.tls import create_anonymous_context, create_https_context
 from hitless.server.config import Webhook
-from hitless.server.notifications import WebhookSender, _describe_tls_cause
-from hitless.server.store import JournalStore
+from hitless.server.monitoring.notifications import WebhookSender, _describe_tls_cause
+from hitless.server.storage.store import JournalStore
 from tests.support.waiting import wait_until
 
 

@@ -5,12 +5,12 @@ import functools
 
 import pytest
 
-from hitless.orchestrator.bundles import build_local_bundle
-from hitless.orchestrator.core import Orchestrator
+from hitless.orchestrator.runtime.bundles import build_local_bundle
+from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import LOCAL_DIGEST, Daemon, InstallationStatus, build_manifest
 from hitless.protocol.node_api import NodeRefusedError, StepOutcome
-from hitless.server import self_upgrade
+from hitless.server.leadership import self_upgrade
 from hitless_lab.simulator import leaders
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.orchestrator.test_release_history import restore_backup, run_rollback

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import pytest
 
 from hitless.orchestrator.driver import Member
-from hitless.orchestrator.environment import Environment
-from hitless.orchestrator.gates import describe_unreachable
-from hitless.orchestrator.state import JournalState
+from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.gates import describe_unreachable
 from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, StepOutcome
-from hitless.server.self_upgrade import create_environment
+from hitless.server.leadership.self_upgrade import create_environment
 from tests.orchestrator.harness import on_virtual_loop
 
 FAILURE = StepOutcome("failed", "hitless", "no leader reached the new node agent")

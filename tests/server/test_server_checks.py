@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from hitless.orchestrator.driver import Node
-from hitless.server import server_checks
-from hitless.server.server_checks import select_replacements
+from hitless.server.leadership import server_checks
+from hitless.server.leadership.server_checks import select_replacements
 
 NODES = [
     Node("control-0", "control", "10.1.0.1:7000"),

@@ -10,15 +10,15 @@ import httpx
 import msgspec
 import pytest
 
-from hitless.node.certificates import create_authority, issue_certificate, write_credential
+from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.node.client import NodeClient
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless.protocol.node_api import NodeStatus, NodeUnreachableError
 from hitless.rpc.peer import serve
 from hitless.rpc.tls import TlsConfig, create_context
-from hitless.server import notifications
 from hitless.server.config import ServerConfig, Webhook
-from hitless.server.monitor import Monitor
+from hitless.server.monitoring import notifications
+from hitless.server.monitoring.monitor import Monitor
 from tests.orchestrator.harness import on_virtual_loop
 
 

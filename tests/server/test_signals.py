@@ -8,8 +8,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from hitless.server.monitoring.signals import ConfiguredSignals
 from hitless.server.signal_config import PrometheusConfig, SignalConfig
-from hitless.server.signals import ConfiguredSignals
 
 PASSWORD_HASH = (
     "$2b$04$QzFbyj.hryosL5dqo4DRCuHGbyZlHjFe9hZ.TWkz1Ppl4JoYHlX1G"  # bcrypt of "secret".

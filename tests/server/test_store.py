@@ -5,12 +5,12 @@ import socket
 import pytest
 
 from hitless.database.client import Database
-from hitless.orchestrator.records import Entry, JournalRestored, ManualCommand
-from hitless.orchestrator.state import JournalError
+from hitless.orchestrator.model.records import Entry, JournalRestored, ManualCommand
+from hitless.orchestrator.model.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
-from hitless.server import election
-from hitless.server.directory import publish_url
-from hitless.server.store import JournalStore, PostgresJournal
+from hitless.server.leadership import election
+from hitless.server.storage.directory import publish_url
+from hitless.server.storage.store import JournalStore, PostgresJournal
 from tests.support.postgres import run_server
 from tests.support.waiting import wait_until
 
@@ -130,7 +130,7 @@ async def test_unknown_format_version_is_refused(store, database):
 
 
 async def test_read_returns_every_page(store, monkeypatch):
-    monkeypatch.setattr("hitless.server.store.PAGE_SIZE", 2)
+    monkeypatch.setattr("hitless.server.storage.store.PAGE_SIZE", 2)
     journal = PostgresJournal(store, await win_election(store, "a"))
     await journal.append(create_entries(1, 2, 3, 4))
     assert await journal.read() == create_entries(1, 2, 3, 4)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux.files import write_file
-from hitless.node.certificates import issue_certificate, write_credential
+from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
 from hitless_cloud.deployment.ports import POSTGRES_PORT
 from hitless_lab.description import load_description

@@ -8,7 +8,7 @@ import httpx
 import msgspec
 
 from hitless.database.client import Database
-from hitless.node import certificates
+from hitless.node.certificates import issuance as certificates
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tls import create_context

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.node.certificates import create_release_keys
+from hitless.node.certificates.issuance import create_release_keys
 from hitless.protocol.bundle import MANIFEST_PATH, open_bundle, pack_bundle
 from hitless_cloud.releases.build import collect_bundle_files
 

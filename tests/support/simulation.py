@@ -1,6 +1,6 @@
 """Small scenarios for the simulator."""
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.layout import expand_scenario
 from hitless_lab.scenario import convert_scenario
 from hitless_lab.simulator.loop import run_virtual

@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from hitless.node.certificates import create_release_keys
-from hitless.orchestrator.records import ActionFinished, MigrationFinished, SoakStarted
+from hitless.node.certificates.issuance import create_release_keys
+from hitless.orchestrator.model.records import ActionFinished, MigrationFinished, SoakStarted
 from hitless.protocol.bundle import open_bundle
 from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
 from hitless_lab.checker.limits import MAX_FAILOVER_OUTAGE_S

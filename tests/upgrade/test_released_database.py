@@ -12,10 +12,10 @@ import pytest
 
 from hitless.database.config import DatabaseConfig
 from hitless.drivers.discovery import load_driver_factory
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.configuration import load_toml
 from hitless.server.config import OperatorConfig
 from hitless_cloud.failover.settings import SLOT_PREFIX
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from tests.deployment.machines import REPOSITORY, boot_machine
 from tests.deployment.test_guide import connect_machines, find_primary
 from tests.failover.load import Load

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hitless.linux.tcp_repair import TcpState
+from hitless_cloud.linux.tcp_repair import TcpState
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.upgrade import test_released_hypervisor
@@ -16,7 +16,7 @@ NEW_STATES = {
     "loopback_queue": "open_socket(101).sendto(b'x', ('127.0.0.1', 9000))",
 }
 SHORT_WAIT = """
-from hitless_cloud.services.hypervisor.migration import process
+from hitless_cloud.services.hypervisor.migration.protocol import process
 process.TRANSFERABLE_TIMEOUT_S = 2
 """
 CLOSE_LOCAL_SERVER = """

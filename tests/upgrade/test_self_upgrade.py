@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.faults.targets import ProcessHandles
 from hitless_lab.launcher import lifecycle
 from hitless_lab.launcher.credentials import load_credentials

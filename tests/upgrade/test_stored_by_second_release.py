@@ -4,10 +4,10 @@ import pytest
 
 from hitless.database.client import Database
 from hitless.orchestrator.driver import CloudVersion
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalState
-from hitless.server.backup import fetch_backup, read_backup, restore_backup
-from hitless.server.store import JournalStore
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalState
+from hitless.server.storage.backup import fetch_backup, read_backup, restore_backup
+from hitless.server.storage.store import JournalStore
 from tests.drivers.static_fleet import NAMES, run_static_fleet
 from tests.formats.test_stored import STORED_DIRECTORY
 

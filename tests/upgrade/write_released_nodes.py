@@ -13,7 +13,7 @@ from hitless.lab.launcher.credentials import LabCredentials
 from hitless.lab.layout import expand_scenario
 from hitless.lab.scenario import load_scenario
 
-from hitless.node.certificates import create_authority
+from hitless.node.certificates.issuance import create_authority
 
 scenario, directory = load_scenario(Path(sys.argv[1])), Path(sys.argv[2])
 document = msgspec.json.decode((directory / "credentials.json").read_bytes())

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from hitless.cli.options import json_option, report_errors
-from hitless.node.authority import Authority, create_token, hash_token
+from hitless.node.certificates.authority import Authority, create_token, hash_token
 from hitless.protocol.configuration import Name
 from hitless.protocol.escaping import encode_json
 

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import click
 
-from hitless.orchestrator.policy import MAX_DURATION_S
+from hitless.orchestrator.model.policy import MAX_DURATION_S
 
 _UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
 _TERM = r"(\d+(?:\.\d+)?)(ms|s|m|h|d)"

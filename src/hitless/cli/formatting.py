@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 import click
 
-from hitless.orchestrator.status import BlockerStatus
+from hitless.orchestrator.model.status import BlockerStatus
 from hitless.protocol.escaping import escape_controls
 
 _MAX_WIDTH = 100

@@ -2,13 +2,13 @@
 
 import click
 
+from hitless.cli.client import OperatorClient
 from hitless.cli.formatting import format_count, format_memory, format_table
 from hitless.cli.options import json_option, yes_option
 from hitless.cli.session import confirm, pass_client, print_json, print_lines
-from hitless.orchestrator.drain.fleet import Fleet
-from hitless.orchestrator.drain.rebalance import plan_rebalance
+from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.rebalance import plan_rebalance
 from hitless.placement.model import Host
-from hitless.server.client import OperatorClient
 
 
 @click.group()

@@ -7,9 +7,9 @@ import click
 from hitless.cli.options import report_errors
 from hitless.cli.release import INPUT_FILE, key_option
 from hitless.linux.files import write_file
-from hitless.node.daemons import list_daemons
-from hitless.node.installations import InstallationError, get_installations
-from hitless.node.replacement import Replacement
+from hitless.node.self_upgrade.daemons import list_daemons
+from hitless.node.self_upgrade.installations import InstallationError, get_installations
+from hitless.node.self_upgrade.replacement import Replacement
 from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.installation import collect_bundle_files
 

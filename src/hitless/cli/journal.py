@@ -13,12 +13,12 @@ from hitless.cli.options import config_option, get_config_path, report_errors, y
 from hitless.cli.release import INPUT_FILE, OUTPUT_FILE
 from hitless.cli.session import confirm, print_lines
 from hitless.database.client import Database
-from hitless.orchestrator.state import JournalError
+from hitless.orchestrator.model.state import JournalError
 from hitless.protocol.configuration import ConfigurationError, load_toml
-from hitless.server import backup as backups
-from hitless.server.backup import Backup, BackupError
 from hitless.server.config import OperatorConfig, ServerConfig
-from hitless.server.store import JournalStore
+from hitless.server.storage import backup as backups
+from hitless.server.storage.backup import Backup, BackupError
+from hitless.server.storage.store import JournalStore
 
 _ERRORS = (BackupError, ConfigurationError, JournalError, asyncpg.PostgresError)
 

@@ -15,8 +15,8 @@ from hitless.cli.options import (
 if TYPE_CHECKING:
     from collections.abc import Awaitable, Callable
 
+    from hitless.cli.client import OperatorClient
     from hitless.protocol.node_api import NodeStatus
-    from hitless.server.client import OperatorClient
 
 
 @click.group()
@@ -94,9 +94,9 @@ def _print_node_status(
 ) -> None:
     import msgspec
 
+    from hitless.cli.client import ApiError
     from hitless.cli.formatting import format_table
     from hitless.cli.session import print_json, print_lines, run_with_client
-    from hitless.server.client import ApiError
 
     async def run(client: "OperatorClient") -> None:
         status = await request(client)

@@ -14,9 +14,9 @@ from hitless.cli.formatting import (
     style,
     wrap_text,
 )
-from hitless.orchestrator.parts import get_role_name
-from hitless.orchestrator.plan import Forecast, Plan, PlanStep, StepKind, Strategy
-from hitless.orchestrator.status import describe_blockers
+from hitless.orchestrator.model.parts import get_role_name
+from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep, StepKind, Strategy
+from hitless.orchestrator.model.status import describe_blockers
 
 _STRATEGIES: dict[Strategy, tuple[str, str, str]] = {
     "switch": ("~", "yellow", "switch in place"),

@@ -9,16 +9,16 @@ from typing import get_args
 
 import click
 
+from hitless.cli.client import OperatorClient
 from hitless.cli.durations import DURATION
 from hitless.cli.formatting import escape_line, format_blockers, format_time
 from hitless.cli.options import EXIT_BLOCKED, EXIT_TIMEOUT, json_option
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.cli.status_view import format_headline, format_status, group_phases
-from hitless.orchestrator import records
-from hitless.orchestrator.descriptions import describe_record
-from hitless.orchestrator.status import State, Status
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.descriptions import describe_record
+from hitless.orchestrator.model.status import State, Status
 from hitless.protocol.escaping import encode_json, escape_controls
-from hitless.server.client import OperatorClient
 
 _POLL_INTERVAL_S = 0.25
 _FINAL_STATES: tuple[State, ...] = ("idle", "ready_to_finalize", "finalized", "rolled_back")

@@ -5,13 +5,13 @@ from pathlib import Path
 
 import click
 
+from hitless.cli.client import OperatorClient
 from hitless.cli.formatting import format_table
 from hitless.cli.groups import LazyGroup
 from hitless.cli.options import json_option, report_errors
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.linux.files import write_file
 from hitless.protocol.bundle import MAX_BUNDLE_BYTES, extract_bundle, load_bundle, pack_bundle
-from hitless.server.client import OperatorClient
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)

@@ -8,12 +8,12 @@ from typing import BinaryIO
 import click
 import msgspec
 
+from hitless.cli.client import OperatorClient
 from hitless.cli.formatting import format_duration, format_memory, format_table, format_time
 from hitless.cli.options import json_option
 from hitless.cli.progress import format_entry
 from hitless.cli.session import pass_client, print_json, print_lines
-from hitless.orchestrator.report import Report, build_reports
-from hitless.server.client import OperatorClient
+from hitless.orchestrator.model.report import Report, build_reports
 
 
 @click.command("report")

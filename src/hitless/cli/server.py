@@ -12,7 +12,7 @@ def run_server() -> None:
     import uvloop
 
     from hitless.drivers.discovery import load_driver_factory
-    from hitless.orchestrator.state import JournalError
+    from hitless.orchestrator.model.state import JournalError
     from hitless.protocol.configuration import ConfigurationError, load_toml
     from hitless.protocol.supervised import configure_process
     from hitless.server.app import serve

@@ -9,13 +9,13 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
+from hitless.cli.client import ApiError, OperatorClient
 from hitless.cli.formatting import escape_line, format_blockers
 from hitless.cli.options import EXIT_BLOCKED, config_option, get_config_path, report_errors
 from hitless.orchestrator.driver import Blocker
-from hitless.orchestrator.status import describe_blockers
+from hitless.orchestrator.model.status import describe_blockers
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.escaping import encode_json
-from hitless.server.client import ApiError, OperatorClient
 from hitless.server.config import OperatorConfig
 
 AsyncCommand = Callable[..., Coroutine[Any, Any, None]]

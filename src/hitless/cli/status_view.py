@@ -10,7 +10,7 @@ from hitless.cli.formatting import (
     format_time,
     style,
 )
-from hitless.orchestrator.status import State, Status, StepStatus
+from hitless.orchestrator.model.status import State, Status, StepStatus
 
 _BAR_WIDTH = 30
 _MAX_NODE_COUNT = 6

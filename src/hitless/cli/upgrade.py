@@ -8,18 +8,18 @@ from typing import Any
 import click
 import msgspec
 
+from hitless.cli.client import ApiError, OperatorClient
 from hitless.cli.durations import DURATION, WINDOW
 from hitless.cli.options import EXIT_BLOCKED, json_option, release_option, yes_option
 from hitless.cli.plan_view import format_plan
 from hitless.cli.progress import attach
 from hitless.cli.session import confirm, exit_blocked, pass_client, print_json, print_lines
 from hitless.cli.status_view import format_headline, format_status
-from hitless.orchestrator.plan import Direction, Plan
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.status import Status
+from hitless.orchestrator.model.plan import Direction, Plan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.status import Status
 from hitless.protocol.escaping import encode_json
-from hitless.server.client import ApiError, OperatorClient
-from hitless.server.messages import ApplyRequest, PolicyChange, RollbackRequest
+from hitless.server.api.messages import ApplyRequest, PolicyChange, RollbackRequest
 
 Decorator = Callable[[Callable[..., None]], Callable[..., None]]
 _HOST_LIMIT = click.IntRange(min=1)

@@ -17,21 +17,21 @@ from typing import NoReturn, get_args
 import msgspec
 
 from hitless.linux.notify import notify_ready
-from hitless.node.certificate_keeper import CertificateKeeper
+from hitless.node.certificates.certificate_keeper import CertificateKeeper
+from hitless.node.certificates.daemon_certificates import list_daemon_tls_configs
+from hitless.node.certificates.held_certificates import HeldCertificates
 from hitless.node.commands import run_command, run_exclusive_command
-from hitless.node.daemon_certificates import list_daemon_tls_configs
-from hitless.node.held_certificates import HeldCertificates
-from hitless.node.installation_steps import InstallationSteps
-from hitless.node.installations import InstallationError
-from hitless.node.process import ServiceError, ServiceProcess
 from hitless.node.queries import NodeQueries
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.replicas import ReplicaStore
-from hitless.node.services import ComponentManager
+from hitless.node.self_upgrade.installation_steps import InstallationSteps
+from hitless.node.self_upgrade.installations import InstallationError
 from hitless.node.state import NodeState, Selection, StepRecord
 from hitless.node.steps import RUNNING, StepRunner
-from hitless.node.supervisor import ProcessSupervisor
+from hitless.node.supervision.process import ServiceError, ServiceProcess
+from hitless.node.supervision.services import ComponentManager
+from hitless.node.supervision.supervisor import ProcessSupervisor
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError

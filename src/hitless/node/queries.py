@@ -3,8 +3,8 @@
 import asyncio
 
 from hitless.linux.probe_capture import ProbeCapture
-from hitless.node.services import ComponentManager
-from hitless.node.supervisor import ProcessSupervisor
+from hitless.node.supervision.services import ComponentManager
+from hitless.node.supervision.supervisor import ProcessSupervisor
 from hitless.node.usage import UsageMeter, derive_hardware_class, is_stopped, measure_load
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.stored_processes import STORED_PROCESSES_QUERY

@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
-from hitless.node.certificate_checks import find_certificate_problems
+from hitless.node.certificates.certificate_checks import find_certificate_problems
 from hitless.node.releases import ReleaseStore
 from hitless.protocol.bundle import MANIFEST_PATH, BundleError
 from hitless.protocol.configuration import ConfigurationError, NodeConfig, decode_toml

@@ -17,17 +17,17 @@ from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
-from hitless.server import fleet_routes, monitor_routes, release_routes, upgrade_routes
+from hitless.server.api import fleet_routes, monitor_routes, release_routes, upgrade_routes
+from hitless.server.api.health import create_health_route
+from hitless.server.api.openapi import build_document
+from hitless.server.api.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_route
 from hitless.server.config import ServerConfig
 from hitless.server.dashboard import routes as dashboard_routes
 from hitless.server.dashboard.origins import OriginPolicy
-from hitless.server.health import create_health_route
-from hitless.server.leadership import Leadership
-from hitless.server.monitor import Monitor
-from hitless.server.notifications import WebhookSender
-from hitless.server.openapi import build_document
-from hitless.server.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_route
-from hitless.server.side_tasks import run_side_task
+from hitless.server.leadership.leader import Leadership
+from hitless.server.leadership.side_tasks import run_side_task
+from hitless.server.monitoring.monitor import Monitor
+from hitless.server.monitoring.notifications import WebhookSender
 
 
 def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:

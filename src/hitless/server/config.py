@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.orchestrator.hooks import HookKind
+from hitless.orchestrator.model.hooks import HookKind
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.tls import TlsConfig

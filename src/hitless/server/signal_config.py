@@ -5,7 +5,7 @@ from typing import Annotated, get_args
 
 from msgspec import Meta
 
-from hitless.orchestrator.signals import SignalGate
+from hitless.orchestrator.model.signals import SignalGate
 from hitless.protocol.configuration import Name, Strict
 from hitless.protocol.manifest import Seconds
 

@@ -9,8 +9,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 
 from hitless.linux.files import read_secret, write_file
-from hitless.node.authority import Authority, create_token
-from hitless.node.certificates import Credential, summarize_certificate
+from hitless.node.certificates.authority import Authority, create_token
+from hitless.node.certificates.issuance import Credential, summarize_certificate
 from hitless.protocol.bundle import Bundle, load_bundle
 from hitless.protocol.configuration import ConfigurationError
 from hitless_cloud.releases.build import build_release, list_release_numbers

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.node.authority import hash_token
+from hitless.node.certificates.authority import hash_token
 from hitless.rpc.tls import ORCHESTRATOR_ROLE
 from hitless.server.config import OperatorConfig, User
 from hitless_cloud.deployment import proxy

@@ -9,8 +9,8 @@ import asyncpg
 import msgspec
 
 from hitless.database.client import Connection, Database
-from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
 from hitless_cloud.compat import cap
 from hitless_cloud.compat.membership import Heartbeat, VersionState

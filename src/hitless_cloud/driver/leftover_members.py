@@ -9,7 +9,7 @@ import contextlib
 import time
 
 from hitless.database.client import Database
-from hitless.orchestrator.calls import map_concurrently
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol.node_api import (
     NodeApi,
     NodeRefusedError,

@@ -23,7 +23,7 @@ _PACKAGE_DIRECTORY = _RELEASES_DIRECTORY.parent
 _SOURCE_DIRECTORY = _PACKAGE_DIRECTORY.parent
 _SHARED_PACKAGES = (
     *(f"hitless/{name}" for name in ("placement", "protocol", "database", "rpc", "linux")),
-    *("hitless_cloud/services", "hitless_cloud/compat"),
+    *(f"hitless_cloud/{name}" for name in ("services", "compat", "linux")),
 )
 _UNCHECKED_HASH_FLAGS = (0b01).to_bytes(4, "little")  # PEP 552.
 _WHOLE_BACKFILL_SQL = f"""PREPARE backfill(bigint, bigint) AS {{}};

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.checker.findings import Finding
 from hitless_lab.checker.timeline import Interval, Timeline, get_lifetime
 from hitless_lab.defects.model import Defect

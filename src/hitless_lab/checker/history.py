@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from hitless.orchestrator.records import Entry
+from hitless.orchestrator.model.records import Entry
 from hitless_lab.guest.protocol import FlowCounts
 from hitless_lab.layout import PlannedHost
 from hitless_lab.report import FaultOutcome, StolenPeriod

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import Direction
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Direction
 from hitless.protocol.installation import is_hitless_release
 from hitless_lab.checker.history import Fault, History, Process, Run, SchemaSample, StatusSample
 from hitless_lab.checker.limits import MAX_HANDOFF_PAUSE_S, PROCESS_TIME_TOLERANCE_S

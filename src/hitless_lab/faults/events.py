@@ -2,8 +2,8 @@
 
 import msgspec
 
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import NodePlan, Plan
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import NodePlan, Plan
 from hitless_lab.scenario_faults import EventName, Operation, Trigger
 
 ORCHESTRATOR = "orchestrator"

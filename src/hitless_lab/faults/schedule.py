@@ -5,7 +5,7 @@ import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
-from hitless.orchestrator.records import Event
+from hitless.orchestrator.model.records import Event
 from hitless.rpc.tasks import Signal, TaskSet
 from hitless_lab.faults.events import EventTranslator, LabEvent, match_trigger
 from hitless_lab.report import FaultOutcome

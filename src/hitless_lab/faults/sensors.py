@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Collection
 
-from hitless.orchestrator.records import ActionObserved, MigrationStarted
+from hitless.orchestrator.model.records import ActionObserved, MigrationStarted
 from hitless_lab.description import LabNode
 from hitless_lab.faults.events import LabEvent
 from hitless_lab.faults.schedule import FaultSchedule

@@ -8,8 +8,8 @@ import signal
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from hitless.cli.client import OperatorClient
 from hitless.database.client import Database
-from hitless.server.client import OperatorClient
 from hitless_lab.database_processes import read_program_name
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.faults.database_roles import DatabaseRoles

@@ -15,8 +15,8 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from hitless.node.certificates import Credential, issue_certificate, write_credential
-from hitless.orchestrator.calls import map_concurrently
+from hitless.node.certificates.issuance import Credential, issue_certificate, write_credential
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import open_bundle
 from hitless.protocol.node_api import NodeStatus, StepOutcome

@@ -8,9 +8,9 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from hitless.linux import libc
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.rpc.tasks import wait_for_exit
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_lab.description import LabDescription, LabError, LabNode
 from hitless_lab.launcher.node_init import NODE_MOUNT
 

@@ -8,8 +8,8 @@ import msgspec
 
 from hitless.database.config import DatabaseConfig
 from hitless.linux.files import write_file
-from hitless.node.authority import hash_token
-from hitless.node.certificates import issue_certificate, write_credential
+from hitless.node.certificates.authority import hash_token
+from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, TlsConfig
 from hitless.server.config import ClientConfig, OperatorConfig, User
 from hitless_cloud.deployment.site import (

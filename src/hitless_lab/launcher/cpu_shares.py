@@ -5,7 +5,7 @@ import fcntl
 import os
 import uuid
 
-from hitless.linux.cgroups import DEFAULT_WEIGHT, ControlGroup, find_own_group
+from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, ControlGroup, find_own_group
 from hitless_lab.description import LabNode
 from hitless_lab.launcher.units import count_cpus
 

@@ -9,7 +9,12 @@ from typing import Literal
 import msgspec
 
 from hitless.linux.files import write_file
-from hitless.node.certificates import Credential, ReleaseKeys, create_authority, create_release_keys
+from hitless.node.certificates.issuance import (
+    Credential,
+    ReleaseKeys,
+    create_authority,
+    create_release_keys,
+)
 from hitless_lab.description import LabError
 
 

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 import hitless
-from hitless.node.certificates import issue_certificate, write_credential
+from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless_cloud.deployment.site import CLOUD_DATABASE, JOURNAL_DATABASE
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
 from hitless_cloud.releases.build import get_initial_schema

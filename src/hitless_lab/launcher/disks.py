@@ -6,7 +6,7 @@ import shutil
 import struct
 from pathlib import Path
 
-from hitless.linux import libc
+from hitless_cloud.linux import libc
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.launcher.commands import install_library, run_program
 from hitless_lab.launcher.node_init import NODE_MOUNT

@@ -8,7 +8,7 @@ import sysconfig
 from pathlib import Path
 
 import hitless
-from hitless.node.installations import CURRENT_LINK, PACKAGES_PATH, write_program
+from hitless.node.self_upgrade.installations import CURRENT_LINK, PACKAGES_PATH, write_program
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.launcher.node_init import NODE_MOUNT, PYTHON_MOUNT, VENV_MOUNT
 

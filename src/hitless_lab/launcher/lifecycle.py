@@ -16,8 +16,8 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.linux import libc
 from hitless.rpc.tasks import wait_for_descriptor
+from hitless_cloud.linux import libc
 from hitless_lab.description import LabDescription, LabError, load_description, save_description
 from hitless_lab.guest.program import build_guest_files
 from hitless_lab.guests import create_initial_guests

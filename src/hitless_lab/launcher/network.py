@@ -10,8 +10,8 @@ import asyncio
 import os
 from pathlib import Path
 
-from hitless.linux import libc
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_lab.description import FLOATING_NETWORK, LabDescription, LabNode
 from hitless_lab.launcher import topology
 from hitless_lab.launcher.commands import open_descriptor, run_program

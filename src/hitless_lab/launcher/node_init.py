@@ -14,8 +14,8 @@ import sys
 import time
 from typing import Any
 
-from hitless.linux import libc
-from hitless.linux.cgroups import ControlGroup
+from hitless_cloud.linux import libc
+from hitless_cloud.linux.cgroups import ControlGroup
 from hitless_lab.time_slice import shorten_time_slice
 
 _CGROUP_MOUNT = "/sys/fs/cgroup"

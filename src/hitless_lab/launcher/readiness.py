@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 
 import httpx
 
+from hitless.cli.client import ApiError
 from hitless.database.client import Database
 from hitless.protocol.bundle import load_bundle
-from hitless.server.client import ApiError
 from hitless_lab.clients import create_api_client, create_operator_client
 from hitless_lab.description import LabDescription, LabError, LabNode
 from hitless_lab.guests import find_unresponsive_addresses

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from hitless.node.certificates import Credential, issue_certificate, summarize_certificate
+from hitless.node.certificates.issuance import Credential, issue_certificate, summarize_certificate
 from hitless_lab.description import LabDescription
 
 

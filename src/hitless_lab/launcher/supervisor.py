@@ -20,8 +20,8 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.linux import libc
 from hitless.rpc.tasks import TaskSet, wait_for_exit
+from hitless_cloud.linux import libc
 from hitless_lab.description import LabError, LabNode, load_description
 from hitless_lab.launcher import clock, disks, node_init
 from hitless_lab.launcher.commands import create_namespaces, open_descriptor

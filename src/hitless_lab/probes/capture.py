@@ -15,10 +15,10 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.linux import libc
 from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.rpc.peer import Frame, FrameKind
 from hitless_cloud.deployment.ports import CONDUCTOR_PORT
+from hitless_cloud.linux import libc
 from hitless_lab.checker.history import CapturedMessage, Process
 from hitless_lab.description import LabDescription, LabNode
 from hitless_lab.probes.decoders import ReleaseDecoders, run_decoder

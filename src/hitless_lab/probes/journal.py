@@ -6,7 +6,7 @@ import time
 
 from msgspec.structs import replace
 
-from hitless.orchestrator.records import Entry, Event, UpcomingNodes
+from hitless.orchestrator.model.records import Entry, Event, UpcomingNodes
 from hitless.rpc.tasks import Signal
 from hitless_lab.checker.history import History, save_history
 from hitless_lab.clients import create_operator_client

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from hitless.node.certificates import issue_certificate, write_credential
+from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless.rpc.peer import Frame, Peer, RemoteError, connect_tls, serve
 from hitless.rpc.tls import TlsConfig, create_context
 from hitless_lab.checker.history import History, PowerEvent, Process, load_history

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from hitless.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_lab.description import LabNode
 from hitless_lab.probes.sockets import create_socket, get_drop_count, receive_data
 

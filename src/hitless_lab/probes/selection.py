@@ -11,8 +11,8 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 
-from hitless.orchestrator import records
-from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Plan
 from hitless_lab.checker.history import Fault
 from hitless_lab.checker.limits import NETWORK_SAMPLE_SIZE, SAMPLING_INTERVAL_S
 from hitless_lab.checker.timeline import get_fault_end

@@ -10,7 +10,7 @@ import sys
 
 import msgspec
 
-from hitless_cloud.services.hypervisor.migration.messages import MESSAGE_KINDS, Pages
+from hitless_cloud.services.hypervisor.migration.protocol.messages import MESSAGE_KINDS, Pages
 
 _HEADER = struct.Struct("!BHI")
 

@@ -21,7 +21,7 @@ from hitless.orchestrator.driver import (
     Sample,
     SchemaProgress,
 )
-from hitless.orchestrator.records import MaintenanceStarted
+from hitless.orchestrator.model.records import MaintenanceStarted
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep

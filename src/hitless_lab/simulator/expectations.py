@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.report import Pause, Report, Violation
 from hitless_lab.scenario import Expected
 from hitless_lab.soak_time import measure_soak_s

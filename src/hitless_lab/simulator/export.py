@@ -6,8 +6,8 @@ import re
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from hitless.orchestrator.drain.links import get_host_rate
-from hitless.orchestrator.plan import Plan
+from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.planning.drain.links import get_host_rate
 from hitless.placement.model import Guest, Host
 
 _HEADER = """\

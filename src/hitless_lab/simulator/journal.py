@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from hitless.orchestrator.records import Entry
+from hitless.orchestrator.model.records import Entry
 from hitless.protocol.node_api import StaleEpochError
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.session import Session

@@ -5,9 +5,9 @@ import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from hitless.orchestrator.core import Orchestrator
-from hitless.orchestrator.drain_protocol import DrainPlannerFactory
-from hitless.orchestrator.records import Entry, Event
+from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.model.records import Entry, Event
+from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.protocol.node_api import StaleEpochError
 from hitless.rpc.tasks import TaskSet
 from hitless_lab.simulator import timings

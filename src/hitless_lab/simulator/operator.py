@@ -4,13 +4,13 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from hitless.orchestrator import records
-from hitless.orchestrator.core import Orchestrator
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.policy import Policy
-from hitless.orchestrator.replay import apply_entry
-from hitless.orchestrator.state import JournalState
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.rpc.tasks import Signal
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.report import Operation

@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 
-from hitless.orchestrator.drain.planner import create_planner
-from hitless.orchestrator.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.forecast import compute_forecast
-from hitless.orchestrator.plan import Forecast
+from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.model.plan import Forecast
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.planning.forecast import compute_forecast
 from hitless_lab.layout import Layout, expand_scenario
 from hitless_lab.report import Report, decide_result, summarize_values
 from hitless_lab.scenario import Scenario

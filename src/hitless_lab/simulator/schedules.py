@@ -9,7 +9,7 @@ import random
 from collections.abc import Iterator
 from typing import Literal, NamedTuple, get_args
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.layout import expand_scenario
 from hitless_lab.report import Violation
 from hitless_lab.scenario import Scenario, convert_scenario

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from hitless.orchestrator.driver import CloudVersion, Member
-from hitless.orchestrator.records import Entry, Event
+from hitless.orchestrator.model.records import Entry, Event
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 from hitless_lab.layout import Layout, PlannedHost

@@ -6,7 +6,7 @@ import tomllib
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator.drain.planner import Planner
+from hitless.orchestrator.planning.drain.planner import Planner
 from hitless.placement import rules
 from hitless_lab.layout import PlannedHost, expand_scenario
 from hitless_lab.scenario import convert_scenario
@@ -44,7 +44,10 @@ def ignore_groups(monkeypatch):
     def find_refusal(guest, host, free_mib, occupied_domains):
         return rules.find_refusal(guest, host, free_mib, ())
 
-    for module in ("hitless.orchestrator.drain.destinations", "hitless_lab.simulator.ledger"):
+    for module in (
+        "hitless.orchestrator.planning.drain.destinations",
+        "hitless_lab.simulator.ledger",
+    ):
         monkeypatch.setattr(f"{module}.find_refusal", find_refusal)
 
 
@@ -58,7 +61,7 @@ def ignore_cordons(monkeypatch):
 
 
 def ignore_bandwidth(monkeypatch):
-    monkeypatch.setattr("hitless.orchestrator.drain.migrations._add_rate", lambda *_: None)
+    monkeypatch.setattr("hitless.orchestrator.planning.drain.migrations._add_rate", lambda *_: None)
 
 
 def skip_drains(monkeypatch):

@@ -3,9 +3,9 @@ import collections
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hitless.orchestrator.drain.destinations import describe_shortage, plan_drain
-from hitless.orchestrator.drain.fleet import Fleet
-from hitless.orchestrator.drain.links import Link
+from hitless.orchestrator.planning.drain.destinations import describe_shortage, plan_drain
+from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.links import Link
 from hitless.placement.model import Guest, Host
 
 

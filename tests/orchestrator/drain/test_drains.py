@@ -4,11 +4,11 @@ import collections
 
 import pytest
 
-from hitless.orchestrator import records
-from hitless.orchestrator.drain.early_start import EarlyStarts
-from hitless.orchestrator.drain.planner import Planner, create_planner
-from hitless.orchestrator.drain_support import DrainSupport
 from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.model import records
+from hitless.orchestrator.planning.drain.early_start import EarlyStarts
+from hitless.orchestrator.planning.drain.planner import Planner, create_planner
+from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless_lab.layout import PlannedGuest, PlannedHost, expand_scenario
 from hitless_lab.simulator.checker import CapacityChecker, Findings
 from hitless_lab.simulator.loop import run_virtual

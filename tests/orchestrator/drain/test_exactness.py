@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.loop import run_virtual
 from tests.orchestrator.harness import Cloud
 from tests.support.drain_solver import can_drain, generate_fleet

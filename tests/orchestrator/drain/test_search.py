@@ -5,8 +5,9 @@ import contextlib
 
 import pytest
 
-from hitless.orchestrator import driver, records
-from hitless.orchestrator.drain.refusals import RESERVATION_RETRY_DELAY_S
+from hitless.orchestrator import driver
+from hitless.orchestrator.model import records
+from hitless.orchestrator.planning.drain.refusals import RESERVATION_RETRY_DELAY_S
 from hitless_lab.scenario import load_scenario
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import Cloud, on_virtual_loop

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hitless.orchestrator import records
+from hitless.orchestrator.model import records
 from hitless_lab.simulator.migrator import Migrator
 from tests.support.simulation import build_scenario, list_records, run_passing_simulation
 

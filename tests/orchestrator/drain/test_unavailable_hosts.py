@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from hitless.orchestrator import records
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.manual import ManualOperations
+from hitless.orchestrator.model import records
+from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator.migrator import Migrator
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 

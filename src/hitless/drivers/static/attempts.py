@@ -11,8 +11,8 @@ from collections.abc import Callable, Collection
 import msgspec
 
 from hitless.drivers.static.state import SchemaAttempt, State
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.service_order import order_service_steps
+from hitless.orchestrator.planning.service_order import order_service_steps
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest, SchemaStep
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Literal, get_args
 
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.environment import RefusedError
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeApi, NodeStatus, StepOutcome

@@ -11,8 +11,8 @@ from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
 from hitless.drivers.static.state import RemovedNodes, State, StateStore, replace_maintenance_owners
-from hitless.orchestrator.calls import map_concurrently
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError

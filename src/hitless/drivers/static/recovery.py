@@ -7,8 +7,8 @@ from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet
 from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import StateStore
-from hitless.orchestrator.calls import flatten_blockers, map_concurrently
 from hitless.orchestrator.driver import Blocker, RecoveredState
+from hitless.orchestrator.runtime.calls import flatten_blockers, map_concurrently
 from hitless.protocol.bundle import Bundle
 
 

@@ -14,8 +14,8 @@ import msgspec
 
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.state import RemovedNodes, SchemaAttempt, State, StateStore
-from hitless.orchestrator.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.driver import Blocker, CloudVersion
+from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
 
 _SCHEMA_NAME = "static_schema"

@@ -7,9 +7,9 @@ import msgspec
 
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.config import InventoryNode
-from hitless.orchestrator import maintenance
 from hitless.orchestrator.driver import CloudVersion
-from hitless.orchestrator.jobs import runner
+from hitless.orchestrator.runtime import maintenance
+from hitless.orchestrator.runtime.jobs import runner
 
 
 class NodeRecord(msgspec.Struct, forbid_unknown_fields=True):

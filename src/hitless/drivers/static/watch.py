@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.replicas import Replicas
 from hitless.drivers.static.state import StateStore
-from hitless.orchestrator.calls import map_concurrently
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
 
 _COMPARISON_INTERVAL_S = 60.0

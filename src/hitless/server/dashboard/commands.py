@@ -3,12 +3,12 @@
 import hashlib
 import time
 
-from hitless.orchestrator.environment import RefusedError
-from hitless.orchestrator.policy import Duration, HostCount, Policy
-from hitless.orchestrator.state import Operation
+from hitless.orchestrator.model.policy import Duration, HostCount, Policy
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.configuration import Strict
-from hitless.server.messages import Text
-from hitless.server.routing import Call, SequenceNumber
+from hitless.server.api.messages import Text
+from hitless.server.api.routing import Call, SequenceNumber
 
 
 class ConfirmedPause(Strict, frozen=True):

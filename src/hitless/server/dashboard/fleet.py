@@ -7,9 +7,9 @@ import functools
 import time
 
 from hitless.orchestrator.driver import Member, Node
-from hitless.orchestrator.status import HostStatus
+from hitless.orchestrator.model.status import HostStatus
 from hitless.rpc.tasks import TaskSet
-from hitless.server.leadership import Term
+from hitless.server.leadership.leader import Term
 
 _MIN_INTERVAL_S = 0.5
 _MAX_INTERVAL_S = 10.0

@@ -12,10 +12,10 @@ from typing import NamedTuple, NoReturn
 import structlog
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
-from hitless.orchestrator import records
-from hitless.orchestrator.descriptions import describe_record
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.descriptions import describe_record
 from hitless.rpc.tasks import Signal, wait_for_event
-from hitless.server.leadership import Leadership
+from hitless.server.leadership.leader import Leadership
 
 MAX_LINE_COUNT = 200  # Of the journal's tail, and of one node's history.
 MAX_PAUSE_COUNT = 1000

@@ -7,9 +7,9 @@ from starlette.datastructures import Headers, MutableHeaders
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from hitless.server.api.routing import create_error_response
 from hitless.server.dashboard.peers import Peers
-from hitless.server.directory import get_origin
-from hitless.server.routing import create_error_response
+from hitless.server.storage.directory import get_origin
 
 _SECURITY_HEADERS = {
     # A page learns the servers' URLs only after the sign-in, so connect-src cannot list them.

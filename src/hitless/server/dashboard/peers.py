@@ -10,8 +10,8 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from hitless.rpc.tls import create_anonymous_context
-from hitless.server.directory import find_leader_url, get_origin, list_urls
-from hitless.server.leadership import Leadership
+from hitless.server.leadership.leader import Leadership
+from hitless.server.storage.directory import find_leader_url, get_origin, list_urls
 
 _FORWARDED_HEADER = "X-Hitless-Forwarded"
 _POLL_INTERVAL_S = 1.0

@@ -9,6 +9,8 @@ from starlette.responses import FileResponse, Response
 from starlette.routing import BaseRoute, Mount, Route
 from starlette.staticfiles import StaticFiles
 
+from hitless.server.api.routing import Call, Endpoint, authenticate
+from hitless.server.api.upgrade_routes import confirm_status, find_version
 from hitless.server.dashboard import commands
 from hitless.server.dashboard.snapshot import (
     NodeDetail,
@@ -18,9 +20,7 @@ from hitless.server.dashboard.snapshot import (
     summarize_analysis,
     summarize_nodes,
 )
-from hitless.server.monitor import Monitor
-from hitless.server.routing import Call, Endpoint, authenticate
-from hitless.server.upgrade_routes import confirm_status, find_version
+from hitless.server.monitoring.monitor import Monitor
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _MAX_HOLDER_COUNT = 5

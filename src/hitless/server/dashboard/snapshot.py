@@ -5,11 +5,11 @@ from typing import Literal
 
 import msgspec
 
-from hitless.orchestrator import records
-from hitless.orchestrator.analysis.model import Comparison
+from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.driver import Member, Migration
-from hitless.orchestrator.state import JournalState
-from hitless.orchestrator.status import HostState, HostStatus, Status
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.status import HostState, HostStatus, Status
 from hitless.protocol.installation import is_hitless_release
 from hitless.server.dashboard.api_probes import ApiState
 from hitless.server.dashboard.api_series import ApiSample

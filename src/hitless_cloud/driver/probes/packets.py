@@ -14,9 +14,9 @@ import time
 from collections.abc import Collection
 from typing import Literal
 
-from hitless.linux import packets
 from hitless.linux.probe_capture import PROBE_PORTS, ProbeCapture
 from hitless.rpc.tasks import Signal
+from hitless_cloud.linux import packets
 
 # "connection" is a SYN. "segment" is a full TCP segment, and "ack" an empty one; a reset answers.
 ProbeKind = Literal["connection", "segment", "ack", "icmp", "udp"]

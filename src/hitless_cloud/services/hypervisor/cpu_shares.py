@@ -7,7 +7,7 @@ after the guest's PID, so a successor finds it without any state.
 import contextlib
 import os
 
-from hitless.linux.cgroups import ControlGroup, compute_weight, find_own_group
+from hitless_cloud.linux.cgroups import ControlGroup, compute_weight, find_own_group
 
 _NAME_PREFIX = "guest-"
 _PARENT_VARIABLE = "HITLESS_PARENT_GROUP"  # The path of the group that the hypervisor has left.

@@ -8,10 +8,10 @@ import signal
 import socket
 from collections.abc import Mapping, Sequence
 
-from hitless.linux import tun
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.channel import close_descriptors
+from hitless_cloud.linux import tun
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.hypervisor.gate import Field
 from hitless_cloud.services.hypervisor.kernel_path import KernelPath
 from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE

@@ -20,13 +20,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from hitless.linux import libc, tun
-from hitless.linux.fuse import MAX_TRANSFER_BYTES
-from hitless.linux.namespaces import enter_network_namespace
 from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import TaskSet
+from hitless_cloud.linux import libc, tun
+from hitless_cloud.linux.fuse import MAX_TRANSFER_BYTES
+from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.guest import DESCRIPTOR_COUNT, Guest
 from hitless_cloud.services.hypervisor.kernel_path import KernelPath

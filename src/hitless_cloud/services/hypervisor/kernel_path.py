@@ -20,13 +20,13 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from hitless.linux import bpf, links
-from hitless.linux.bpf_assembler import assemble_program
 from hitless.linux.files import write_file
-from hitless.linux.namespaces import enter_network_namespace
-from hitless.linux.netlink import Netlink
 from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, ServiceContext
 from hitless.rpc.channel import close_descriptors
+from hitless_cloud.linux import bpf, links
+from hitless_cloud.linux.bpf_assembler import assemble_program
+from hitless_cloud.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.netlink import Netlink
 from hitless_cloud.services.hypervisor import packet_programs as programs
 from hitless_cloud.services.hypervisor.gate import GATE_BYTES, GATE_COUNT, Field, Gate
 from hitless_cloud.services.hypervisor.launcher import GUEST_INTERFACE

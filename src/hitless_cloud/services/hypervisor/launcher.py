@@ -23,10 +23,10 @@ import sys
 from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
-from hitless.linux import fuse, libc, seccomp, tun
-from hitless.linux.cgroups import ControlGroup
 from hitless.linux.scheduling import set_session_nice
 from hitless.protocol.guest import VOLUME_DESCRIPTOR
+from hitless_cloud.linux import fuse, libc, seccomp, tun
+from hitless_cloud.linux.cgroups import ControlGroup
 from hitless_cloud.services.hypervisor.cpu_shares import (
     create_guest_group,
     find_parent_group,

@@ -9,9 +9,9 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import hitless
-from hitless.linux.children import start_background_process
 from hitless.linux.scheduling import set_cpus
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.linux.children import start_background_process
 from hitless_cloud.services.hypervisor import cpu_shares, launcher, transfer
 
 _IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.

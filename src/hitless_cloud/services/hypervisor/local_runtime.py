@@ -15,16 +15,16 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from hitless.linux import tun
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.linux import tun
 from hitless_cloud.services.hypervisor import transfer
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GUEST_KEY_PREFIX, GuestTable
-from hitless_cloud.services.hypervisor.migration.engine import MigrationEngine
-from hitless_cloud.services.hypervisor.migration.method import MigrationMethod
-from hitless_cloud.services.hypervisor.migration.process import ProcessMethod
+from hitless_cloud.services.hypervisor.migration.protocol.engine import MigrationEngine
+from hitless_cloud.services.hypervisor.migration.protocol.method import MigrationMethod
+from hitless_cloud.services.hypervisor.migration.protocol.process import ProcessMethod
 from hitless_cloud.services.hypervisor.nbd import CONNECTION_KEY_PREFIX
 from hitless_cloud.services.hypervisor.packet_memory import PACKET_MEMORY_KEY, create_packet_memory
 from hitless_cloud.services.hypervisor.receive_buffers import (

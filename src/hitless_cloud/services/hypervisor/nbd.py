@@ -16,11 +16,11 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from hitless.linux.fuse import MAX_TRANSFER_BYTES
-from hitless.linux.tcp_backoff import KEEPALIVE_INTERVAL_S, shorten_backoff
 from hitless.protocol.service import DescriptorStore
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import split_address
+from hitless_cloud.linux.fuse import MAX_TRANSFER_BYTES
+from hitless_cloud.linux.tcp_backoff import KEEPALIVE_INTERVAL_S, shorten_backoff
 from hitless_cloud.services import nbd_protocol as wire
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.hypervisor.state import ConnectionPhase, VolumeState

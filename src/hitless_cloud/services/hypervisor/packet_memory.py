@@ -15,7 +15,7 @@ one aligned little-endian word, so one store changes both (journal/hypervisor-ha
 import mmap
 import os
 
-from hitless.linux import libc
+from hitless_cloud.linux import libc
 
 PACKET_MEMORY_KEY = "packet-memory/1"  # With the version of the layout.
 WRITE_COUNT_MASK = 0xFFFF_FFFF

@@ -11,7 +11,7 @@ A packet that `send` does not forward continues into its TUN's queue, for the hy
 import socket
 from collections.abc import Callable
 
-from hitless.linux.bpf_assembler import (
+from hitless_cloud.linux.bpf_assembler import (
     Register,
     Statement,
     add_atomically,

@@ -18,8 +18,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from hitless.linux import libc
 from hitless.linux.files import write_file
+from hitless_cloud.linux import libc
 from hitless_cloud.services.hypervisor.poller import Poller
 
 RECEIVE_BUFFERS_FEATURE = b"receive-buffers/1"  # Of a successor that adopts the files.

@@ -6,8 +6,8 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from hitless.linux import fuse, tcp_repair
 from hitless.protocol.service import DescriptorStore
+from hitless_cloud.linux import fuse, tcp_repair
 from hitless_cloud.services import nbd_protocol
 from hitless_cloud.services.hypervisor import nbd
 from hitless_cloud.services.hypervisor.launcher import get_user_id

@@ -22,16 +22,16 @@ from typing import Literal
 import msgspec
 
 from hitless.linux.files import write_file
-from hitless.linux.netlink import Netlink
-from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import NftablesError
-from hitless.linux.routes import NextHop, PolicyRule, Routes, RouteTable
 from hitless.protocol.configuration import Strict
 from hitless.protocol.diagnostics import report_progress
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_cloud.compat.codec import Codec
+from hitless_cloud.linux.netlink import Netlink
+from hitless_cloud.linux.nftables import Nftables
+from hitless_cloud.linux.nftables_netlink import NftablesError
+from hitless_cloud.linux.routes import NextHop, PolicyRule, Routes, RouteTable
 from hitless_cloud.services.checks import FLOWS_QUERY, answer_check
 from hitless_cloud.services.messages import Gateway
 from hitless_cloud.services.network.generation import Generation

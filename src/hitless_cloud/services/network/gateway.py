@@ -12,13 +12,13 @@ from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from hitless.linux.links import limit_address_lifetime
-from hitless.linux.netlink import RTM_DELADDR, RTM_NEWADDR, Netlink, build_address_change
-from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, RouteTable
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat.codec import Codec
+from hitless_cloud.linux.links import limit_address_lifetime
+from hitless_cloud.linux.netlink import RTM_DELADDR, RTM_NEWADDR, Netlink, build_address_change
+from hitless_cloud.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, RouteTable
 from hitless_cloud.services.messages import ReportRoutes, Route, WatchRoutes
 from hitless_cloud.services.network.agent import (
     GATEWAY_MAC,

@@ -16,8 +16,8 @@ import socket
 import time
 from collections.abc import AsyncIterator, Callable
 
-from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import NftablesError
+from hitless_cloud.linux.nftables import Nftables
+from hitless_cloud.linux.nftables_netlink import NftablesError
 from hitless_cloud.services.network.names import TABLE_ID
 from hitless_cloud.services.network.ruleset import (
     ADDRESS_MAP_TYPE,

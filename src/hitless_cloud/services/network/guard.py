@@ -11,7 +11,7 @@ On a host it also records the ports that have accepted a connection lately, for 
 import socket
 import sys
 
-from hitless.linux.nftables_netlink import IPV4_FAMILY, Hook, NftablesNetlink
+from hitless_cloud.linux.nftables_netlink import IPV4_FAMILY, Hook, NftablesNetlink
 from hitless_cloud.services.network.layout import EPHEMERAL_PORTS, OVERLAY
 from hitless_cloud.services.network.ruleset import Chain, Ruleset, declare_chain
 

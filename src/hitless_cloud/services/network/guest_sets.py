@@ -7,7 +7,7 @@ import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
-from hitless.linux.nftables_netlink import NftablesError, NftablesNetlink
+from hitless_cloud.linux.nftables_netlink import NftablesError, NftablesNetlink
 from hitless_cloud.services.messages import Port
 from hitless_cloud.services.network import replies
 from hitless_cloud.services.network.generation import Generation

@@ -13,11 +13,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hitless.linux.links import read_link
-from hitless.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, Routes, RouteTable
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Peer, RemoteError
 from hitless_cloud.compat.codec import Codec
+from hitless_cloud.linux.links import read_link
+from hitless_cloud.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, Routes, RouteTable
 from hitless_cloud.services.hypervisor import messages as hypervisor_messages
 from hitless_cloud.services.hypervisor.messages import WatchGuests, get_interface_name
 from hitless_cloud.services.local import LocalClient, serve_locally

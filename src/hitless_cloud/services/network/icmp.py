@@ -10,8 +10,8 @@ import ipaddress
 import socket
 from collections.abc import Iterator
 
-from hitless.linux.nftables import Nftables
-from hitless.linux.nftables_netlink import (
+from hitless_cloud.linux.nftables import Nftables
+from hitless_cloud.linux.nftables_netlink import (
     IPV4_FAMILY,
     ChainContent,
     Hook,

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
-from hitless.linux.nftables_netlink import Hook
+from hitless_cloud.linux.nftables_netlink import Hook
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import Port, SecurityRule

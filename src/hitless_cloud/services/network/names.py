@@ -1,6 +1,6 @@
 """The nftables objects that the hypervisor also uses. It imports no more, to start sooner."""
 
-from hitless.linux.nftables_netlink import INET_FAMILY, Table
+from hitless_cloud.linux.nftables_netlink import INET_FAMILY, Table
 
 TABLE_ID = Table(INET_FAMILY, "hitless")
 FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = 32768, 60999

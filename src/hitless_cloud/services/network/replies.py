@@ -23,7 +23,7 @@ the directions apart. A marker in `served_ports` says so to later agents and hos
 import ipaddress
 from collections.abc import Collection
 
-from hitless.linux.nftables_netlink import NftablesNetlink
+from hitless_cloud.linux.nftables_netlink import NftablesNetlink
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import Port, SecurityRule
 from hitless_cloud.services.network.generation import ENTRY_CHAIN

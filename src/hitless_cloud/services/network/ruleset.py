@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from hitless.linux.nftables_netlink import (
+from hitless_cloud.linux.nftables_netlink import (
     ChainContent,
     Hook,
     NftablesError,

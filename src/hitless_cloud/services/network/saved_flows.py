@@ -13,8 +13,8 @@ from typing import Literal
 import msgspec
 
 from hitless.linux.files import write_file
-from hitless.linux.nftables_netlink import NftablesNetlink
 from hitless.protocol.configuration import Strict
+from hitless_cloud.linux.nftables_netlink import NftablesNetlink
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.messages import Port
 from hitless_cloud.services.network.guard import list_accepting_ports

@@ -12,8 +12,8 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from hitless.linux import links
-from hitless.linux.netlink import (
+from hitless_cloud.linux import links
+from hitless_cloud.linux.netlink import (
     LINK_HEADER,
     ROUTE_HEADER,
     RTM_DELNEIGH,
@@ -26,7 +26,7 @@ from hitless.linux.netlink import (
     Netlink,
     build_link_deletion,
 )
-from hitless.linux.routes import PolicyRule, add_policy_rule, list_policy_rules
+from hitless_cloud.linux.routes import PolicyRule, add_policy_rule, list_policy_rules
 from hitless_cloud.services.network.layout import OVERLAY, VXLAN_PORT
 
 GUEST_TABLE_ID = 100  # Routes to guests, for packets from the overlay or the public network.

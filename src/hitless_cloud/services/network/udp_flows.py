@@ -14,8 +14,8 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 
-from hitless.linux.nftables_netlink import NftablesNetlink
-from hitless.linux.packets import compute_checksum
+from hitless_cloud.linux.nftables_netlink import NftablesNetlink
+from hitless_cloud.linux.packets import compute_checksum
 from hitless_cloud.services.hypervisor.messages import get_interface_name
 from hitless_cloud.services.network.names import (
     COMPLETE_MARKER_KEY,

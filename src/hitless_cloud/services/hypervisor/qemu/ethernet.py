@@ -13,7 +13,7 @@ import socket
 import struct
 from collections.abc import Callable
 
-from hitless.linux import libc, tun
+from hitless_cloud.linux import libc, tun
 from hitless_cloud.services.hypervisor.gate import Gate
 from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
 from hitless_cloud.services.hypervisor.packet_programs import (

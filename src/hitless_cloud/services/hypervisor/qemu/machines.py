@@ -17,9 +17,9 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import cast
 
-from hitless.linux import libc, tun
 from hitless.protocol.guest import CONTROL_DESCRIPTOR, MEMORY_DESCRIPTOR, VOLUME_DESCRIPTOR
 from hitless.rpc.peer import RemoteError
+from hitless_cloud.linux import libc, tun
 from hitless_cloud.services.hypervisor.gate import Field
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import (

@@ -7,15 +7,19 @@ import threading
 from collections.abc import Awaitable
 
 from hitless_cloud.services.hypervisor.guest import Guest
-from hitless_cloud.services.hypervisor.migration.messages import Accepted, EndRound, MachineState
-from hitless_cloud.services.hypervisor.migration.record import Decision
-from hitless_cloud.services.hypervisor.migration.source import Source
-from hitless_cloud.services.hypervisor.migration.stream import (
+from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    Accepted,
+    EndRound,
+    MachineState,
+)
+from hitless_cloud.services.hypervisor.migration.protocol.record import Decision
+from hitless_cloud.services.hypervisor.migration.protocol.source import Source
+from hitless_cloud.services.hypervisor.migration.protocol.stream import (
     STALL_TIMEOUT_S,
     Stream,
     finish_despite_cancellation,
 )
-from hitless_cloud.services.hypervisor.migration.switchover import PAUSE_TIMEOUT_S
+from hitless_cloud.services.hypervisor.migration.protocol.switchover import PAUSE_TIMEOUT_S
 from hitless_cloud.services.hypervisor.qemu.machines import MachineTable, get_machine
 from hitless_cloud.services.hypervisor.qemu.priority import boost_process
 from hitless_cloud.services.hypervisor.qemu.sending import Sender, receive_state

@@ -10,8 +10,8 @@ import functools
 import os
 import signal
 
-from hitless.linux.cgroups import compute_weight
 from hitless.linux.scheduling import set_session_nice
+from hitless_cloud.linux.cgroups import compute_weight
 from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.launcher import QEMU_NICE
 

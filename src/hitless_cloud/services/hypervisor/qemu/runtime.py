@@ -21,7 +21,7 @@ from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import read_pid
 from hitless_cloud.services.hypervisor.local_runtime import LocalRuntime
-from hitless_cloud.services.hypervisor.migration.messages import MigrationError
+from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.hypervisor.qemu.machines import (
     Emulator,

@@ -18,7 +18,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 from hitless.rpc.tasks import wait_for_event
-from hitless_cloud.services.hypervisor.migration.messages import MigrationError
+from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
 from hitless_cloud.services.hypervisor.qemu.ethernet import PADDING_FRAME, FrameLog
 from hitless_cloud.services.hypervisor.qemu.frame_counter import FrameCounter
 from hitless_cloud.services.hypervisor.qemu.machines import (

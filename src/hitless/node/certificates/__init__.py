@@ -1,0 +1,1 @@
+"""Issues, verifies and renews certificates."""

@@ -1,0 +1,1 @@
+"""Replaces a node's own installation of hitless."""

@@ -1,0 +1,1 @@
+"""Starts, watches and switches a node's services."""

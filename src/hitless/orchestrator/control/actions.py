@@ -1,0 +1,348 @@
+"""The actions that a decision can start, and the values that they return.
+
+An action is a value, and equal actions are the same one: it runs at most once at a time, and its
+latest outcome is kept. A field with `compare=False` is an argument, and no part of its identity.
+The type parameter is the type of its result.
+"""
+
+import dataclasses
+from collections.abc import Collection, Mapping
+from typing import Generic, Literal, TypeVar
+
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.drain_protocol import DrainScope
+from hitless.orchestrator.model.plan import NodePlan, PlanStep, Strategy
+from hitless.orchestrator.model.signals import SignalGate
+from hitless.orchestrator.runtime.survey import Survey
+from hitless.protocol.manifest import Role
+
+T = TypeVar("T")
+Done = Literal[True]
+# "reverted": the checks pass, but a node no longer runs the target, so a new pass must switch it.
+NodeCheck = Literal[True, "reverted"]
+RequestKind = Literal["update", "switch", "reboot", "drain", "rebalance"]
+DRAIN_SCOPES: dict[Strategy, DrainScope] = {
+    "partial_drain": "guests_without_handoff",
+    "reboot": "all_guests",
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Action(Generic[T]):
+    subject: str  # A step, a part or a node. An unexpected exception is reported under it.
+
+    @property
+    def is_speculative(self) -> bool:
+        """Whether its blockers are only kept in its outcome, and do not pause the operation."""
+        return False
+
+
+@dataclasses.dataclass(frozen=True)
+class Health:
+    blockers: tuple[Blocker, ...] = ()
+    # "outage": the driver raised ConnectionError. "refusal": it raised BlockedError.
+    kind: Literal["findings", "outage", "refusal"] = "findings"
+    has_failed_dependency: bool = False
+    reverted_nodes: frozenset[str] = frozenset()  # They run the source release after activation.
+    checked_pause: records.Paused | None = None  # The transient pause that this check may end.
+    node_agent_blockers: tuple[Blocker, ...] = ()  # Of the nodes that `checked_pause` names.
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckHealth(Action[Health]):
+    """The subject is "health monitor", or a step that needs a check of its own."""
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckSignals(Action[tuple[Blocker, ...]]):
+    gate: SignalGate
+
+
+@dataclasses.dataclass(frozen=True)
+class CommitStart(Action[Done]):
+    """Wait until the step's StepStarted is durable."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Inventory:
+    roles: tuple[Role, ...]
+    survey: Survey
+    remaining: Mapping[str, NodePlan]  # By name: the nodes that differ from the target.
+
+
+@dataclasses.dataclass(frozen=True)
+class RunPreflight(Action[Inventory]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckPreconditions(Action[tuple[Blocker, ...]]):
+    inventory: Inventory = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class PartSurvey:
+    ready_nodes: tuple[NodePlan, ...]  # Those that have to change and answer, in name order.
+    deferred: tuple[Blocker, ...] = ()  # Deferred hosts that keep the step unfinished.
+
+
+@dataclasses.dataclass(frozen=True)
+class StageRole(Action[PartSurvey]):
+    role: Role
+    inventory: Inventory = dataclasses.field(compare=False)
+    keeps_last_node: bool = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class PreferChangedHosts(Action[Done]):
+    inventory: Inventory = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class ClearPreferredHosts(Action[Done]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class SaveRestoredBundle(Action[Done]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class SurveyPart(Action[PartSurvey]):
+    """Find the nodes of `part` that were added or reverted since its backlog was filled."""
+
+    part: str
+    keeps_last_node: bool = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class VerifyPlatforms(Action[Done]):
+    """Run `reboot.verify` on the nodes again, and ping their services."""
+
+
+@dataclasses.dataclass(frozen=True)
+class CountRemainingNodes(Action[int]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class StepResult:
+    is_done: bool
+    lock_blockers: tuple[Blocker, ...] = ()
+
+
+@dataclasses.dataclass(frozen=True)
+class AdvanceStep(Action[StepResult]):
+    """Do a bounded part of a step that changes the cloud's schema or version."""
+
+    step: PlanStep = dataclasses.field(compare=False)
+
+    @property
+    def is_interruptible(self) -> bool:
+        """Whether `pause` and the window's end cancel it. A backfill or a cap has short parts."""
+        return self.step.kind in ("expand", "commit_contract", "contract", "undo_schema")
+
+
+@dataclasses.dataclass(frozen=True)
+class _Preparation(Action[T]):
+    """Work on a node that no guest can notice, so it may precede the node's maintenance."""
+
+    part: str
+    is_required: bool = False  # Otherwise a failure does not delay the nodes before this one.
+
+    @property
+    def is_speculative(self) -> bool:
+        return not self.is_required
+
+
+@dataclasses.dataclass(frozen=True)
+class PrestartSuccessors(_Preparation[Done]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class Baseline:
+    content: bytes
+    known_blockers: tuple[Blocker, ...] = ()
+
+
+@dataclasses.dataclass(frozen=True)
+class RecordBaseline(_Preparation[Baseline]):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class FollowMigrations(Action[Done]):
+    """Run the drain planner until the pass ends."""
+
+
+@dataclasses.dataclass(frozen=True)
+class DrainChoice:
+    host: str | None = None
+    duration_s: float = 0
+    blockers: tuple[Blocker, ...] = ()  # No safe move is left.
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.host or self.blockers)
+
+
+@dataclasses.dataclass(frozen=True)
+class SelectDrain(Action[DrainChoice]):
+    """Ask the drain planner which host of the part `subject` can be emptied next."""
+
+    is_optional: bool  # Other hosts can be switched instead.
+    candidates: Mapping[str, DrainScope] = dataclasses.field(compare=False)
+    full_racks: Collection[str] = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class MaintainNode(Action[records.MaintenanceResult]):
+    """Take a node from its MaintenanceStarted to its MaintenanceEnded."""
+
+    node: NodePlan = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class AdoptMaintenance(Action[records.MaintenanceResult]):
+    """Continue a maintenance that an earlier pass has started."""
+
+    is_deferred: bool = dataclasses.field(compare=False)
+
+    @property
+    def is_speculative(self) -> bool:
+        return self.is_deferred
+
+
+@dataclasses.dataclass(frozen=True)
+class WaitForGuest(Action[bool]):
+    """Return whether a guest runs on a completed host within `timeout_s`."""
+
+    wave_index: int
+    completed_count: int
+    timeout_s: float = dataclasses.field(compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class RecordWaveBaselines(Action[Done]):
+    wave_index: int
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckWave(Action[NodeCheck]):
+    """Repeat the gates of all completed hosts."""
+
+    wave_index: int
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckChangedNodes(Action[NodeCheck]):
+    """Check the nodes that the soak of the step `subject` concerns."""
+
+    started_at: float
+
+
+@dataclasses.dataclass(frozen=True)
+class FindCordonedHosts(Action[frozenset[str]]):
+    """Such a host takes no probe, so it is no canary while its class has another."""
+
+    wave_index: int
+
+
+@dataclasses.dataclass(frozen=True)
+class CommitSoakStart(CommitStart):
+    started_at: float
+
+
+@dataclasses.dataclass(frozen=True)
+class Evidence:
+    observed_s: float  # By this leader, without interruption.
+    missing_durations_s: Mapping[tuple[str, str], float]  # By node and required metric.
+    is_undecided: bool = False
+    probed_roles: frozenset[str] = frozenset()  # Their evidence needs no guest of a tenant.
+    # By node and metric: for how long noise may have hidden a gross defect.
+    inconclusive_durations_s: Mapping[tuple[str, str], float] = dataclasses.field(
+        default_factory=dict
+    )
+    # The owners of the cordons of those hosts that lack samples.
+    cordons: Mapping[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
+    # By the start time of each soak that an outage has interrupted: its time with all samples.
+    sampled_durations_s: Mapping[float, float] = dataclasses.field(default_factory=dict)
+
+
+@dataclasses.dataclass(frozen=True)
+class CollectEvidence(Action[Evidence]):
+    """Analyze the samples since the previous collection, and report harm as a failure."""
+
+    unreachable_nodes: frozenset[str] = dataclasses.field(default=frozenset(), compare=False)
+    is_outage: bool = dataclasses.field(default=False, compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class RecordEvidence(Action[Done]):
+    started_at: float  # Of the soak `subject`.
+
+
+@dataclasses.dataclass(frozen=True)
+class StopEvidence(Action[Done]):
+    @property
+    def is_speculative(self) -> bool:
+        return True  # A rollback must not wait for the failed release to remove a probe.
+
+
+@dataclasses.dataclass(frozen=True)
+class UndoStep(Action[bool]):
+    """Do a bounded part of undoing an activation or an expansion. Return whether it is undone."""
+
+
+@dataclasses.dataclass(frozen=True)
+class JobRequest:
+    kind: RequestKind
+    node: str
+    release: str = ""  # Of a switch.
+    actor: str = ""
+    command_id: int = 0  # 0 for the request of a scan.
+
+    @property
+    def is_manual(self) -> bool:
+        return self.command_id > 0
+
+
+@dataclasses.dataclass(frozen=True)
+class DrainTarget:
+    role: str
+    rack: str
+
+
+@dataclasses.dataclass(frozen=True)
+class JobAction(Action[None]):
+    """Belongs to no operation, so it outlives a pass. Its result goes to JobObservations."""
+
+    request: JobRequest | None = None  # Fails with the action.
+
+
+@dataclasses.dataclass(frozen=True)
+class ScanNodes(JobAction):
+    """Add a request for each outdated node and each reboot that is due."""
+
+
+@dataclasses.dataclass(frozen=True)
+class PlanJob(JobAction):
+    """Observe the node, and propose the job that `request` needs."""
+
+
+@dataclasses.dataclass(frozen=True)
+class RunJob(JobAction):
+    completes_request: bool = False  # Otherwise the journaled job is an earlier one.
+
+
+@dataclasses.dataclass(frozen=True)
+class DrainHost(JobAction):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class RebalanceHosts(JobAction):
+    pass

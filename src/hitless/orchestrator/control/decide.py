@@ -1,0 +1,59 @@
+"""The one function that decides what the orchestrator does next."""
+
+import dataclasses
+
+from hitless.orchestrator.control import jobs, pauses, soaks
+from hitless.orchestrator.control.admission import adopt_maintenances, prestart_successors
+from hitless.orchestrator.control.draft import Decision, Draft
+from hitless.orchestrator.control.limits import is_halted
+from hitless.orchestrator.control.observations import Instant, Observations
+from hitless.orchestrator.control.steps import advance_steps
+from hitless.orchestrator.model.state import JournalState
+
+
+def decide(state: JournalState, observed: Observations, now: Instant) -> Decision:
+    """Return the next actions, or the blockers. The policy is part of `state`.
+
+    The result depends only on the arguments, which stay unchanged. It has at most one record, so
+    every admission has seen all earlier ones. Its cost depends on the steps, the maintenances and
+    `prepare_ahead_count`, and not on the size of the fleet.
+    """
+    operation_decision = _decide_operation(state, observed, now)
+    if operation_decision.record or operation_decision.pass_change:
+        return operation_decision
+    job_decision = jobs.decide_jobs(state, observed.jobs, now)
+    if job_decision.record:
+        return job_decision
+    return dataclasses.replace(
+        operation_decision,
+        started=operation_decision.started + job_decision.started,
+        refusal=job_decision.refusal,
+        wake_s=min(operation_decision.wake_s, job_decision.wake_s),
+    )
+
+
+def _decide_operation(state: JournalState, observed: Observations, now: Instant) -> Decision:
+    operation, current = state.get_unfinished_operation(), observed.current_pass
+    if current is None:
+        return Decision(pass_change="start" if operation and not observed.is_suspended else None)
+    if current.operation is not operation:
+        return Decision(pass_change="end")
+    if (
+        observed.is_suspended
+        or current.is_outdated
+        or current.replan_sequence != state.replan_sequence
+    ):
+        return Decision(pauses.merge_failures(operation, current.failures), pass_change="end")
+    is_stopped = operation.pause or current.failures or is_halted(state, operation, observed.jobs)
+    draft = Draft(state, current, now, may_start=pauses.is_healthy(current) and not is_stopped)
+    pauses.monitor_health(draft)
+    soaks.monitor_evidence(draft)
+    if soaks.revert_harm(draft):
+        draft.may_start = False
+    adopt_maintenances(draft)
+    advance_steps(draft)
+    prestart_successors(draft)
+    # A change of the pause overrides everything else, so no action starts beside a new blocker.
+    if record := pauses.decide_pause(draft, observed.jobs):
+        return Decision(record, blockers=tuple(draft.blockers))
+    return Decision(pass_change="end") if draft.ends_pass else draft.build_decision()

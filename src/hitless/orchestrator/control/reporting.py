@@ -1,0 +1,174 @@
+"""Turns the journal's state into the status that operators read."""
+
+import collections
+from collections.abc import Iterable
+
+from hitless.orchestrator.control.analysis.model import Comparison
+from hitless.orchestrator.control.soaks import get_soak_s
+from hitless.orchestrator.driver import Blocker, CloudVersion
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.parts import get_role_name
+from hitless.orchestrator.model.state import JournalState, Maintenance, Operation
+from hitless.orchestrator.model.status import (
+    BlockerStatus,
+    MaintenanceStatus,
+    Status,
+    StepStatus,
+    describe_blockers,
+)
+
+_MAX_COMPARISON_COUNT = 20
+
+
+class LiveProgress:
+    """The latest notices. They are not journaled, so a new leader learns them again."""
+
+    def __init__(self) -> None:
+        self.steps: dict[str, records.StepProgress] = {}
+        self.upcoming: dict[str, tuple[str, ...]] = {}
+
+    def apply_event(self, event: records.Event) -> None:
+        if isinstance(event, records.StepProgress):
+            self.steps[event.step] = event
+        elif isinstance(event, records.UpcomingNodes):
+            self.upcoming[event.role] = event.nodes
+        elif isinstance(event, records.Entry) and isinstance(
+            event.record, records.OperationStarted
+        ):
+            self.steps.clear()
+            self.upcoming.clear()
+
+
+def find_rollback_boundary(operation: Operation) -> str | None:
+    """Return the step that has ended the ability to roll back, or may have done so unrecorded."""
+    for step in operation.plan.steps:
+        # The driver refuses a rollback if one of these has taken effect unrecorded.
+        is_atomic = step.kind in ("activate", "commit_contract")
+        passed = operation.finished_steps if is_atomic else operation.started_steps
+        if step.ends_rollback and (step.name in passed or operation.is_irreversible):
+            return step.name
+    return None
+
+
+def build_status(
+    state: JournalState,
+    progress: LiveProgress,
+    *,
+    sequence: int,
+    epoch: int,
+    now: float,
+    version: CloudVersion | None,
+    findings: Iterable[Blocker],
+    job_blockers: Iterable[BlockerStatus],
+    removed_nodes: Iterable[str],
+    comparisons: Iterable[Comparison] = (),
+) -> Status:
+    """`findings` are those of the health monitor, which are shown while the upgrade holds."""
+    deferred_hosts = tuple(sorted(state.deferred_hosts))
+    pending_reboots = tuple(sorted(state.pending_reboots.keys() - removed_nodes))
+    in_maintenance = tuple(_describe_maintenance(item) for item in state.maintenances.values())
+    if (operation := state.operation) is None:
+        next_command = "hitless plan --to RELEASE"
+        return Status(
+            "idle", sequence, epoch, now, version, tuple(job_blockers), False, next_command,
+            in_maintenance=in_maintenance, deferred_hosts=deferred_hosts,
+            pending_reboots=pending_reboots,
+        )  # fmt: skip
+    plan, pause, soak_ends = operation.plan, operation.pause, _compute_soak_ends(operation)
+    tested = [item for item in comparisons if item.block_count and not operation.result]
+    findings = findings if operation.state == "ready_to_finalize" else ()
+    blockers = pause.blockers if pause else findings
+    is_committed = version and version.contracted == plan.target_release  # Before its record, too.
+    can_roll_back = not (
+        operation.result
+        or operation.is_rollback
+        or is_committed
+        or find_rollback_boundary(operation)
+    )
+    planned_hosts = {node.name for node in plan.nodes if node.runs_guests}
+    return Status(
+        state=operation.state,
+        sequence=sequence,
+        epoch=epoch,
+        time=now,
+        version=version,
+        blockers=(*describe_blockers(blockers, can_roll_back=can_roll_back), *job_blockers),
+        needs_resume=bool(pause and pause.needs_resume),
+        next_command=_choose_next_command(operation),
+        can_roll_back=can_roll_back,
+        operation_id=operation.operation_id,
+        direction=plan.direction,
+        source_release=plan.source_release,
+        target_release=plan.target_release,
+        replaced_releases=plan.replaced_releases,
+        policy=operation.policy,
+        steps=_describe_steps(operation, progress, now),
+        host_count=len(planned_hosts | operation.completed_hosts),
+        completed_host_count=len(operation.completed_hosts),
+        in_maintenance=in_maintenance,
+        upcoming_nodes=tuple(node for nodes in progress.upcoming.values() for node in nodes),
+        deferred_hosts=deferred_hosts,
+        wave_index=operation.wave_index,
+        wave_count=len(plan.wave_sizes),
+        soak_end=max(soak_ends.values(), default=None),
+        soaks=soak_ends,
+        comparisons=tuple(tested[:_MAX_COMPARISON_COUNT]),
+        comparison_count=len(tested),
+        running_migration_count=len(state.migrations),
+        migrated_mib=operation.migrated_mib,
+        started_at=operation.started_at,
+        finished_at=operation.finished_at,
+        window_end=operation.window_end,
+        paused_s=operation.paused_s + (now - operation.paused_at if pause else 0),
+        soak_s=operation.soak_s,
+        pending_reboots=pending_reboots,
+    )
+
+
+def _compute_soak_ends(operation: Operation) -> dict[str, float]:
+    start_times = dict(operation.soaks.start_times)
+    if operation.soak_started_at is not None:
+        start_times[f"wave:{operation.wave_index + 1}"] = operation.soak_started_at
+    return {name: time + get_soak_s(operation, name) for name, time in start_times.items()}
+
+
+def _choose_next_command(operation: Operation) -> str:
+    if operation.result:
+        return "hitless plan --to RELEASE"
+    if operation.pause and operation.pause.needs_resume:
+        return "hitless resume"
+    return (
+        "hitless finalize" if operation.state == "ready_to_finalize" else "hitless status --watch"
+    )
+
+
+def _describe_steps(
+    operation: Operation, progress: LiveProgress, now: float
+) -> tuple[StepStatus, ...]:
+    node_counts = collections.Counter(f"role:{node.role}" for node in operation.plan.nodes)
+    steps = []
+    for name in (step.name for step in operation.plan.steps):
+        counts = progress.steps.get(name) or records.StepProgress(
+            name, 0, node_counts[get_role_name(name)]
+        )
+        if (started_at := operation.started_steps.get(name)) is None:
+            steps.append(StepStatus(name, "pending", 0, counts.total_count))
+        elif (finished_at := operation.finished_steps.get(name)) is None:
+            completed_count, total_count = counts.completed_count, counts.total_count
+            steps.append(
+                StepStatus(name, "running", completed_count, total_count, now - started_at)
+            )
+        else:
+            count = counts.total_count
+            steps.append(StepStatus(name, "finished", count, count, finished_at - started_at))
+    return tuple(steps)
+
+
+def _describe_maintenance(maintenance: Maintenance) -> MaintenanceStatus:
+    start = maintenance.start
+    activity = "gate" if maintenance.has_actions else "drain"
+    if maintenance.pending:
+        activity = maintenance.pending.action
+    return MaintenanceStatus(
+        start.node, start.role, start.strategy, activity, maintenance.started_at
+    )

@@ -1,0 +1,73 @@
+"""Decides how many hosts change before each soak, and when the soak starts and ends."""
+
+import math
+
+from hitless.orchestrator.control import actions, soaks
+from hitless.orchestrator.control.draft import Draft
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import Operation
+
+_MAX_CREATE_WAIT_S = 15.0
+
+
+def is_last_wave(operation: Operation) -> bool:
+    return operation.wave_index >= len(operation.plan.wave_sizes) - 1
+
+
+def is_canary_wave(operation: Operation) -> bool:
+    """Whether the wave consists of one host of each hardware class."""
+    return operation.is_analyzed and operation.wave_index == 0 and not is_last_wave(operation)
+
+
+def count_free_slots(draft: Draft, *, needs_canary: bool) -> float:
+    """Return how many more hosts the current wave may complete."""
+    operation = draft.operation
+    if is_last_wave(operation):
+        return math.inf
+    free_count = operation.plan.wave_sizes[operation.wave_index] - len(operation.completed_hosts)
+    if operation.soak_started_at is not None:
+        return 0
+    if is_canary_wave(operation):
+        free_count = len(operation.plan.nodes) if needs_canary else 0
+    if free_count <= 0 and (outcome := draft.get_outcome(_build_wait(operation))):
+        return int(outcome.value is False)  # One more drain moves guests onto the empty hosts.
+    return free_count
+
+
+def advance_soak(draft: Draft) -> None:
+    """The wave is complete, and no host is in maintenance."""
+    operation = draft.operation
+    index, soak_started_at = operation.wave_index, operation.soak_started_at
+    if soak_started_at is None:
+        is_observed = not operation.is_analyzed or soaks.get_evidence(draft)
+        if (
+            draft.may_start
+            and is_observed
+            and (not _needs_guests(draft) or draft.require(_build_wait(operation)))
+        ):
+            draft.propose(records.SoakStarted(index))
+        return
+    name = f"wave:{index + 1}"
+    check = actions.CheckWave("soak", index)
+    if draft.require(actions.RecordWaveBaselines("soak", index)) and soaks.may_end_soak(
+        draft, name, soak_started_at, check
+    ):
+        draft.propose(records.SoakFinished(index))
+
+
+def _needs_guests(draft: Draft) -> bool:
+    """Without probes of the driver, a drained canary proves nothing. Creates go to it first."""
+    operation, evidence = draft.operation, soaks.get_evidence(draft)
+    roles = (item.role for item in draft.observed.backlogs.values() if item.role.runs_guests)
+    if evidence and all(role.name in evidence.probed_roles for role in roles):
+        return False
+    next_size = operation.plan.wave_sizes[operation.wave_index + 1]
+    if operation.policy.soak_s == 0 or len(operation.completed_hosts) >= next_size:
+        return False
+    return any(node.guest_count for node in operation.plan.nodes)
+
+
+def _build_wait(operation: Operation) -> actions.WaitForGuest:
+    timeout_s = min(operation.policy.soak_s / 20, _MAX_CREATE_WAIT_S)
+    completed_count = len(operation.completed_hosts)
+    return actions.WaitForGuest("soak", operation.wave_index, completed_count, timeout_s)

@@ -1,0 +1,1 @@
+"""The plan, the journal records, and the state that their replay builds."""

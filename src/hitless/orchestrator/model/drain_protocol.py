@@ -1,0 +1,114 @@
+"""The interface between the executor and the drain planner.
+
+    select_host -> (MaintenanceStarted) -> reserve -> drain -> ... -> release -> (MaintenanceEnded)
+
+The executor creates a planner for each pass: at the start, and after a crash, a resume or a change
+of direction. It cancels the previous pass first, so a new planner finds all that it needs through
+the driver. It repeats a call that raised ConnectionError.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import Literal, Protocol
+
+from hitless.orchestrator.driver import Driver
+from hitless.orchestrator.model.clock import Clock
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+
+DrainScope = Literal["all_guests", "guests_without_handoff"]
+
+
+class DrainContext(Protocol):
+    @property
+    def driver(self) -> Driver: ...
+
+    @property
+    def clock(self) -> Clock: ...
+
+    @property
+    def policy(self) -> Policy: ...
+
+    @property
+    def owner(self) -> str:
+        """The owner of the cordons: "upgrade", or "operator" for `hitless host drain`."""
+
+    @property
+    def unfinished_migrations(self) -> Mapping[str, MigrationStarted]:
+        """By migration ID: those that the journal shows as started and not finished."""
+
+    @property
+    def hosts_in_maintenance(self) -> Collection[str]: ...
+
+    @property
+    def has_active_maintenance(self) -> bool:
+        """Whether one of `hosts_in_maintenance` is neither deferred nor suspended."""
+
+    @property
+    def deferred_hosts(self) -> Collection[str]: ...
+
+    @property
+    def wave_remaining_count(self) -> int:
+        """The hosts of this wave that have not started, the one being selected included."""
+
+    @property
+    def reboot_duration_s(self) -> float: ...
+
+    @property
+    def automatic_resume_count(self) -> int:
+        """The pauses that have ended by themselves since the latest progress."""
+
+    def create_migration_id(self) -> str:
+        """Return an ID that no leader has used."""
+
+    def is_of_this_leader(self, migration_id: str) -> bool: ...
+
+    async def wait_until_running(self) -> None:
+        """Block while the operation is paused. Call it before starting each migration."""
+
+    async def record(self, record: MigrationStarted | MigrationFinished) -> None:
+        """Return once `record` is committed to the journal."""
+
+
+class DrainPlanner(Protocol):
+    async def run(self) -> None:
+        """Follow the fleet and its migrations until cancelled. Runs beside the other methods."""
+
+    async def select_host(
+        self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
+    ) -> str | None:
+        """Choose the next host, outside `full_racks`, with no effect on the cloud.
+
+        Returns None if a host in maintenance or a migration must finish first; the executor asks
+        again when a host leaves maintenance, and every second. Raises BlockedError when no safe
+        move is left. A paused executor calls it as its fresh check.
+        """
+
+    async def reserve(self, host: str, scope: DrainScope) -> bool:
+        """Cordon `host` and reserve destinations for its guests, or return False."""
+
+    async def drain(self, host: str, scope: DrainScope) -> bool:
+        """Return True once the cordoned `host` has no guest in `scope` and none incoming.
+
+        Also called without `reserve`, after a crash or for a host that is cordoned already: it
+        adopts migrations and reserves what is missing. Returns False to give the host up for now,
+        and raises BlockedError to pause the operation.
+        """
+
+    async def release(self, host: str) -> None:
+        """Cancel the reservations and migrations that empty `host`, and wait until they end.
+
+        Called for every host given to `reserve` or `drain`, right after its uncordon. A migration
+        that does not end in time is left to `run`, and blocks only the drains of its two hosts.
+        """
+
+    async def rebalance(self) -> None:
+        """Migrate guests until no move evens out a pool. Raises BlockedError."""
+
+    async def cancel_orphans(self) -> None:
+        """Release the reservations that no drain will start. `run` begins with this."""
+
+    def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
+        """How long `drain` is expected to take, for the host that `select_host` returned."""
+
+
+DrainPlannerFactory = Callable[[DrainContext], DrainPlanner]

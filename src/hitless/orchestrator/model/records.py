@@ -1,0 +1,363 @@
+"""The journal's record types, and the notices that share the event feed with them.
+
+In JSON each has a `type`: its class name in snake case. A record that ends in `Started` is an
+intent, and is committed before its effect.
+
+Format version 2 only adds to version 1. Each entry is stored under the oldest version that has it,
+so a standby that reads only version 1 can take over until the first entry that needs version 2.
+"""
+
+import re
+from typing import Literal, get_args
+
+import msgspec
+
+from hitless.orchestrator.control.analysis.model import Comparison
+from hitless.orchestrator.driver import Blocker, Move
+from hitless.orchestrator.model.plan import Plan, PlanStep, Strategy
+from hitless.orchestrator.model.policy import Policy
+from hitless.protocol.node_api import StepState
+
+JOURNAL_FORMAT_VERSION = 2
+# A ManualCommand whose subject is a format version. No entry of the operation may exceed it, so
+# a new kind of record must wait while `JournalState.max_format_version` is below its own version.
+LIMIT_FORMAT = "limit journal format"
+# The ManualCommands of a recovery. An older server replays a command that it does not know.
+RESTORE_DRIVER_STATE = "restore driver state"  # The driver's state is a backup's too.
+DROP_REBOOT = "drop pending reboot"  # Of the node in `subject`.
+END_ROLLBACK = "end rollback"  # The contract may have committed without any record.
+END_RECOVERY = "end recovery"  # The cloud is in no operation. It has this release and digest.
+
+# "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
+NodeAction = Literal[
+    "switch", "restore", "install", "undo", "reboot", "verify", "verify_undo", "rejoin"
+]
+# "restored": the node failed and runs its previous release. "abandoned": it is not done yet.
+MaintenanceResult = Literal["completed", "restored", "abandoned"]
+# "update": switch an outdated node, with a gate. "switch": `hitless node switch`, without one.
+# "rejoin": replace the fenced processes of a node that is not outdated.
+JobKind = Literal["update", "switch", "rejoin", "reboot"]
+# What the manifest's reboot commands have installed on a node.
+Platform = Literal["old", "changing", "new"]
+
+
+def _get_tag(class_name: str) -> str:
+    return re.sub(r"(?<!^)(?=[A-Z])", "_", class_name).lower()
+
+
+class _Tagged(msgspec.Struct, frozen=True, tag=_get_tag, tag_field="type"):
+    pass
+
+
+class OperationStarted(_Tagged, frozen=True):
+    """An upgrade, or the rollback that replaces it. The entry's sequence is the operation's ID."""
+
+    plan: Plan
+    window_end: float
+
+
+class PolicyChanged(_Tagged, frozen=True):
+    policy: Policy
+    window_end: float
+
+
+class StepStarted(_Tagged, frozen=True):
+    step: str  # PlanStep.name, such as "expand:servers", "role:host" or "activate".
+
+
+class StepFinished(_Tagged, frozen=True):
+    step: str
+
+
+class StepsReordered(_Tagged, frozen=True):
+    """Replaces the steps of a rollback, to restore first the roles that the others depend on."""
+
+    steps: tuple[PlanStep, ...]
+
+
+class MaintenanceStarted(_Tagged, frozen=True):
+    """Committed before the cordon. The node counts against the limit until MaintenanceEnded."""
+
+    node: str
+    role: str
+    strategy: Strategy
+    baseline: bytes = b""
+    runs_guests: bool = False
+    rack: str = ""
+    known_blockers: tuple[Blocker, ...] = ()  # In a rollback: checks that failed beforehand.
+
+
+class RebootPending(_Tagged, frozen=True):
+    """The node is switched in place. Its reboot is outstanding until the verify command passes."""
+
+    node: str
+    release: str  # Whose manifest has the reboot commands.
+    is_undo: bool = False
+    is_automatic: bool = False  # Otherwise it waits for `hitless host reboot`.
+
+
+class JobStarted(MaintenanceStarted, frozen=True, kw_only=True):
+    """A maintenance outside the plan. It needs no operation, and shares the host limit."""
+
+    kind: JobKind
+    release: str  # That the node runs afterwards.
+    reboot: RebootPending | None = None  # That a reboot performs, or that a switch makes pending.
+
+
+class MaintenanceResumed(_Tagged, frozen=True):
+    """Admits a node that a replaced upgrade has left in maintenance."""
+
+    node: str
+
+
+class MaintenanceEnded(_Tagged, frozen=True):
+    """Committed after the uncordon."""
+
+    node: str
+    result: MaintenanceResult
+
+
+class BaselineRecorded(_Tagged, frozen=True):
+    """Replaces the evidence that the node's next gate or soak compares with."""
+
+    node: str
+    baseline: bytes
+
+
+class ActionStarted(_Tagged, frozen=True):
+    node: str
+    action: NodeAction
+    step_id: str  # The ID under which the node agent applies it once.
+    release: str
+    boot_id: str = ""  # Of a reboot.
+
+
+class ActionFinished(_Tagged, frozen=True):
+    node: str
+    action: NodeAction
+    step_id: str
+    state: StepState
+    detail: str = ""
+    handoff_pause_ms: float | None = None
+
+
+class NodeFailed(_Tagged, frozen=True):
+    """A step or a gate failed. The node is restored next."""
+
+    node: str
+    blockers: tuple[Blocker, ...]
+
+
+class MigrationStarted(_Tagged, frozen=True):
+    move: Move
+    memory_mib: int
+
+
+class MigrationFinished(_Tagged, frozen=True):
+    move: Move
+    state: Literal["completed", "aborted"]
+    copied_mib: float = 0
+    detail: str = ""
+
+
+class SoakStarted(_Tagged, frozen=True):
+    wave_index: int
+
+
+class SoakFinished(_Tagged, frozen=True):
+    wave_index: int
+
+
+class StepSoakStarted(_Tagged, frozen=True):
+    """A soak after the step, or after the canaries of a role's step."""
+
+    step: str
+
+
+class StepSoakFinished(_Tagged, frozen=True):
+    step: str
+
+
+class EvidenceRecorded(_Tagged, frozen=True):
+    """The numbers at the end of a soak. The next leader takes each node's past from them."""
+
+    soak: str  # A step or a wave.
+    comparisons: tuple[Comparison, ...]
+
+
+class HarmFound(EvidenceRecorded, frozen=True):
+    """Cancels the running soaks. The next maintenance of each of `nodes` restores it."""
+
+    blockers: tuple[Blocker, ...]
+    nodes: tuple[str, ...]
+    steps: tuple[str, ...]  # To undo, in this order.
+
+
+class StepUndone(_Tagged, frozen=True):
+    """The step runs again after a resume."""
+
+    step: str
+
+
+class Paused(_Tagged, frozen=True):
+    """Starts a pause, or replaces the blockers of the current one."""
+
+    blockers: tuple[Blocker, ...]
+    needs_resume: bool  # Otherwise it ends by itself after a fresh check.
+
+
+class Resumed(_Tagged, frozen=True):
+    window_end: float
+
+
+class ReadyToFinalize(_Tagged, frozen=True):
+    """The upgrade holds here until `finalize` or `rollback`."""
+
+
+class FinalizeRequested(_Tagged, frozen=True):
+    window_end: float
+
+
+class OperationFinished(_Tagged, frozen=True):
+    state: Literal["finalized", "rolled_back"]
+
+
+class HostDeferred(_Tagged, frozen=True):
+    node: str
+    deferred: bool
+
+
+class PlatformObserved(_Tagged, frozen=True):
+    """The node's platform differs from what its recorded actions imply."""
+
+    node: str
+    platform: Platform
+
+
+class JournalRestored(_Tagged, frozen=True):
+    """The journal is a restored backup, so the cloud may have left the state of earlier entries."""
+
+
+class ManualCommand(_Tagged, frozen=True):
+    """An operator's command outside the plan, such as "host cordon" or "member remove"."""
+
+    command: str
+    subject: str
+    detail: str = ""
+
+
+_Version1Record = (
+    OperationStarted
+    | PolicyChanged
+    | StepStarted
+    | StepFinished
+    | MaintenanceStarted
+    | MaintenanceEnded
+    | BaselineRecorded
+    | ActionStarted
+    | ActionFinished
+    | NodeFailed
+    | MigrationStarted
+    | MigrationFinished
+    | SoakStarted
+    | SoakFinished
+    | Paused
+    | Resumed
+    | ReadyToFinalize
+    | FinalizeRequested
+    | OperationFinished
+    | HostDeferred
+    | ManualCommand
+)
+Record = (
+    _Version1Record
+    | StepsReordered
+    | RebootPending
+    | JobStarted
+    | PlatformObserved
+    | JournalRestored
+    | StepSoakStarted
+    | StepSoakFinished
+    | EvidenceRecorded
+    | HarmFound
+    | StepUndone
+    | MaintenanceResumed
+)
+_VERSION_1_REASONS = frozenset(
+    (
+        "member_unreachable",
+        "member_version_mismatch",
+        "insufficient_capacity",
+        "migration_not_converging",
+        "guest_not_migratable",
+        "step_failed",
+        "schema_lock_timeout",
+        "api_unhealthy",
+        "guest_probe_failed",
+        "window_closing",
+        "operator_hold",
+    )
+)
+
+
+def get_format_version(record: Record) -> int:
+    """Return the oldest format version that can express `record`."""
+    match record:
+        case OperationStarted(plan) if plan.replaced_releases:
+            return 2
+        case OperationStarted(plan) if plan.services:
+            return 2
+        case OperationStarted(Plan(policy=policy)) | PolicyChanged(policy) if (
+            policy.max_deferred_hosts
+        ):
+            return 2
+        case OperationStarted(plan):
+            blockers = plan.blockers
+        case MaintenanceStarted():
+            blockers = record.known_blockers
+        case NodeFailed() | Paused():
+            blockers = record.blockers
+        case ActionStarted(action="rejoin") | ActionFinished(action="rejoin"):
+            return 2
+        case _:
+            blockers = ()
+    has_old_reasons = all(blocker.reason in _VERSION_1_REASONS for blocker in blockers)
+    return 1 if type(record) in get_args(_Version1Record) and has_old_reasons else 2
+
+
+class Entry(_Tagged, frozen=True):
+    sequence: int  # From 1, without gaps.
+    time: float
+    epoch: int
+    record: Record
+    actor: str = ""  # The user who gave the command; empty for the orchestrator itself.
+
+
+class UpcomingNodes(_Tagged, frozen=True):
+    """Notice: the nodes of `role` that are expected to enter maintenance next, in order."""
+
+    role: str
+    nodes: tuple[str, ...]
+
+
+class StepProgress(_Tagged, frozen=True):
+    """Notice: the rows of a schema step, or the nodes of a stage or role step."""
+
+    step: str
+    completed_count: int
+    total_count: int
+
+
+class ActionObserved(_Tagged, frozen=True):
+    """Notice: the node agent has answered, and ActionFinished is not committed yet."""
+
+    node: str
+    action: NodeAction
+
+
+class Heartbeat(_Tagged, frozen=True):
+    """Notice: sent on an idle feed, so that a client can detect a stopped server."""
+
+
+Notice = UpcomingNodes | StepProgress | ActionObserved | Heartbeat  # Never stored.
+Event = Entry | Notice

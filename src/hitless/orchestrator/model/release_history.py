@@ -1,0 +1,43 @@
+"""Tracks which releases and bundles the cloud runs, has rejected, and may have left on a node."""
+
+from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.protocol.installation import is_hitless_release
+
+
+def start_upgrade(state: JournalState, plan: Plan) -> None:
+    release = plan.target_release
+    state.source_releases[release] = plan.source_release
+    state.replaced_releases[release] = plan.replaced_releases
+    if state.bundle_digests.get(release, plan.bundle_digest) != plan.bundle_digest:
+        state.reused_releases.add(release)
+    state.bundle_digests[release] = plan.bundle_digest
+    state.rolled_back_releases.difference_update(plan.list_releases())
+    if not is_hitless_release(release):
+        state.cloud_release = plan.source_release
+
+
+def finish_operation(state: JournalState, operation: Operation) -> None:
+    plan = operation.plan
+    removed_nodes, state.recently_removed_nodes = state.recently_removed_nodes, set()
+    if is_hitless_release(plan.target_release):
+        return
+    state.cloud_release, state.has_stale_driver_state = plan.target_release, False
+    state.has_complete_driver_state = True
+    if operation.is_rollback:
+        releases = (*plan.replaced_releases, operation.newer_release)
+        state.rolled_back_releases.update(releases)
+        digests = {(r, state.bundle_digests[r]) for r in releases if r in state.bundle_digests}
+        for node in removed_nodes | state.requested_removals:
+            state.unrestored_nodes.setdefault(node, set()).update(digests)
+
+
+def end_recovery(state: JournalState, release: str, digest: str) -> None:
+    """The cloud is in no operation, and runs that bundle. `digest` is empty if no node answered."""
+    state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
+    if digest:
+        state.bundle_digests[release] = digest
+    elif release != state.cloud_release:
+        state.bundle_digests.pop(release, None)
+    state.cloud_release = release
+    state.rolled_back_releases.discard(release)

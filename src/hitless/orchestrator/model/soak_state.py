@@ -1,0 +1,63 @@
+"""The part of an operation's state that describes its canaries, step soaks and evidence."""
+
+import dataclasses
+
+from hitless.orchestrator.control.analysis.model import Comparison
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
+
+
+@dataclasses.dataclass
+class SoakState:
+    hardware_classes: dict[str, str] = dataclasses.field(default_factory=dict)  # By node.
+    # By node, in the order of their completion: its latest completed maintenance.
+    changes: dict[str, records.MaintenanceStarted] = dataclasses.field(default_factory=dict)
+    # The following two are by part. A canary is a changed node whose class has not soaked.
+    canaries: dict[str, set[str]] = dataclasses.field(default_factory=dict)
+    soaked_classes: dict[str, set[str]] = dataclasses.field(default_factory=dict)
+    start_times: dict[str, float] = dataclasses.field(default_factory=dict)  # By soaking step.
+    soaked_steps: set[str] = dataclasses.field(default_factory=set)
+    comparisons: tuple[Comparison, ...] = ()  # The latest journaled ones.
+    past_values: dict[tuple[str, str], float] = dataclasses.field(default_factory=dict)
+    # What has to be reverted after harm. A canary in maintenance is listed before its change.
+    harmed_nodes: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    harmful_steps: list[str] = dataclasses.field(default_factory=list)
+    has_harm: bool = False  # Until the operator resumes.
+    attempt_index: int = 0  # Counts the resumes after harm, each of which restarts the tests.
+
+    def get_class(self, node: str) -> str:
+        return self.hardware_classes.get(node, "")
+
+    def has_soaked(self, part: str, node: str) -> bool:
+        """Whether the hardware class of `node` has soaked."""
+        return self.get_class(node) in self.soaked_classes.get(part, ())
+
+    def add_change(self, start: records.MaintenanceStarted) -> None:
+        self.changes.pop(start.node, None)
+        self.changes[start.node] = start
+        if not self.has_soaked(start.role, start.node):
+            self.canaries.setdefault(start.role, set()).add(start.node)
+
+    def remove_change(self, node: str, part: str) -> None:
+        """After harm, the node's class needs another canary."""
+        self.changes.pop(node, None)
+        self.canaries.get(part, set()).discard(node)
+        self.soaked_classes.get(part, set()).discard(self.get_class(node))
+
+    def accept_canaries(self, part: str) -> None:
+        classes = map(self.get_class, self.canaries.pop(part, ()))
+        self.soaked_classes.setdefault(part, set()).update(classes)
+
+    def accept_host_canaries(self) -> None:
+        for part, nodes in list(self.canaries.items()):
+            if any(self.changes[node].runs_guests for node in nodes & self.changes.keys()):
+                self.accept_canaries(part)
+
+    def accept_harm(self) -> None:
+        """The operator resumes."""
+        self.attempt_index += self.has_harm
+        self.has_harm = False
+        self.harmed_nodes = {node: self.harmed_nodes[node] for node in self.list_nodes_to_restore()}
+
+    def list_nodes_to_restore(self) -> list[str]:
+        return sorted(node for node in self.harmed_nodes if node in self.changes)

@@ -1,0 +1,184 @@
+"""The state that the journal describes. `replay` advances it."""
+
+import dataclasses
+from typing import Literal
+
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.soak_state import SoakState
+from hitless.orchestrator.model.status import State
+from hitless.orchestrator.model.targets import TARGET_RULES, TargetRules
+
+Platform = records.Platform
+
+
+class JournalError(Exception):
+    """An entry does not fit the entries before it."""
+
+
+@dataclasses.dataclass
+class Maintenance:
+    start: records.MaintenanceStarted
+    operation_id: int
+    started_at: float
+    baseline: bytes
+    pending: records.ActionStarted | None = None
+    pending_since: float = 0
+    succeeded: set[tuple[records.NodeAction, str]] = dataclasses.field(default_factory=set)
+    has_actions: bool = False
+    failure: tuple[Blocker, ...] = ()
+    harm: tuple[Blocker, ...] = ()  # It only restores the node, because of these.
+    is_removed: bool = False  # By `host remove`, since it started.
+    is_reversed: bool = False  # It reverts the work of another operation or maintenance.
+    # A replaced upgrade left it. It holds its slot, and is admitted again in plan order.
+    is_suspended: bool = False
+
+    @property
+    def job(self) -> records.JobStarted | None:
+        return self.start if isinstance(self.start, records.JobStarted) else None
+
+
+@dataclasses.dataclass
+class Operation:
+    operation_id: int
+    plan: Plan
+    policy: Policy
+    window_end: float
+    started_at: float
+    finished_at: float | None = None
+    result: Literal["finalized", "rolled_back"] | None = None
+    started_steps: dict[str, float] = dataclasses.field(default_factory=dict)
+    finished_steps: dict[str, float] = dataclasses.field(default_factory=dict)
+    completed_hosts: set[str] = dataclasses.field(default_factory=set)
+    baselines: dict[str, bytes] = dataclasses.field(default_factory=dict)  # Of completed hosts.
+    wave_index: int = 0
+    soak_started_at: float | None = None
+    soak_s: float = 0  # During which any soak ran, up to `soak_counted_at`.
+    soak_counted_at: float = 0
+    soaks: SoakState = dataclasses.field(default_factory=SoakState)
+    # `JournalState.completed_releases` at its start.
+    initial_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
+    pause: records.Paused | None = None
+    paused_at: float = 0
+    paused_s: float = 0
+    automatic_resume_count: int = 0  # Since the last progress or operator's resume.
+    is_ready: bool = False
+    is_finalize_requested: bool = False
+    migrated_mib: float = 0
+    rollback_requested_by: str | None = None  # The command has yet to replace this upgrade.
+    previous_operation_id: int = 0
+    resume_sequence: int = 0  # Of the operator's latest resume.
+    blocker_sequence: int = 0  # Of the latest entry that gave a resume more to accept.
+    has_new_window: bool = False  # The operator has set it during this pause.
+    is_irreversible: bool = False  # Although no recorded step has ended its rollback.
+    # The following belong to a rollback.
+    is_reordered: bool = False
+    # By completed host: the checks that failed before its turn.
+    known_blockers: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    accepted_blockers: set[Blocker] = dataclasses.field(default_factory=set)  # By a resume.
+
+    @property
+    def newer_release(self) -> str:
+        return self.plan.source_release if self.is_rollback else self.plan.target_release
+
+    @property
+    def older_release(self) -> str:
+        return self.plan.target_release if self.is_rollback else self.plan.source_release
+
+    @property
+    def is_rollback(self) -> bool:
+        return self.plan.direction == "rollback"
+
+    @property
+    def rules(self) -> TargetRules:
+        return TARGET_RULES[self.plan.direction]
+
+    @property
+    def is_analyzed(self) -> bool:
+        return self.plan.is_analyzed(self.policy)
+
+    @property
+    def may_finalize(self) -> bool:
+        return self.is_finalize_requested or self.policy.finalize
+
+    @property
+    def is_holding(self) -> bool:
+        return self.is_ready and not self.may_finalize
+
+    @property
+    def is_activated(self) -> bool:
+        return "activate" in self.finished_steps
+
+    @property
+    def state(self) -> State:
+        if self.result:
+            return self.result
+        if self.pause:
+            return "paused"
+        if self.is_holding:
+            return "ready_to_finalize"
+        return "rolling_back" if self.is_rollback else "running"
+
+    def count_soak_time(self, time: float) -> None:
+        """Call it before a soak starts or ends. Soaks of different roles overlap."""
+        if self.soak_started_at is not None or self.soaks.start_times:
+            self.soak_s += time - self.soak_counted_at
+        self.soak_counted_at = time
+
+    def end_pause(self, time: float) -> None:
+        if self.pause:
+            self.paused_s += time - self.paused_at
+            self.pause, self.has_new_window = None, False
+
+
+@dataclasses.dataclass
+class JournalState:
+    sequence: int = 0
+    replan_sequence: int = 0  # Of the latest entry that outdates what a pass has observed.
+    operation: Operation | None = None  # The latest, finished or not.
+    # The following outlive an upgrade that turns into a rollback.
+    maintenances: dict[str, Maintenance] = dataclasses.field(default_factory=dict)
+    migrations: dict[str, records.MigrationStarted] = dataclasses.field(default_factory=dict)
+    platforms: dict[str, Platform] = dataclasses.field(default_factory=dict)
+    # By node: the releases whose install command has started and is not undone, oldest first.
+    installed_releases: dict[str, list[str]] = dataclasses.field(default_factory=dict)
+    # By node and part: the target of its latest completed maintenance.
+    completed_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
+    attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
+    deferred_hosts: set[str] = dataclasses.field(default_factory=set)
+    removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
+    recently_removed_nodes: set[str] = dataclasses.field(default_factory=set)  # In this upgrade.
+    # They lacked the target when the upgrade started, and are untouched or rolled back.
+    unchanged_nodes: set[str] = dataclasses.field(default_factory=set)
+    requested_removals: set[str] = dataclasses.field(default_factory=set)  # With no known result.
+    # By command and host: the sequence of the operator's latest one, such as "host cordon".
+    command_sequences: dict[tuple[str, str], int] = dataclasses.field(default_factory=dict)
+    may_have_probes: bool = False  # The driver may have been asked for evidence.
+    # The following outlive every operation.
+    source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
+    replaced_releases: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
+    pending_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
+    # An upgrade's reboot supersedes these, and its rollback makes them pending again.
+    earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
+    job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    cloud_release: str = ""  # That the cloud is fully on.
+    bundle_digests: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
+    reused_releases: set[str] = dataclasses.field(default_factory=set)  # With several digests.
+    # They have completed a maintenance, and were not removed since.
+    maintained_nodes: set[str] = dataclasses.field(default_factory=set)
+    rolled_back_releases: set[str] = dataclasses.field(default_factory=set)
+    # Removed nodes that a rollback could not restore: the releases and digests that they may run.
+    unrestored_nodes: dict[str, set[tuple[str, str]]] = dataclasses.field(default_factory=dict)
+    # The following last until the next operation starts.
+    manually_switched_nodes: set[str] = dataclasses.field(default_factory=set)
+    is_restored: bool = False  # Until a recovery has compared the cloud with the journal.
+    discarded_operation: Operation | None = None  # That was unfinished at the restore's backup.
+    has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
+    has_complete_driver_state: bool = False  # An operation has ended since it was last stale.
+    # While hitless itself is upgraded: the newest journal format that its previous version reads.
+    max_format_version: int | None = None
+
+    def get_unfinished_operation(self) -> Operation | None:
+        return self.operation if self.operation and not self.operation.result else None

@@ -1,0 +1,1 @@
+"""Pure functions that plan an operation, forecast it, and plan its drains."""

@@ -1,0 +1,285 @@
+"""Follows the cloud's unfinished migrations, and admits reserved ones against link bandwidth."""
+
+import asyncio
+import collections
+import dataclasses
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+from msgspec.structs import replace
+
+from hitless.orchestrator.driver import Blocker, Migration, Move
+from hitless.orchestrator.model.drain_protocol import DrainContext
+from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.guests import (
+    BusyGuests,
+    compute_demand,
+    describe_busy_guest,
+)
+from hitless.orchestrator.planning.drain.links import (
+    Link,
+    Path,
+    admit_rate,
+    find_path,
+    get_path_rate,
+)
+from hitless.orchestrator.planning.drain.refusals import MAX_CAUSE_LENGTH
+from hitless.placement.model import Guest
+
+# A migration is cancelled after this multiple of its expected duration, plus the constant, without
+# reported progress.
+_TIMEOUT_FACTOR = 20
+_TIMEOUT_BASE_S = 25.0
+# A cancelled migration is overdue after this time without progress, since its end needs both hosts.
+_CANCELLATION_TIMEOUT_S = 20.0
+# Of its rate, a migration keeps this for forwarded packets from its switchover to its completion.
+# That also bounds how many guests depend on forwarding while a network node is silent.
+_FORWARDING_RATE_RATIO = 0.25
+
+
+@dataclasses.dataclass
+class Transfer:
+    move: Move
+    guest: Guest
+    path: Path
+    drained_host: str  # The source; for an eviction, the host that needs the space.
+    state: Literal["reserved", "admitted", "running", "cancelling"] = "reserved"
+    link_mib_per_s: float = 0
+    throttle_ratio: float = 0
+    copied_mib: float = 0
+    has_switched: bool = False
+    deadline: float = float("inf")
+    cancellation_deadline: float = float("inf")
+
+    def is_overdue(self) -> bool:
+        return asyncio.get_running_loop().time() > self.cancellation_deadline
+
+
+@dataclasses.dataclass
+class Drain:
+    """A host whose reserved migrations are being started."""
+
+    changed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    completed_count: int = 0
+    has_aborted: bool = False  # A guest lost its reservation since this was last cleared.
+    failures: list[Migration] = dataclasses.field(default_factory=list)
+
+
+class Migrations:
+    def __init__(self, context: DrainContext, fleet: Fleet, busy_guests: BusyGuests) -> None:
+        self._context = context
+        self._fleet = fleet
+        self._busy_guests = busy_guests
+        self._poll_lock = asyncio.Lock()
+        self._by_host: dict[str, dict[str, Transfer]] = {}
+        self.transfers: dict[str, Transfer] = {}
+        self.drains: dict[str, Drain] = {}  # The oldest first, which is the admission priority.
+        self.tracked = asyncio.Event()  # Set when a migration is added.
+
+    def list_transfers(self, drained_host: str) -> list[Transfer]:
+        return list(self._by_host.get(drained_host, {}).values())
+
+    def compute_backlog_mib(self) -> collections.Counter[Link]:
+        backlog_mib: collections.Counter[Link] = collections.Counter()
+        for transfer in self.transfers.values():
+            for link in transfer.path:
+                backlog_mib[link] += transfer.guest.memory_mib
+        return backlog_mib
+
+    def track(self, move: Move, drained_host: str) -> Transfer:
+        self._forget(move.migration_id)
+        source, destination = map(self._fleet.hosts.get, (move.source, move.destination))
+        guests = source.guests if source else ()
+        guest = next((item for item in guests if item.guest_id == move.guest_id), None)
+        path = find_path(source, destination) if source and destination else ()
+        transfer = Transfer(move, guest or Guest(move.guest_id, 0), path, drained_host)
+        self.transfers[move.migration_id] = transfer
+        self._by_host.setdefault(drained_host, {})[move.migration_id] = transfer
+        self.tracked.set()
+        return transfer
+
+    async def refresh_host(self, name: str) -> None:
+        self._fleet.update({name: await self._context.driver.get_host(name)})
+
+    async def poll(self) -> None:
+        """Adopt unknown migrations, retire finished ones, and admit what then fits."""
+        async with self._poll_lock:
+            known_ids = self.transfers.keys() | self._context.unfinished_migrations.keys()
+            migrations = await self._context.driver.list_migrations(known_ids)
+            finished = []
+            for migration in migrations:
+                known_ids.discard(migration.move.migration_id)
+                if migration.state in ("completed", "aborted"):
+                    finished.append(replace(migration, detail=migration.detail[:MAX_CAUSE_LENGTH]))
+                elif migration.move.migration_id not in self.transfers:
+                    await self._adopt(migration)
+                else:
+                    self._observe_progress(migration)
+            finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
+            for migration in finished:
+                self._retire(migration)
+            self.admit()
+            await asyncio.gather(*map(self._record_outcome, finished))
+
+    def admit(self) -> None:
+        """Give free bandwidth to reserved migrations, and wake the drains that must start them."""
+        admitted: dict[Link, float] = collections.defaultdict(float)
+        for transfer in self.transfers.values():
+            if transfer.link_mib_per_s and not transfer.is_overdue():
+                ratio = _FORWARDING_RATE_RATIO if transfer.has_switched else 1
+                _add_rate(admitted, transfer.path, transfer.link_mib_per_s * ratio)
+        for name, drain in self.drains.items():
+            if self._admit_drain(self.list_transfers(name), admitted):
+                drain.changed.set()
+
+    async def start(self, transfer: Transfer) -> None:
+        context, move = self._context, transfer.move
+        await context.wait_until_running()
+        await self.refresh_host(move.destination)
+        destination = self._fleet.hosts.get(move.destination)
+        if destination is None or destination.cordons:
+            await self.cancel([transfer])
+        if transfer.state != "admitted":
+            return
+        if move.migration_id not in context.unfinished_migrations:
+            await context.record(MigrationStarted(move, transfer.guest.memory_mib))
+        await context.driver.start_migration(
+            move.migration_id, transfer.link_mib_per_s, transfer.throttle_ratio
+        )
+        self._mark_running(transfer)
+
+    async def cancel(self, transfers: Iterable[Transfer]) -> None:
+        for transfer in transfers:
+            if transfer.state != "cancelling":
+                await self._context.driver.cancel_migration(transfer.move.migration_id)
+                self._mark_cancelling(transfer)
+
+    def list_overdue_transfers(self) -> list[Transfer]:
+        return [transfer for transfer in self.transfers.values() if transfer.is_overdue()]
+
+    def _admit_drain(self, transfers: Sequence[Transfer], admitted: dict[Link, float]) -> bool:
+        waiting = [item for item in transfers if item.state == "reserved" and item.path]
+        is_idle, has_admitted = len(waiting) == len(transfers), False
+        waiting = [item for item in waiting if _has_spare_rate(item.path[0], admitted)]
+        # A guest that was busy before goes first, because its quiet period may end.
+        waiting.sort(
+            key=lambda item: (item.move.guest_id not in self._busy_guests, -item.guest.memory_mib)
+        )
+        starved: Transfer | None = None
+        for transfer in waiting:
+            if not _has_spare_rate(transfer.path[0], admitted):
+                continue
+            if not (rate := self.choose_rate(transfer)):
+                continue
+            if admit_rate(transfer.path, rate, admitted):
+                transfer.state, transfer.link_mib_per_s, has_admitted = "admitted", rate, True
+                _add_rate(admitted, transfer.path, rate)
+            else:
+                starved = starved or transfer
+        if starved and is_idle and not has_admitted:
+            # Keep younger drains off the busy links, or small shares could occupy them forever.
+            rate = self.choose_rate(starved)
+            busy_links = (link for link in starved.path if not admit_rate((link,), rate, admitted))
+            _add_rate(admitted, tuple(busy_links), rate)
+        return has_admitted
+
+    def choose_rate(self, transfer: Transfer) -> float:
+        """Return 0 for a guest that cannot be migrated now."""
+        source = self._fleet.hosts.get(transfer.move.source)
+        guests = source.guests if source else ()
+        guest = next((item for item in guests if item.guest_id == transfer.move.guest_id), None)
+        now = asyncio.get_running_loop().time()
+        if source is None or guest is None or not guest.running:
+            return 0
+        if self._busy_guests.find_blocker(guest, source, now):
+            return 0
+        transfer.throttle_ratio = self._busy_guests.get_throttle_ratio(guest, now)
+        rate = get_path_rate(transfer.path)
+        demand = compute_demand(guest, rate, transfer.throttle_ratio)
+        if not demand.converges:
+            return 0
+        return rate if guest.guest_id in self._busy_guests else rate * demand.link_share
+
+    def _mark_running(self, transfer: Transfer) -> None:
+        copy_s = transfer.guest.memory_mib / (transfer.link_mib_per_s or float("inf"))
+        timeout_s = _TIMEOUT_BASE_S + _TIMEOUT_FACTOR * copy_s
+        transfer.state, transfer.deadline = "running", asyncio.get_running_loop().time() + timeout_s
+
+    def _mark_cancelling(self, transfer: Transfer) -> None:
+        transfer.state = "cancelling"
+        transfer.cancellation_deadline = asyncio.get_running_loop().time() + _CANCELLATION_TIMEOUT_S
+
+    def _observe_progress(self, migration: Migration) -> None:
+        transfer = self.transfers[migration.move.migration_id]
+        transfer.has_switched = migration.has_switched
+        has_progressed = migration.is_waiting or migration.copied_mib > transfer.copied_mib
+        if transfer.state == "running" and has_progressed:
+            transfer.copied_mib = migration.copied_mib
+            self._mark_running(transfer)
+        elif transfer.state == "cancelling" and has_progressed:
+            transfer.copied_mib = migration.copied_mib
+            self._mark_cancelling(transfer)
+
+    async def _adopt(self, migration: Migration) -> None:
+        move = migration.move
+        for name in (move.source, move.destination):
+            await self.refresh_host(name)
+        if move.migration_id not in self.transfers:
+            transfer = self.track(move, move.source)
+            if migration.state == "running":
+                transfer.link_mib_per_s = migration.link_mib_per_s
+                self._mark_running(transfer)
+
+    def _describe_missing(self, migration_id: str) -> Migration:
+        known = (
+            self.transfers.get(migration_id) or self._context.unfinished_migrations[migration_id]
+        )
+        return Migration(known.move, "aborted", reason="cancelled", detail="unknown to the cloud")
+
+    def _retire(self, migration: Migration) -> None:
+        if (transfer := self._forget(migration.move.migration_id)) is None:
+            return
+        now, source = asyncio.get_running_loop().time(), self._fleet.hosts.get(transfer.move.source)
+        guest_id = transfer.move.guest_id
+        if source and migration.reason == "not_converging":
+            self._busy_guests.add_refusal(describe_busy_guest(transfer.guest, source), now)
+        elif migration.reason == "not_migratable":
+            detail = f"guest {guest_id} on {transfer.move.source}: {migration.detail}"
+            self._busy_guests.add_refusal(Blocker("guest_not_migratable", guest_id, detail), now)
+        if drain := self.drains.get(transfer.drained_host):
+            drain.completed_count += migration.state == "completed"
+            drain.has_aborted |= migration.state == "aborted"
+            if migration.reason == "failed" or (migration.reason and now > transfer.deadline):
+                drain.failures.append(migration)
+            drain.changed.set()
+
+    def _forget(self, migration_id: str) -> Transfer | None:
+        if transfer := self.transfers.pop(migration_id, None):
+            siblings = self._by_host[transfer.drained_host]
+            del siblings[migration_id]
+            if not siblings:
+                del self._by_host[transfer.drained_host]
+        return transfer
+
+    async def _record_outcome(self, migration: Migration) -> None:
+        if migration.move.migration_id in self._context.unfinished_migrations:
+            is_completed = migration.state == "completed"
+            detail = ": ".join(filter(None, (migration.reason, migration.detail)))
+            await self._context.record(
+                MigrationFinished(
+                    migration.move,
+                    "completed" if is_completed else "aborted",
+                    migration.copied_mib,
+                    detail,
+                )
+            )
+
+
+def _add_rate(admitted: dict[Link, float], path: Path, rate: float) -> None:
+    for link in path:
+        admitted[link] += rate
+
+
+def _has_spare_rate(link: Link, admitted: dict[Link, float]) -> bool:
+    return admitted[link] < link.mib_per_s * 0.999

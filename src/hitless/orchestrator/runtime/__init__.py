@@ -1,0 +1,1 @@
+"""The executor and its effects: all I/O of the orchestrator."""

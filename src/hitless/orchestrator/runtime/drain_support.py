@@ -1,0 +1,88 @@
+"""Gives a drain planner what it needs from the orchestrator."""
+
+import functools
+import itertools
+from collections.abc import Callable, Collection, Mapping
+
+from hitless.orchestrator.control.limits import get_occupancy
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.drain_protocol import DrainPlanner
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.runtime.environment import Environment
+
+
+class DrainSupport:
+    """Implements DrainContext. Without an operation it serves a drain outside the plan."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation | None,
+        owner: str = "operator",
+        is_halted: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self.driver = environment.driver
+        self.clock = environment.clock
+        self.owner = owner
+        self._environment = environment
+        self._recorder = environment.recorder
+        self._operation = operation
+        self._is_halted = is_halted
+        time_us = int(self.clock.get_time() * 1e6)
+        self._prefix = f"{self.owner}-{self._recorder.epoch}-{time_us:x}"
+        self._counter = itertools.count(1)
+
+    @functools.cached_property
+    def planner(self) -> DrainPlanner:
+        return self._environment.create_drain_planner(self)
+
+    @property
+    def policy(self) -> Policy:
+        return self._operation.policy if self._operation else Policy()
+
+    @property
+    def unfinished_migrations(self) -> Mapping[str, records.MigrationStarted]:
+        return self._recorder.state.migrations
+
+    @property
+    def hosts_in_maintenance(self) -> Collection[str]:
+        maintenances = self._recorder.state.maintenances
+        return {node for node, item in maintenances.items() if item.start.runs_guests}
+
+    @property
+    def has_active_maintenance(self) -> bool:
+        return get_occupancy(self._recorder.state, "", runs_guests=True).active_count > 0
+
+    @property
+    def deferred_hosts(self) -> Collection[str]:
+        return self._recorder.state.deferred_hosts
+
+    @property
+    def wave_remaining_count(self) -> int:
+        operation = self._operation
+        if operation is None or not operation.plan.wave_sizes:
+            return 1
+        started_count = len(operation.completed_hosts) + len(self.hosts_in_maintenance)
+        return max(1, operation.plan.wave_sizes[operation.wave_index] - started_count)
+
+    @property
+    def reboot_duration_s(self) -> float:
+        return self._operation.plan.reboot_duration_s if self._operation else 0
+
+    @property
+    def automatic_resume_count(self) -> int:
+        return self._operation.automatic_resume_count if self._operation else 0
+
+    def create_migration_id(self) -> str:
+        return f"{self._prefix}-{next(self._counter)}"
+
+    def is_of_this_leader(self, migration_id: str) -> bool:
+        return migration_id.split("-")[-3:-2] == [str(self._recorder.epoch)]
+
+    async def wait_until_running(self) -> None:
+        while self._is_halted():
+            await self._recorder.wait_for_change(self._recorder.revision, 3600)
+
+    async def record(self, record: records.MigrationStarted | records.MigrationFinished) -> None:
+        await self._recorder.record(record)

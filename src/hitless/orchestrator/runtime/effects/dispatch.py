@@ -1,0 +1,151 @@
+"""Maps each action of an operation to the coroutine that performs it."""
+
+import asyncio
+import functools
+from typing import Any
+
+from hitless.orchestrator.control import actions, limits
+from hitless.orchestrator.control.observations import JobObservations
+from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.orchestrator.runtime.drain_support import DrainSupport
+from hitless.orchestrator.runtime.effects import preparation, soaks
+from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
+from hitless.orchestrator.runtime.effects.health import check_health
+from hitless.orchestrator.runtime.effects.signals import check_signals
+from hitless.orchestrator.runtime.effects.steps import StepEffects
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.maintenance import CORDON_OWNER, NodeMaintenance, Reporter
+from hitless.orchestrator.runtime.preflight import (
+    find_unmet_preconditions,
+    require_responsive_services,
+    verify_platforms,
+)
+from hitless.orchestrator.runtime.survey import list_hosts
+
+_RETRY_DELAY_S = 0.1  # Of a maintenance that has ended without its change.
+
+
+class OperationEffects:
+    """Lasts for one pass, as its drain planner does."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        reporter: Reporter,
+        jobs: JobObservations,
+        evidence: EvidenceCollector,
+    ) -> None:
+        self._evidence = evidence
+        self._environment = environment
+        self._operation = operation
+        self._reporter = reporter
+        self._jobs = jobs
+        self._steps = StepEffects(environment, operation)
+        self._soak_checks = soaks.SoakChecks(
+            environment, operation, evidence, reporter.report_failure
+        )
+        is_halted = functools.partial(limits.is_halted, environment.recorder.state, operation, jobs)
+        self._drains = DrainSupport(environment, operation, CORDON_OWNER, is_halted)
+        self._admitted: dict[str, NodeMaintenance] = {}  # Until their coroutines start.
+
+    def submit_intent(self, action: actions.Action[Any]) -> None:
+        """Call it with the record that starts `action`, so that one commit serves both."""
+        if isinstance(action, actions.MaintainNode):
+            maintenance = self._admitted[action.subject] = self._create_maintenance(action.subject)
+            if action.node.strategy == "switch":
+                maintenance.actions.submit_intent("switch", self._operation.plan.target_release)
+
+    async def perform(self, action: actions.Action[Any]) -> object:
+        """Return the value of `action`, or raise BlockedError."""
+        environment, operation, steps = self._environment, self._operation, self._steps
+        match action:
+            case actions.CheckHealth():
+                return await check_health(environment, operation, self._jobs)
+            case actions.PrestartSuccessors(node):
+                await preparation.prestart_successors(environment, operation, node)
+            case actions.RecordBaseline(node):
+                return await preparation.record_baseline(environment, operation, node)
+            case actions.MaintainNode(node):
+                return await self._maintain_node(node)
+            case actions.AdoptMaintenance(node):
+                return await self._create_maintenance(node).run(is_adopted=True)
+            case actions.SelectDrain():
+                return await self._select_drain(action)
+            case actions.FollowMigrations():
+                await self._drains.planner.run()
+            case actions.CheckSignals(gate=gate):
+                return await check_signals(
+                    environment, operation, gate, self._reporter.report_failure
+                )
+            case actions.CommitStart():
+                await environment.recorder.commit()
+            case actions.RunPreflight():
+                return await steps.run_preflight()
+            case actions.CheckPreconditions(inventory=inventory):
+                arguments = (steps.transition, inventory.survey, operation.window_end)
+                return tuple(await find_unmet_preconditions(environment, *arguments))
+            case actions.StageRole(_, role, inventory, keeps_last_node):
+                return await steps.stage_role(role, inventory, keeps_last_node=keeps_last_node)
+            case actions.PreferChangedHosts(inventory=inventory):
+                await steps.prefer_changed_hosts(inventory)
+            case actions.ClearPreferredHosts():
+                await call_with_retry(lambda: environment.driver.set_preferred(()))
+            case actions.SaveRestoredBundle():
+                await steps.save_restored_bundle()
+            case actions.SurveyPart(_, part, keeps_last_node):
+                return await steps.survey_part(part, keeps_last_node=keeps_last_node)
+            case actions.VerifyPlatforms():
+                await verify_platforms(environment, steps.transition)
+                await require_responsive_services(environment)
+            case actions.CountRemainingNodes():
+                return len((await steps.find_remaining_nodes())[1])
+            case actions.AdvanceStep(step=step):
+                return await steps.advance_step(step)
+            case actions.WaitForGuest(timeout_s=timeout_s):
+                return await soaks.wait_for_guest(environment, operation, timeout_s)
+            case actions.RecordWaveBaselines():
+                await soaks.record_wave_baselines(environment, operation)
+            case actions.CheckWave():
+                return await self._soak_checks.check_wave()
+            case actions.CheckChangedNodes(name):
+                return await self._soak_checks.check_step(name)
+            case actions.FindCordonedHosts():
+                hosts = await list_hosts(environment)
+                return frozenset(name for name, host in hosts.items() if host.cordons)
+            case actions.CollectEvidence():
+                return await self._evidence.collect_interval(action, self._reporter.report_failure)
+            case actions.RecordEvidence(soak):
+                self._evidence.record_evidence(soak)
+            case actions.StopEvidence():
+                await self._evidence.stop_collection()
+            case actions.UndoStep(name):
+                return await steps.undo_step(name)
+            case _:
+                raise TypeError(f"{action} is no action of an operation")
+        return True
+
+    def _create_maintenance(self, node: str) -> NodeMaintenance:
+        transition = self._steps.transition
+        return NodeMaintenance(
+            self._environment, self._operation, transition, node, self._drains, self._reporter
+        )
+
+    async def _maintain_node(self, node: str) -> records.MaintenanceResult:
+        result = await self._admitted.pop(node).run(is_adopted=False)
+        if result != "completed":
+            await asyncio.sleep(_RETRY_DELAY_S)
+        return result
+
+    async def _select_drain(self, action: actions.SelectDrain) -> actions.DrainChoice:
+        planner, candidates = self._drains.planner, action.candidates
+        try:
+            host = await call_with_retry(lambda: planner.select_host(candidates, action.full_racks))
+        except BlockedError as error:
+            return actions.DrainChoice(blockers=error.blockers)
+        if host is None:
+            return actions.DrainChoice()
+        return actions.DrainChoice(host, planner.estimate_drain_s(host, candidates[host]))

@@ -1,0 +1,148 @@
+"""Collects the evidence of a soak from the nodes that the operation has completed."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from typing import NoReturn
+
+from hitless.orchestrator.control.actions import NodeCheck
+from hitless.orchestrator.control.observations import Failure
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.parts import list_excluded_components
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.runtime import gates
+from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
+from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.protocol.installation import is_hitless_release
+
+_GUEST_POLL_INTERVAL_S = 0.5
+_REASONS_WITHOUT_HARM = ("member_unreachable", "api_unhealthy")
+
+
+async def wait_for_guest(environment: Environment, operation: Operation, timeout_s: float) -> bool:
+    async def has_running_guest() -> bool:
+        for name in sorted(operation.completed_hosts):
+            host = await environment.driver.get_host(name)
+            if host and any(guest.running for guest in host.guests):
+                return True
+        return False
+
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    while not await call_with_retry(has_running_guest):
+        if loop.time() >= deadline:
+            return False
+        await asyncio.sleep(_GUEST_POLL_INTERVAL_S)
+    return True
+
+
+async def record_wave_baselines(environment: Environment, operation: Operation) -> None:
+    driver = environment.driver
+
+    async def record_baseline(node: str) -> None:
+        if await call_with_retry(lambda: driver.get_host(node)):
+            baseline = await call_with_retry(lambda: driver.record_baseline(node), node)
+            environment.recorder.submit(records.BaselineRecorded(node, baseline))
+
+    missing = [n for n in _list_hosts(environment, operation) if n not in operation.baselines]
+    if blockers := flatten_blockers((await map_concurrently(record_baseline, missing))[1]):
+        raise BlockedError(*blockers)
+
+
+class SoakChecks:
+    """Repeats the gates of changed nodes at the end of a soak. Raises BlockedError."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        evidence: EvidenceCollector,
+        report_failure: Callable[[Failure], None],
+    ) -> None:
+        self._environment = environment
+        self._driver = environment.driver
+        self._operation = operation
+        self._evidence = evidence
+        self._report_failure = report_failure
+
+    async def check_wave(self) -> NodeCheck:
+        operation = self._operation
+        hosts = [n for n in _list_hosts(self._environment, operation) if n in operation.baselines]
+        if operation.rules.tolerates_source_failures:
+            # No release is left to restore, so a resume accepts the hosts as they are.
+            hosts = [node for node in hosts if node in operation.known_blockers]
+        baselines = {node: operation.baselines[node] for node in hosts}
+        return await self._check_nodes(f"wave:{operation.wave_index + 1}", hosts, baselines)
+
+    async def check_step(self, step: str) -> NodeCheck:
+        """After a role's canaries, check those; after a change of all nodes, each changed one."""
+        deferred_hosts = self._environment.recorder.state.deferred_hosts
+        nodes = [
+            node
+            for node, change in self._operation.soaks.changes.items()
+            if node not in deferred_hosts and step in (f"role:{change.role}", "activate")
+        ]
+        return await self._check_nodes(step, nodes, {})
+
+    async def _check_nodes(
+        self, soak: str, nodes: list[str], baselines: Mapping[str, bytes]
+    ) -> NodeCheck:
+        """A node without an entry in `baselines` is checked as it is now."""
+        if not nodes:
+            return True
+        registered = await self._list_registered_names()
+        results, failures = await map_concurrently(
+            lambda node: self._check_node(node, baselines.get(node)),
+            [node for node in nodes if node in registered],
+        )
+        if failures:  # The operator may have removed a node meanwhile.
+            registered = await self._list_registered_names()
+            failures = {node: items for node, items in failures.items() if node in registered}
+        if failures:
+            await self._report_failures(soak, failures)
+        return "reverted" if "reverted" in results.values() else True
+
+    async def _list_registered_names(self) -> set[str]:
+        return {node.name for node in await call_with_retry(self._driver.list_nodes)}
+
+    async def _check_node(self, node: str, baseline: bytes | None) -> NodeCheck:
+        environment, operation, driver = self._environment, self._operation, self._driver
+        transition = environment.get_transition(operation.plan)
+        target, change = transition.target.manifest, operation.soaks.changes[node]
+        status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
+        if not gates.has_selected(
+            status, target, list_excluded_components(transition, change.role)
+        ):
+            return "reverted"
+        if baseline is None:
+            baseline = await call_with_retry(lambda: driver.record_baseline(node), node)
+        checks: list[gates.Check] = [lambda: driver.check_node(node, baseline)]
+        if change.runs_guests:
+            checks.append(lambda: environment.run_hooks("check_host", node, target.release))
+        known = operation.known_blockers[node] if operation.rules.tolerates_source_failures else ()
+        if blockers := await gates.run_gate(environment, node, checks, known_blockers=known):
+            raise BlockedError(*blockers)
+        return True
+
+    async def _report_failures(
+        self, soak: str, failures: dict[str, tuple[Blocker, ...]]
+    ) -> NoReturn:
+        blockers = flatten_blockers(failures)
+        # Missing evidence proves nothing about the release.
+        outages = [item for item in blockers if item.reason in _REASONS_WITHOUT_HARM]
+        operation = self._operation
+        if not (outages or operation.is_rollback or is_hitless_release(operation.newer_release)):
+            nodes = [
+                node
+                for node, items in failures.items()
+                if not all(gates.names_other_node(item, node) for item in items)
+            ]
+            self._evidence.record_harm(soak, tuple(blockers), nodes)
+        self._report_failure(Failure(tuple(outages or blockers)))
+        await call_with_retry(lambda: self._driver.set_preferred(()))
+        raise BlockedError(*(outages or blockers))
+
+
+def _list_hosts(environment: Environment, operation: Operation) -> list[str]:
+    return sorted(operation.completed_hosts - environment.recorder.state.deferred_hosts)

@@ -1,0 +1,260 @@
+"""The one loop: it observes, calls `decide`, and starts or cancels the actions.
+
+A pass is one attempt to finish the operation, from the journal and from what it observes. A resume,
+a rollback and a crash all end it the same way: its actions are cancelled, and the next pass adopts
+what they had started.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import AsyncIterator, Callable
+from typing import Any, NoReturn
+
+from hitless.orchestrator.control import actions
+from hitless.orchestrator.control.decide import decide
+from hitless.orchestrator.control.draft import Decision
+from hitless.orchestrator.control.observations import (
+    Backlog,
+    Failure,
+    Instant,
+    JobObservations,
+    Observations,
+    Outcome,
+    PassObservations,
+)
+from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.runtime.effects.dispatch import OperationEffects
+from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
+from hitless.orchestrator.runtime.environment import Environment, RefusedError
+from hitless.orchestrator.runtime.jobs.queue import JobQueue
+from hitless.protocol.node_api import StaleEpochError
+
+_MAX_WAIT_S = 3600.0
+_TIMER_MARGIN_S = 1e-4  # A timer can fire early by the resolution of the loop's clock.
+_ANNOUNCED_COUNT = 32
+_log = logging.getLogger(__name__)
+
+
+class Executor:
+    def __init__(self, environment: Environment) -> None:
+        self.environment = environment
+        self.observed = Observations(JobObservations())
+        self.jobs = JobQueue(environment, self.observed.jobs, self.invalidate_pass)
+        self.evidence: EvidenceCollector | None = None  # Of the latest operation.
+        self._recorder = environment.recorder
+        self._tasks = asyncio.TaskGroup()
+        self._pass: _PassRunner | None = None
+        self._ended_pass: PassObservations | None = None
+        self._suspension_count = 0
+        self._is_fenced = asyncio.Event()  # No request of an ended pass can take effect.
+        self._is_fenced.set()
+
+    async def run(self) -> NoReturn:
+        """Run until cancelled. Raises an exception group with StaleEpochError."""
+        recorder, loop = self._recorder, asyncio.get_running_loop()
+        self.observed.jobs.last_scan_s = loop.time()
+        with contextlib.closing(self.jobs):
+            async with self._tasks:
+                try:
+                    while True:
+                        revision = recorder.revision
+                        timeout_s = min(self._apply_next_decision() - loop.time(), _MAX_WAIT_S)
+                        if recorder.revision != revision:
+                            await asyncio.sleep(0)
+                        await recorder.wait_for_change(revision, timeout_s + _TIMER_MARGIN_S)
+                finally:
+                    if self._pass:
+                        self._pass.cancel_actions()
+                    self._pass = self.observed.current_pass = None
+
+    async def fence_driver(self) -> None:
+        await self._recorder.retry_call(lambda: self.environment.driver.fence(self._recorder.epoch))
+
+    def invalidate_pass(self) -> None:
+        """Report a change of the fleet that no record follows, so that a new pass observes it."""
+        if self.observed.current_pass:
+            self.observed.current_pass.is_outdated = True
+            self._recorder.notify_change()
+
+    @contextlib.asynccontextmanager
+    async def suspend_passes(self) -> AsyncIterator[None]:
+        """End the current pass, and start no other until the block ends."""
+        self._count_suspension(1)
+        try:
+            while self._pass:
+                self._apply_next_decision()
+            await self._is_fenced.wait()
+            yield
+        finally:
+            self._count_suspension(-1)
+
+    async def interrupt_schema_steps(self) -> None:
+        """Return once no attempt that is waiting for a lock can commit."""
+        running = self.observed.current_pass.running if self.observed.current_pass else ()
+        if any(isinstance(item, actions.AdvanceStep) and item.is_interruptible for item in running):
+            async with self.suspend_passes():
+                pass
+
+    def _count_suspension(self, change: int) -> None:
+        self._suspension_count += change
+        self.observed.is_suspended = self._suspension_count > 0
+        self._recorder.notify_change()
+
+    def _apply_next_decision(self) -> float:
+        """Return the monotonic time at which the next decision is due at the latest."""
+        decision = decide(self._recorder.state, self.observed, _get_instant(self.environment))
+        if decision.record:
+            self._recorder.submit(decision.record, decision.actor)
+        if self._pass:
+            self._pass.apply_decision(decision)
+        if decision.pass_change == "start":
+            self._start_pass()
+        elif decision.pass_change == "end":
+            self._end_pass()
+        for action in decision.started:
+            if isinstance(action, actions.JobAction):
+                self._tasks.create_task(self.jobs.start_action(action))
+        if decision.refusal:
+            self.jobs.refuse_request(*decision.refusal)
+        return decision.wake_s
+
+    def _start_pass(self) -> None:
+        operation = self._recorder.state.get_unfinished_operation()
+        assert operation is not None
+        environment = self.environment.select_for_release(operation.newer_release)
+        if self.evidence is None or self.evidence.operation is not operation:
+            self.evidence = EvidenceCollector(environment, operation)
+        self._pass = _PassRunner(
+            environment,
+            operation,
+            self.observed.jobs,
+            self.evidence,
+            self._tasks,
+            self._apply_next_decision,
+        )
+        if self._ended_pass and self._ended_pass.operation is operation:
+            self._pass.observed.inherit_soak_starts(self._ended_pass)
+        self.observed.current_pass = self._pass.observed
+        self._recorder.notify_change()
+
+    def _end_pass(self) -> None:
+        assert self._pass is not None
+        cancelled_tasks, self._ended_pass = self._pass.cancel_actions(), self._pass.observed
+        self._pass = self.observed.current_pass = None
+        self._is_fenced.clear()
+        self._count_suspension(1)
+        self._tasks.create_task(self._fence_pass(cancelled_tasks))
+
+    async def _fence_pass(self, cancelled_tasks: list[asyncio.Task[None]]) -> None:
+        """The driver waits for the transactions that `cancelled_tasks` have left in flight."""
+        await asyncio.gather(*cancelled_tasks, return_exceptions=True)
+        await self.fence_driver()
+        self._is_fenced.set()
+        self._count_suspension(-1)
+
+
+class _PassRunner:
+    """Runs the actions of one pass, and records what they return. Implements Reporter."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        operation: Operation,
+        jobs: JobObservations,
+        evidence: EvidenceCollector,
+        task_group: asyncio.TaskGroup,
+        apply_next_decision: Callable[[], object],
+    ) -> None:
+        state, manifest = environment.recorder.state, None
+        with contextlib.suppress(RefusedError):  # The first action that needs it reports this.
+            manifest = environment.get_transition(operation.plan).new.manifest
+        started_s = asyncio.get_running_loop().time()
+        self.observed = PassObservations(operation, state.replan_sequence, started_s, manifest)
+        self.observed.has_signals = environment.signals is not None
+        self._environment = environment
+        self._recorder = environment.recorder
+        self._effects = OperationEffects(environment, operation, self, jobs, evidence)
+        self._task_group = task_group
+        self._apply_next_decision = apply_next_decision
+        self._tasks: dict[actions.Action[Any], asyncio.Task[None]] = {}
+        self._announced: dict[str, tuple[str, ...]] = {}  # By role.
+        self._is_cancelled = False
+
+    def apply_decision(self, decision: Decision) -> None:
+        self.observed.failures.clear()
+        for action in decision.discarded:
+            self.observed.outcomes.pop(action, None)
+        for action in decision.started:
+            if not isinstance(action, actions.JobAction):
+                self.observed.record_start(action)
+                self._effects.submit_intent(action)
+                self._tasks[action] = self._task_group.create_task(self._run_action(action))
+                self._publish_backlog(action)
+
+    def cancel_actions(self) -> list[asyncio.Task[None]]:
+        self._is_cancelled = True
+        for task in self._tasks.values():
+            task.cancel()
+        return list(self._tasks.values())
+
+    def report_failure(self, failure: Failure) -> None:
+        """Decide at once, so that the pause shares its commit with the action's own records."""
+        if not self._is_cancelled:
+            self.observed.failures.append(failure)
+            self._apply_next_decision()
+
+    def report_reservation(self, host: str) -> None:
+        if host in self.observed.reserving_hosts:
+            self.observed.reserving_hosts.remove(host)
+            self._recorder.notify_change()
+
+    async def _run_action(self, action: actions.Action[Any]) -> None:
+        started, value, blockers = _get_instant(self._environment), None, tuple[Blocker, ...]()
+        try:
+            value = await self._effects.perform(action)
+        except BlockedError as error:
+            blockers = () if action.is_speculative else error.blockers
+        except StaleEpochError:
+            raise
+        except Exception as error:
+            if self._is_cancelled or self._recorder.is_closed:
+                return
+            _log.exception("%s failed", action.subject)
+            blockers = (Blocker("step_failed", action.subject, f"{type(error).__name__}: {error}"),)
+        if self._is_cancelled:
+            return
+        del self._tasks[action]
+        finished_s = asyncio.get_running_loop().time()
+        self.observed.record_outcome(action, Outcome(started, finished_s, value))
+        if blockers:
+            self.observed.failures.append(Failure(blockers))
+        self._publish_backlog(action)
+        self._recorder.notify_change()
+
+    def _publish_backlog(self, action: actions.Action[Any]) -> None:
+        """Publish the notices of the backlog that `action` has changed."""
+        backlog: Backlog | None = None
+        match action:
+            case actions.MaintainNode(node=node):
+                backlog = self.observed.backlogs[node.role]
+            case actions.SurveyPart(part=part):
+                backlog = self.observed.backlogs[part]
+            case actions.StageRole(role=role):
+                backlog = self.observed.backlogs.get(role.name)
+        if backlog is None:
+            return
+        names = tuple(itertools.islice(backlog.queue, _ANNOUNCED_COUNT))
+        if names != self._announced.get(backlog.role.name, ()):
+            self._announced[backlog.role.name] = names
+            self._recorder.publish(records.UpcomingNodes(backlog.role.name, names))
+        completed_count = backlog.total_count - backlog.waiting_count - len(backlog.admitted)
+        step = f"role:{backlog.part}"
+        self._recorder.publish(records.StepProgress(step, completed_count, backlog.total_count))
+
+
+def _get_instant(environment: Environment) -> Instant:
+    return Instant(asyncio.get_running_loop().time(), environment.clock.get_time())

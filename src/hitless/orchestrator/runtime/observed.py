@@ -1,0 +1,69 @@
+"""Binds a command to the state that its operator saw, across a prompt or a retry."""
+
+from typing import NamedTuple
+
+from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.runtime.environment import RefusedError
+
+_OPPOSITE_COMMANDS = {
+    "host cordon": ("host uncordon",),
+    "host drain": ("host uncordon",),
+    "host uncordon": ("host cordon", "host drain"),
+    "host defer": ("host defer --undo",),
+    "host defer --undo": ("host defer",),
+}
+
+
+class Observed(NamedTuple):
+    """The fields of a status."""
+
+    operation_id: int
+    sequence: int
+
+
+def require_operation(state: JournalState, observed: Observed | None) -> None:
+    operation = state.operation
+    if observed is None or observed.operation_id == (operation.operation_id if operation else 0):
+        return
+    current = "there is none now"
+    if operation:
+        plan = operation.plan
+        current = (
+            f"the {plan.direction} from release {plan.source_release} to {plan.target_release}"
+            f" is {operation.state}"
+        )
+    raise RefusedError(
+        f"the operation has changed since this command began: {current}; see `hitless status`"
+    )
+
+
+def require_no_later_opposite(
+    state: JournalState, command: str, host: str, observed: Observed | None
+) -> None:
+    """A request can arrive after its own retry, and after the operator's next command."""
+    for opposite in _OPPOSITE_COMMANDS[command]:
+        if observed and state.command_sequences.get((opposite, host), 0) > observed.sequence:
+            raise RefusedError(
+                f"`{opposite}` has run for {host} since this command began; see `hitless host list`"
+            )
+
+
+def get_successor(state: JournalState, observed: Observed | None) -> Operation | None:
+    """Return the latest operation if an earlier attempt of the command may have started it."""
+    operation = state.operation
+    if observed and operation and operation.previous_operation_id == observed.operation_id:
+        return operation
+    return None
+
+
+def is_pause_observed(operation: Operation, observed: Observed | None) -> bool:
+    """False if a resume has ended that pause. A resume accepts all blockers, so none may be new."""
+    if observed is None:
+        return True
+    if operation.resume_sequence > observed.sequence:
+        return False
+    if operation.pause and operation.blocker_sequence > observed.sequence:
+        raise RefusedError(
+            "the pause has a blocker that appeared after this command began; see `hitless status`"
+        )
+    return True

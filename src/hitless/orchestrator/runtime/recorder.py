@@ -1,0 +1,146 @@
+"""Applies records to the state at once, and commits them to the journal in groups."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NoReturn, TypeVar
+
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.clock import Clock
+from hitless.orchestrator.model.journal import Journal
+from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.state import JournalError, JournalState
+from hitless.rpc.tasks import Signal, wait_for_event
+from hitless.rpc.warning_throttle import WarningThrottle
+
+T = TypeVar("T")
+# A record that nobody waits for shares the commit of the next intent, or is committed after this.
+_MAX_COMMIT_DELAY_S = 0.01
+_RETRY_INTERVAL_S = 0.1
+# Records that cannot change what may start next.
+_DETAIL_RECORDS = (
+    records.ActionStarted,
+    records.ActionFinished,
+    records.BaselineRecorded,
+    records.MigrationStarted,
+    records.MigrationFinished,
+)
+Subscriber = Callable[[records.Event], None]
+_warnings = WarningThrottle(logging.getLogger(__name__))
+
+
+class Recorder:
+    def __init__(self, journal: Journal, clock: Clock) -> None:
+        self.state = JournalState()
+        self.committed_sequence = 0
+        self.revision = 0
+        self.outage_cause = ""  # Of the call that `retry_call` is repeating.
+        self._journal = journal
+        self._clock = clock
+        self._queue: list[records.Entry] = []
+        self._waiters: list[tuple[int, asyncio.Future[None]]] = []
+        self._has_entries = asyncio.Event()
+        self._has_waiters = asyncio.Event()
+        self._changed = Signal()
+        self._subscribers: list[Subscriber] = []
+        self.is_closed = False
+
+    @property
+    def epoch(self) -> int:
+        return self._journal.epoch
+
+    async def load(self) -> None:
+        """Apply the entries that the state lacks. Can be repeated until the first `submit`."""
+        entries = await self.retry_call(lambda: self._journal.read(self.state.sequence))
+        for entry in entries:
+            apply_entry(self.state, entry)
+        self.committed_sequence = self.state.sequence
+
+    async def retry_call(self, function: Callable[[], Awaitable[T]]) -> T:
+        """Repeat a call without which the leader cannot go on, and report why it fails."""
+        while True:
+            try:
+                result = await function()
+            except ConnectionError as error:
+                self.outage_cause = str(error)
+                _warnings.log_warning(f"the orchestrator waits for a database: {error}")
+            else:
+                self.outage_cause = ""
+                return result
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    def submit(self, record: records.Record, actor: str = "") -> None:
+        """Change the state. No effect may depend on the change before `commit` returns."""
+        limit = self.state.max_format_version
+        if limit and (version := records.get_format_version(record)) > limit:
+            raise JournalError(
+                f"{type(record).__name__} needs format version {version}, but the limit is {limit}"
+                " until the upgrade of hitless is finalized"
+            )
+        time = self._clock.get_time()
+        entry = records.Entry(self.state.sequence + 1, time, self.epoch, record, actor)
+        apply_entry(self.state, entry)
+        self._queue.append(entry)
+        self._has_entries.set()
+        if not isinstance(record, _DETAIL_RECORDS):
+            self.notify_change()
+
+    async def commit(self) -> None:
+        """Wait until every record submitted so far is durable."""
+        if self.is_closed:
+            raise ConnectionError(f"the leader of epoch {self.epoch} has stopped")
+        if self.committed_sequence < self.state.sequence:
+            waiter = asyncio.get_running_loop().create_future()
+            self._waiters.append((self.state.sequence, waiter))
+            self._has_waiters.set()
+            await waiter
+
+    async def record(self, record: records.Record, actor: str = "") -> None:
+        self.submit(record, actor)
+        await self.commit()
+
+    def notify_change(self) -> None:
+        self.revision += 1
+        self._changed.notify()
+
+    async def wait_for_change(self, revision: int, timeout_s: float) -> None:
+        if self.revision == revision:
+            await self._changed.wait(timeout_s)
+
+    def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
+        """Call `subscriber` with committed entries and notices. The result unsubscribes."""
+        self._subscribers.append(subscriber)
+        return lambda: self._subscribers.remove(subscriber)
+
+    def publish(self, event: records.Event) -> None:
+        for subscriber in tuple(self._subscribers):
+            subscriber(event)
+
+    async def run(self) -> NoReturn:
+        """Write until cancelled. Raises StaleEpochError."""
+        try:
+            while True:
+                await self._has_entries.wait()
+                if not self._waiters:
+                    self._has_waiters.clear()
+                    await wait_for_event(self._has_waiters, _MAX_COMMIT_DELAY_S)
+                self._has_entries.clear()
+                entries, self._queue = self._queue, []
+                await self._append(entries)
+        finally:
+            self.is_closed = True
+            for _, waiter in self._waiters:
+                if not waiter.done():
+                    waiter.set_exception(ConnectionError("the leader stopped before the commit"))
+
+    async def _append(self, entries: list[records.Entry]) -> None:
+        await self.retry_call(lambda: self._journal.append(entries))
+        self.committed_sequence = entries[-1].sequence
+        for entry in entries:
+            self.publish(entry)
+        waiters, self._waiters = self._waiters, []
+        for sequence, waiter in waiters:
+            if sequence > self.committed_sequence:
+                self._waiters.append((sequence, waiter))
+            elif not waiter.done():
+                waiter.set_result(None)

@@ -1,0 +1,1 @@
+"""Recovers an operation that the journal lacks."""

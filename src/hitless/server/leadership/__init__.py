@@ -1,0 +1,1 @@
+"""The election, and what a server runs while it leads."""

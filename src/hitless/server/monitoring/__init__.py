@@ -1,0 +1,1 @@
+"""Metrics, signals and webhooks."""

@@ -1,0 +1,1 @@
+"""System call wrappers for the cloud's data path."""

@@ -1,0 +1,1 @@
+"""Tracks and copies a guest's RAM."""

@@ -1,0 +1,1 @@
+"""The two ends of a migration. `messages` describes the protocol."""

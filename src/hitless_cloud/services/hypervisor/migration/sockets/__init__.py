@@ -1,0 +1,1 @@
+"""Checkpoints and restores a guest's sockets."""
