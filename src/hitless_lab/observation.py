@@ -50,12 +50,12 @@ from hitless_lab.report import FaultOutcome, Report
 from hitless_lab.scenario_values import DEFAULT_POOL, Release
 
 T = TypeVar("T")
-# About a third of a core each. A busier shard sends its fast probes late (journal/lab.md).
+# About a third of a core each. A busier shard sends its fast probes late (journal/design/lab.md).
 EXCHANGES_PER_SHARD_PER_S = 1000
 FAST_PINGS_PER_SHARD_PER_S = 5000
 _EXTRA_EXCHANGES_PER_ECHO_INTERVAL = 3  # A status, a page, and a share of the new connections.
 START_TIMEOUT_S = 60
-# With fewer CPUs, real-time probes would delay the guests (journal/checker.md).
+# With fewer CPUs, real-time probes would delay the guests (journal/design/checker.md).
 _MIN_REAL_TIME_CPU_COUNT = 8
 
 

@@ -115,7 +115,8 @@ class Fleet(Strict, frozen=True):
     busy_loops_per_cpu: Annotated[int, Meta(ge=0, le=16)] = 0
     # Gives each node an equal CPU share, and its guests their own groups. Off by default: under
     # CONFIG_RT_GROUP_SCHED no hypervisor is then real-time, which doubles the longest pause. Turn
-    # it on if other processes or a few nodes would take most CPU time (journal/control-groups.md).
+    # it on if other processes or a few nodes would take most CPU time
+    # (journal/design/control-groups.md).
     control_groups: bool = False
 
     def __post_init__(self) -> None:

@@ -12,11 +12,11 @@ class KnownIssueError(AssertionError):
 def mark_known_issue(journal_name, *, strict=True):
     """Expect the test to fail inside `expect_known_issue`, and nowhere else.
 
-    `journal_name` is the bug's file in `journal/`, without `.md`. Pass `strict=False` only if the
-    bug does not show in every run.
+    `journal_name` is the bug's file in `journal/bugs/`, without `.md`. Pass `strict=False` only if
+    the bug does not show in every run.
     """
     return pytest.mark.xfail(
-        raises=KnownIssueError, strict=strict, reason=f"journal/{journal_name}.md"
+        raises=KnownIssueError, strict=strict, reason=f"journal/bugs/{journal_name}.md"
     )
 
 

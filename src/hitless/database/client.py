@@ -107,7 +107,7 @@ class Database:
         """Queue a block of operations for up to `timeout_s`, where thousands can arrive at once.
 
         In the pool's own queue they would time out the process's other operations. Each would also
-        start just before its deadline, which terminates its connection (journal/scale.md).
+        start just before its deadline, which terminates its connection (journal/design/scale.md).
         """
         try:
             async with asyncio.timeout(timeout_s):

@@ -1,6 +1,6 @@
 """The priority of the processes that take part in a switch.
 
-It shortens a host's maintenance by about 6 of 44 ms (journal/scheduler-tuning.md).
+It shortens a host's maintenance by about 6 of 44 ms (journal/design/scheduler-tuning.md).
 """
 
 import asyncio
@@ -11,7 +11,7 @@ import threading
 from hitless.linux import scheduling
 
 # The guests on the same CPU wait meanwhile. A network agent with 200 guests ran for 35 ms without
-# sleeping, so a signal enforces this limit, and not the event loop (journal/bulk-load.md).
+# sleeping, so a signal enforces this limit, and not the event loop (journal/design/bulk-load.md).
 MAX_BOOST_CPU_S = 0.01
 _BOOST_DURATION_S = 0.1
 

@@ -2,7 +2,7 @@
 
 An asyncio server starts every queued handshake in one iteration of the event loop, oldest first.
 Once that takes longer than the clients' timeouts, it serves only clients that have left, and the
-established ones time out as well (journal/control-plane-speed.md).
+established ones time out as well (journal/design/control-plane-speed.md).
 """
 
 import asyncio

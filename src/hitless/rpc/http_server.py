@@ -2,7 +2,7 @@
 
 uvicorn bounds neither the size nor the duration of a request that is still arriving, and at its
 connection limit it refuses the newest client. Here a client that sends or reads nothing cannot
-exclude another (journal/listener-limits.md).
+exclude another (journal/design/listener-limits.md).
 
 Closing an idle connection races with the client's next request, which is why uvicorn's own shutdown
 fails some. This server closes a connection only after a response that announces it, and otherwise

@@ -17,7 +17,7 @@ from hitless.rpc.warning_throttle import WarningThrottle
 
 ORCHESTRATOR_ROLE = "orchestrator"
 # The curve of the certificates. A system default that prefers P-384 adds no strength to them, and
-# more than doubles the cost of a handshake (journal/control-plane-speed.md).
+# more than doubles the cost of a handshake (journal/design/control-plane-speed.md).
 KEY_EXCHANGE_CURVE = "prime256v1"
 # What this process has loaded. Its node agent verifies these files before an upgrade.
 loaded_configs: set["TlsConfig"] = set()

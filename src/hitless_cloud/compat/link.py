@@ -28,7 +28,8 @@ CALL_TIMEOUT_S = 30.0
 _CONNECT_TIMEOUT_S, _MAX_CONNECT_TIMEOUT_S = 1.0, 2.5
 _MEMBERSHIP_TIMEOUT_S = HEARTBEAT_INTERVAL_S + 1.5
 # A second isolated conductor suggests that the database is down, which no reconnection repairs.
-# The handshakes of all members would only delay the recovery (journal/many-machines.md).
+# The handshakes of all members would only delay the recovery
+# (journal/measurements/many-machines.md).
 _ISOLATED_SWITCH_INTERVAL_RANGE_S = (10.0, 30.0)
 _RECOVERY_RETRY_DELAY_S = 0.2
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
@@ -49,7 +50,7 @@ class _RemoteRegistry:
 
     A connection to an unresponsive conductor stays open until another is established, and is kept
     if it answers first. An overloaded conductor serves established connections before handshakes,
-    so a timeout does not add a handshake to the overload that caused it (journal/scale.md).
+    so a timeout does not add a handshake to the overload that caused it (journal/design/scale.md).
     """
 
     def __init__(self, addresses: Mapping[str, str], context: ssl.SSLContext, member: str) -> None:

@@ -36,7 +36,7 @@ defaults
     default-server check inter 1s fall 2 rise 1
 """
 # The limits on connections to an API, the queue timeout and the purge delay were measured:
-# journal/control-plane-speed.md, switchover.md and lab.md.
+# journal/design/control-plane-speed.md, switchover.md and lab.md.
 _PROXY_SETTINGS = """
 global
     # A request takes a connection to an API only once it is whole, so this holds the largest.

@@ -78,7 +78,7 @@ def build_offload_removal(index: int, spare_index: int) -> list[Message]:
 
     That list spans all namespaces, and each new or deleted qdisc scans it under the RTNL. Any
     unbinding removes a block from it, so this binds the blocks to the idle interface `spare_index`
-    and unbinds them (journal/kernel-packet-path.md).
+    and unbinds them (journal/design/kernel-packet-path.md).
     """
     header = TC_HEADER.pack(0, spare_index, _CLSACT_HANDLE, _CLSACT_PARENT, 0)
     return [

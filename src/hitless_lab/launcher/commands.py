@@ -18,7 +18,7 @@ from hitless_lab.launcher.node_init import NODE_MOUNT
 async def run_program(*command: str | Path, lines: Iterable[str] = (), **options: Any) -> str:
     """Run `command` with `lines` as its input, and return its output. Raises LabError."""
     # Not `asyncio.create_subprocess_exec`: in Python 3.11 it never returns if `asyncio.run`
-    # cancels all tasks while it connects its pipes (journal/flaky-tests.md).
+    # cancels all tasks while it connects its pipes (journal/measurements/flaky-tests.md).
     with (
         open(os.memfd_create("stdin"), "w+b") as stdin,
         open(os.memfd_create("stdout"), "w+b") as stdout,

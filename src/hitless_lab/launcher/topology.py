@@ -56,7 +56,7 @@ def plan_nodes(
     keys = [host.rack if keeps_racks else host.name for host in layout.hosts]
     ranks = {key: rank for rank, key in enumerate(dict.fromkeys(keys))}
     # In blocks: an upgrade takes one host from each rack in turn, and round robin can put all of
-    # those on one machine (journal/many-machines.md).
+    # those on one machine (journal/measurements/many-machines.md).
     for index, (key, host) in enumerate(zip(keys, layout.hosts, strict=True)):
         machine = available[ranks[key] * len(available) // len(ranks)]
         nodes.append(create_node(directory, "host", index, machine, host))

@@ -54,7 +54,8 @@ def select_cpus(role: str, local_host_count: int) -> list[int]:
 
     No weight would protect them, or the API's clients, from hundreds of real-time hypervisors.
     It is the last quarter, because the kernel gives the interrupt of a single-queue disk to the
-    last CPU, and real-time threads there would delay every commit (journal/cpu-scheduling.md).
+    last CPU, and real-time threads there would delay every commit
+    (journal/measurements/cpu-scheduling.md).
 
     `role` is a node's role, or "hypervisor", "guest" or "probe" for those processes.
     """

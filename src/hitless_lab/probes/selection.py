@@ -23,7 +23,7 @@ from hitless_lab.probes.shard import ProbeSetting
 LOOKAHEAD_HOST_COUNT = 4
 LOOKAHEAD_INTERVAL_S = 0.05
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
-# the hypervisor's relay, and measure its queue instead of the handoff (journal/checker.md).
+# the hypervisor's relay, and measure its queue instead of the handoff (journal/design/checker.md).
 FINE_SAMPLE_SIZE = 4
 # A new leader acts before the feed has reconnected, so the network sample is probed from a fault of
 # a control node until the first event that arrives this long after its end.
@@ -207,7 +207,7 @@ class ProbeSelector:
         ]
         if len(sample) < size:
             # Whole hosts: a network node treats all guests alike, and guests that probe each other
-            # keep half as many processes busy (journal/lab.md).
+            # keep half as many processes busy (journal/design/lab.md).
             hosts = sorted(self._guests_by_host)
             self._random.shuffle(hosts)
             guest_ids = (item for host in hosts for item in sorted(self._guests_by_host[host]))

@@ -1,4 +1,5 @@
-"""How long the modelled operations take, in seconds. journal/simulator.md has the calibration."""
+"""How long the modelled operations take, in seconds. journal/design/simulator.md has the
+calibration."""
 
 DATABASE_CALL_S = 0.003
 NODE_CALL_S = 0.001

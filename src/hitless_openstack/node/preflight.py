@@ -230,7 +230,7 @@ def _check_ovn_pin(facts: NodeFacts) -> Iterator[str]:
 
 
 def _check_datapath(facts: NodeFacts) -> Iterator[str]:
-    """The userspace datapath has races with taps (journal/openstack-packet-loss.md)."""
+    """The userspace datapath has races with taps (journal/bugs/openstack-packet-loss.md)."""
     if "ovn-controller" not in facts["components"]:
         return
     prefix = facts["prefixes"]["ovn"]

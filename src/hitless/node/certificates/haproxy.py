@@ -1,7 +1,8 @@
 """Loads this node's renewed certificate into a running HAProxy, through its runtime API.
 
 A reload would start another process, and end the old one's connections. The `ca-file` is only
-compared, because HAProxy 2.6 can crash after a change of it (journal/renewal-upload-backup.md).
+compared, because HAProxy 2.6 can crash after a change of it
+(journal/design/renewal-upload-backup.md).
 """
 
 import asyncio

@@ -33,7 +33,7 @@ class Policy(Strict, frozen=True):
     # A Unix time that replaces `window_s`, so that a saved plan keeps its end time.
     window_end: Annotated[float, Meta(gt=0, le=1e11)] | None = None
     # Unreachable hosts are deferred until this many are. Unset, the first one pauses the upgrade,
-    # which suits a small fleet; set it where some host is always down (journal/scale.md).
+    # which suits a small fleet; set it where some host is always down (journal/design/scale.md).
     max_deferred_hosts: HostCount | UnsetType = UNSET
 
     def get_window_end(self, now: float) -> float:

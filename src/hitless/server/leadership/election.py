@@ -5,7 +5,7 @@ clock skew has no effect. A database outage restarts that time, and the leader k
 
 A server that has just started, or was stalled, knows only bounds of the lease's age. It assumes the
 upper bound if the holder's port is closed. The others still wait for a dead holder's lease, so that
-repeated crashes leave the servers time to restart (journal/leader-election.md).
+repeated crashes leave the servers time to restart (journal/design/leader-election.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Runs an orchestrator for as long as this server is the leader.
 
 A standby prepares its term before the election, so that a takeover needs no import, handshake or
-replay of the whole journal (journal/leader-election.md).
+replay of the whole journal (journal/design/leader-election.md).
 """
 
 import asyncio

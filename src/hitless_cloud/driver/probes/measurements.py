@@ -69,7 +69,7 @@ METRICS = [
     DELETION_FAILURES := _define_ratio("guest.deletion_failures", _HOST, 0.05),
 ]
 # Queueing on a busy machine inflates the 90th percentile, and hides a delay of every request in it.
-# The 10th percentile still shows that delay (journal/canary-analysis.md).
+# The 10th percentile still shows that delay (journal/design/canary-analysis.md).
 # A slowdown of all roles alike widens each margin, but not `gross_effect`.
 _LOW_QUANTILE_METRICS = {
     metric.name: replace(

@@ -1,7 +1,7 @@
 """A probe's timeout, which grows on a cloud that is slow everywhere.
 
 Just below a fixed timeout, a slowdown of a few percent would fail every probe, and pause a good
-release (journal/canary-analysis.md).
+release (journal/design/canary-analysis.md).
 """
 
 import collections

@@ -1,4 +1,4 @@
-"""Runs the statements of concurrent requests together (journal/scale.md)."""
+"""Runs the statements of concurrent requests together (journal/design/scale.md)."""
 
 import asyncio
 import functools

@@ -4,7 +4,7 @@ from hitless.rpc.peer import Listener
 from hitless_cloud.compat.membership import HEARTBEAT_INTERVAL_S
 from hitless_cloud.services.conductor.reachability import MIN_QUEUE_DELAY_S
 
-MAX_HEARTBEATS_PER_S = 4000  # About 0.4 cores (journal/scale.md).
+MAX_HEARTBEATS_PER_S = 4000  # About 0.4 cores (journal/design/scale.md).
 MAX_INTERVAL_S = 1.75  # A member of any release times out after 2.5 s.
 
 

@@ -4,7 +4,7 @@ The programs stay attached when a hypervisor exits, and the next one finds their
 descriptors and formats of a handoff are therefore those of hitless 0.1.0, which relays every packet
 and holds them by not reading. For its sake the programs forward only under a lease: a handoff to
 such a hypervisor ends it, and so does the node agent before another release recovers from a crash.
-Otherwise it expires (journal/kernel-packet-path.md).
+Otherwise it expires (journal/design/kernel-packet-path.md).
 """
 
 import asyncio

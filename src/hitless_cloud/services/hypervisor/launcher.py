@@ -82,7 +82,7 @@ def main(runtime: str, paths: Sequence[str]) -> None:
     seccomp.deny_keyring_calls()
     if not is_qemu:
         # A write to the volume is durable when it returns. FUSE would still lock the file for each
-        # `fsync`, which serializes parallel writers (journal/volume-requests.md).
+        # `fsync`, which serializes parallel writers (journal/design/volume-requests.md).
         with contextlib.suppress(OSError):
             seccomp.skip_sync_calls(range(VOLUME_DESCRIPTOR, VOLUME_DESCRIPTOR + 1))
     while descriptors := socket.recv_fds(requests, 1, 1)[1]:

@@ -9,7 +9,7 @@ each guest has a slot, into which the kernel reads the packet. The process can d
     the write        not zero                          differs from the destination's
 
 The kernel counts a TUN's writes within the system call. The slot's count and those four bytes are
-one aligned little-endian word, so one store changes both (journal/hypervisor-handoff.md).
+one aligned little-endian word, so one store changes both (journal/design/hypervisor-handoff.md).
 """
 
 import mmap

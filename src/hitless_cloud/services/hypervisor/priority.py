@@ -1,7 +1,7 @@
 """Real-time priorities of the threads for which the guests' packets and disk requests wait.
 
 That is every thread but those of a migration, since one that is preempted with the GIL stops all
-the others until it runs again (journal/cpu-scheduling.md).
+the others until it runs again (journal/measurements/cpu-scheduling.md).
 """
 
 import functools
@@ -22,7 +22,7 @@ def obtain_real_time_permission() -> None:
     """Leave a control group that refuses real-time threads. Call before any thread needs that.
 
     With CONFIG_RT_GROUP_SCHED every group but the root does, and cgroup v2 cannot give it a budget
-    (journal/real-time-in-control-group.md).
+    (journal/bugs/real-time-in-control-group.md).
     """
     if _is_real_time_permitted():
         return

@@ -1,7 +1,7 @@
 """Enlarges a process guest's UDP receive buffers while it receives a backlog.
 
 The packets of a pause arrive at once, and UDP has no flow control. Waiting for the guest instead
-would delay all of its other packets behind one slow socket (journal/kernel-packet-path.md).
+would delay all of its other packets behind one slow socket (journal/design/kernel-packet-path.md).
 
 The original sizes are in a file of the runtime directory, so that a successor can restore them.
 """

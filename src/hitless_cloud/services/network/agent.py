@@ -235,8 +235,8 @@ class NetworkAgent(AgentBase, abc.ABC):
         """Leave the last close of each netfilter socket to the node agent, which uses a thread.
 
         After a rule change it waits for an RCU grace period. In this process's exit, that would
-        keep the node in maintenance for up to 400 ms (journal/flow-generations.md). The sockets
-        also own the table of `guard.py`.
+        keep the node in maintenance for up to 400 ms (journal/design/flow-generations.md). The
+        sockets also own the table of `guard.py`.
         """
         if previous is not None:
             await asyncio.sleep(self.audit_delay_s)  # Until the predecessor has exited.

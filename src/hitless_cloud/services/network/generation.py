@@ -96,7 +96,8 @@ class Generation:
 
         A chain of `desired` may refer only to earlier ones. New chains are filled before anything
         refers to them: a packet in flight at a commit keeps the old rules but reads the new map
-        elements. It would find a new chain empty, and be dropped (journal/fault-runs.md).
+        elements. It would find a new chain empty, and be dropped
+        (journal/measurements/fault-runs.md).
         """
         deadline = time.monotonic() + timeout_s
         self._merge_element_changes()
@@ -152,8 +153,8 @@ class Generation:
     async def prefetch_maps(self, *, includes_rules: bool = False) -> AsyncIterator[None]:
         """Dump large maps in a thread, for the `verify` calls of a block that does not await.
 
-        A dump of 180,000 elements takes a second or more, and beside an idle successor every
-        audit needs one (journal/scale.md). With `includes_rules`, many rules are read there too:
+        A dump of 180,000 elements takes a second or more, and beside an idle successor every audit
+        needs one (journal/design/scale.md). With `includes_rules`, many rules are read there too:
         800,000 take 10 s.
         """
         names = [

@@ -2,7 +2,8 @@
 
 A node that hears no conductor cannot tell a partition from an outage of the control plane. A peer
 with newer routes proves the partition, and can take the traffic. The forwarding node with the
-highest revision is never superseded, so they cannot all withdraw (journal/network-node-health.md).
+highest revision is never superseded, so they cannot all withdraw
+(journal/design/network-node-health.md).
 
 Hosts tell the network nodes their guests' addresses on the same port. So a node that hears no
 conductor still reaches new guests when it has to forward.

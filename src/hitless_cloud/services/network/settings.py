@@ -33,7 +33,8 @@ GUEST_TABLE_ID = 100  # Routes to guests, for packets from the overlay or the pu
 UPLINK_TABLE_ID = 101  # On a host, the default route of guests.
 OVERLAY_NEXT_HOP = "169.254.100.1"  # Resolves to the other role's MAC address.
 # With a realm on its reverse path, a packet to the overlay gets an uncached route. Any route change
-# can release a cached one, and the tunnel address with it, in flight (journal/flow-generations.md).
+# can release a cached one, and the tunnel address with it, in flight
+# (journal/design/flow-generations.md).
 OVERLAY_RULE = PolicyRule(100, GUEST_TABLE_ID, OVERLAY, realm=1)
 _OVERLAY_MTU = 1500
 _TABLE_IDS = (GUEST_TABLE_ID, UPLINK_TABLE_ID)

@@ -5,7 +5,7 @@
 3. Every sequence of single moves after which step 1 succeeds, those toward step 2's result first.
 
 The problem is NP-hard, so the number of steps is limited, and a large fleet is searched only near
-the source (journal/drain-search.md).
+the source (journal/design/drain-search.md).
 """
 
 import collections

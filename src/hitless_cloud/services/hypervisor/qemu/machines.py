@@ -46,7 +46,7 @@ _BASE_ARGUMENTS = (
     *("-chardev", f"socket,id=monitor,fd={CONTROL_DESCRIPTOR}", "-qmp", "chardev:monitor"),
 )
 # Under software emulation, QEMU 7.2 misses writes during a migration if the size of the RAM is a
-# multiple of 256 KiB, and the guest then crashes. See journal/qemu-runtime.md.
+# multiple of 256 KiB, and the guest then crashes. See journal/design/qemu-runtime.md.
 _EMULATION_RAM_REDUCTION_KIB = 8
 # Shutting it down fails a migration. In QEMU 7.2, "migrate_cancel" can run while the final save
 # deactivates the disks, and the guest then resumes without them, which aborts QEMU.

@@ -1,7 +1,7 @@
 """Gives a QEMU process more CPU than other guests while its own guest is paused or catching up.
 
 A real-time priority would stop the guests that are queued on its CPU for up to the whole boost
-(journal/qemu-runtime.md).
+(journal/design/qemu-runtime.md).
 """
 
 import asyncio

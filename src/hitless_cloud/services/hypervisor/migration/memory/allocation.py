@@ -1,7 +1,7 @@
 """Allocates an incoming guest's RAM in parallel, ahead of the stream that fills it.
 
 In a virtual machine, the first write to a page can take five times as long as receiving it, because
-the machine's own host must supply the page (journal/migration.md).
+the machine's own host must supply the page (journal/design/migration.md).
 """
 
 import mmap

@@ -43,7 +43,7 @@ _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision an
 _INCOMING_TIMEOUT_S = 5.0
 _MAX_SYNC_WITHOUT_ROUND_S = 0.005  # The guest keeps writing during the sync.
 # One stream saturates a core at each end at about 700 MiB/s; a third gained nothing measurable
-# (journal/migration.md). A drain admits at least a quarter of a link, so 10 GbE qualifies.
+# (journal/design/migration.md). A drain admits at least a quarter of a link, so 10 GbE qualifies.
 _SECOND_STREAM_MIN_MIB_PER_S = 250
 _SECOND_STREAM_MIN_MEMORY_MIB = 128
 _log = logging.getLogger(__name__)
