@@ -27,7 +27,7 @@ NODE_ROLES = ("control", "network", "host")
 CONTROL_NODES = {"control-0", "control-1", "control-2"}
 # Ansible runs on the operator's machine, whose only links lead to the other machines.
 OPERATOR_SCRIPT = """
-prefix=/opt/hitless/0.2.1
+prefix=/opt/hitless/0.3.0
 python3 -m venv --without-pip $prefix
 packages=$(echo $prefix/lib/*/site-packages)
 python3 -m zipfile -e ~/.hitless/wheels/hitless-*.whl $packages
@@ -205,9 +205,9 @@ def disturb_daemons(machines):
     nodes = {name: machine for name, machine in machines.items() if name.startswith(NODE_ROLES)}
     for machine in nodes.values():
         machine.run_script(
-            "cd /opt/hitless; cp -al 0.2.1 0.2.9; sed -i s/0.2.1/0.2.9/ 0.2.9/bin/hitless"
+            "cd /opt/hitless; cp -al 0.3.0 0.3.9; sed -i s/0.3.0/0.3.9/ 0.3.9/bin/hitless"
         )
-    host.run_script("ln -sfn 0.2.9 /opt/hitless/current")
+    host.run_script("ln -sfn 0.3.9 /opt/hitless/current")
     for script in (
         "systemctl kill --kill-whom=main --signal=KILL hitless-node",
         "systemctl stop hitless-node; sleep 1; systemctl start hitless-node",
@@ -218,12 +218,12 @@ def disturb_daemons(machines):
         host.wait_until_succeeds(
             f"! [ -e /proc/{previous_pid} ] && systemctl is-active hitless-node"
         )
-    assert "0.2.9" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
+    assert "0.3.9" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
     for name, machine in nodes.items():
-        machine.run_script("/opt/hitless/0.2.9/bin/hitless self replace")
+        machine.run_script("/opt/hitless/0.3.9/bin/hitless self replace")
         if name.startswith("control"):
             machine.run_script("systemctl restart hitless-server")
-    assert list_daemon_versions(machines) == {"0.2.9"}
+    assert list_daemon_versions(machines) == {"0.3.9"}
     wait_for_members(machines["operator"])
     upgrade_hitless(machines)
     assert host.run_script(LIST_SERVICES) == service_pids
@@ -246,14 +246,14 @@ def upgrade_hitless(machines):
 
     def apply_release(appended_sources):
         wheel = build_wheel(operator.root / "root", "0.3.0", appended_sources).name
-        options = "--upgrades-from 0.2.9 --key ~/.hitless/authority/release.key"
+        options = "--upgrades-from 0.3.9 --key ~/.hitless/authority/release.key"
         bundle = operator.run_script(f"cd; hitless self pack {wheel} {options}")
         operator.run_script(f"cd; {CLIENT} release upload --replace {bundle}")
         options = "--soak 0s --yes --wait-on-pause"
         return operator.try_script(f"{CLIENT} apply --to hitless-0.3.0 {options}")
 
     result = apply_release({"hitless/server/app.py": "raise SystemExit('defective')\n"})
-    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.2.9"}), result
+    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.3.9"}), result
     assert "`hitless server` of version 0.3.0 exited" in operator.run_script(
         f"{CLIENT} status --json"
     )
