@@ -67,6 +67,9 @@ Action = Literal[
     "slow_link",
     "slow_disk",
     "save_disk",
+    "fail_reboot",
+    "slow_host",
+    "fail_migrations",
 ]
 DatabaseRole = Literal["primary", "first_standby", "second_standby", "standbys", "clone_source"]
 REPLICATION_ACTIONS = ("cut_replication", "slow_replication")
@@ -84,6 +87,8 @@ _REQUIRED_KEYS: dict[str, tuple[str, ...]] = {
     "slow_replication": ("mib_per_s",),
     "slow_link": ("mib_per_s",),
     "slow_disk": ("syncs_per_s",),
+    "slow_host": ("speed_ratio",),
+    "fail_migrations": ("ratio",),
 }
 
 
@@ -153,6 +158,8 @@ class Fault(Strict, frozen=True):
     disk: Literal["intact", "old", "empty"] = "intact"  # After power_loss.
     reset: bool = False  # For cut_replication: both ends notice the cut at once.
     offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+    speed_ratio: Annotated[float, Meta(ge=0.001, le=1)] | None = None  # For slow_host.
+    ratio: Ratio | None = None  # For fail_migrations: the share of the attempts that fail.
 
     def __post_init__(self) -> None:
         for key in _REQUIRED_KEYS.get(self.action, ()):
