@@ -245,21 +245,21 @@ def upgrade_hitless(machines):
     postmaster_pid = primary.run_script("pgrep -ox postgres")
 
     def apply_release(appended_sources):
-        wheel = build_wheel(operator.root / "root", "0.3.0", appended_sources).name
+        wheel = build_wheel(operator.root / "root", "0.4.0", appended_sources).name
         options = "--upgrades-from 0.3.9 --key ~/.hitless/authority/release.key"
         bundle = operator.run_script(f"cd; hitless self pack {wheel} {options}")
         operator.run_script(f"cd; {CLIENT} release upload --replace {bundle}")
         options = "--soak 0s --yes --wait-on-pause"
-        return operator.try_script(f"{CLIENT} apply --to hitless-0.3.0 {options}")
+        return operator.try_script(f"{CLIENT} apply --to hitless-0.4.0 {options}")
 
     result = apply_release({"hitless/server/app.py": "raise SystemExit('defective')\n"})
     assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.3.9"}), result
-    assert "`hitless server` of version 0.3.0 exited" in operator.run_script(
+    assert "`hitless server` of version 0.4.0 exited" in operator.run_script(
         f"{CLIENT} status --json"
     )
     operator.run_script(f"{CLIENT} rollback --yes")
     result = apply_release({})
-    assert (result.returncode, list_daemon_versions(machines)) == (0, {"0.3.0"}), result
+    assert (result.returncode, list_daemon_versions(machines)) == (0, {"0.4.0"}), result
     operator.run_script(f"{CLIENT} finalize --yes")
     assert primary.run_script("pgrep -ox postgres") == postmaster_pid
 
