@@ -128,6 +128,13 @@ async def test_report_names_the_actor_and_escapes_controls(lab):
     text = await run_program(lab, "hitless", "report")
     assert "Upgrade from release 1 to 2: paused" in text
     assert "$(id) \\x1b[31m" in text
+    assert "The host limit's slots: " in text
+    assert [item["node"][:5] for item in report["timing"]["slowest_nodes"]] == ["host-"]
+    url = await find_leader_url(lab)
+    async with create_http_client(lab, "viewer") as client:
+        [served] = (await client.get(f"{url}/v1/report?to=2")).json()
+        assert served["timing"]["phases"] == report["timing"]["phases"]
+        assert (await client.get(f"{url}/v1/report?to=3")).json() == []
 
 
 async def test_every_route_needs_a_token_and_commands_need_an_operator(lab):

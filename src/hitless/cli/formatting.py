@@ -51,6 +51,10 @@ def format_duration(seconds: float) -> str:
     return f"{seconds}s"
 
 
+def format_exact_duration(seconds: float) -> str:
+    return f"{seconds * 1000:.0f}ms" if seconds < 1 else format_duration(seconds)
+
+
 def format_time(timestamp: float, now: float | None = None) -> str:
     """The date is left out if it is that of `now`."""
     moment = time.localtime(timestamp)

@@ -9,15 +9,27 @@ import click
 import msgspec
 
 from hitless.cli.client import OperatorClient
-from hitless.cli.formatting import format_duration, format_memory, format_table, format_time
+from hitless.cli.formatting import (
+    format_duration,
+    format_exact_duration,
+    format_memory,
+    format_table,
+    format_time,
+)
 from hitless.cli.options import json_option
 from hitless.cli.progress import format_entry
 from hitless.cli.session import pass_client, print_json, print_lines
-from hitless.orchestrator.model.report import Report, build_reports
+from hitless.cli.timing_view import format_timing
+from hitless.orchestrator.model.report import Report, build_reports, select_reports
 
 
 @click.command("report")
-@click.option("--to", "release", metavar="RELEASE", help="Default: the latest upgrade.")
+@click.option(
+    "--to",
+    "release",
+    metavar="RELEASE",
+    help="Every attempt to reach it. Default: the latest upgrade.",
+)
 @click.option(
     "--recording",
     type=click.File("wb"),
@@ -32,19 +44,13 @@ async def show_report(
     if recording:
         recording.write(msgspec.json.encode(await client.get_recording()))
         return
-    upgrades = [
-        reports
-        for reports in build_reports(await client.get_history())
-        if release is None
-        or any((r.direction, r.target_release) == ("upgrade", release) for r in reports)
-    ]
-    if not upgrades:
+    if not (reports := select_reports(build_reports(await client.get_history()), release)):
         target = f" to release {release}" if release else ""
         raise click.ClickException(f"the journal has no upgrade{target}")
     if as_json:
-        print_json(upgrades[-1])
+        print_json(reports)
     else:
-        print_lines(line for report in upgrades[-1] for line in _format_report(report))
+        print_lines(line for report in reports for line in _format_report(report))
 
 
 def _format_report(report: Report) -> Iterator[str]:
@@ -81,6 +87,7 @@ def _format_report(report: Report) -> Iterator[str]:
         for item in result.comparisons
     ]
     sections = {
+        **(format_timing(report.timing) if report.timing else {}),
         "Commands": [format_entry(entry) for entry in report.commands],
         "Pauses": _format_rows(("START", "DURATION", "CAUSE"), pause_rows),
         "Analysis": _format_rows(("TIME", "SOAK", "TESTS", "RESULT", "WORST"), analysis_rows),
@@ -117,5 +124,4 @@ def _format_rows(header: Sequence[str], rows: Sequence[Sequence[object]]) -> lis
 def _format_span(started_at: float, finished_at: float | None) -> str:
     if finished_at is None:
         return "unfinished"
-    duration_s = finished_at - started_at
-    return f"{duration_s * 1000:.0f}ms" if duration_s < 1 else format_duration(duration_s)
+    return format_exact_duration(finished_at - started_at)

@@ -10,6 +10,7 @@ from hitless.orchestrator.model.plan import Direction
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.model.timing import OperationTimer, Timing
 
 
 class Span(msgspec.Struct):
@@ -51,6 +52,7 @@ class Report(msgspec.Struct):
     steps: list[Span] = []
     maintenances: list[MaintenanceSpan] = []
     analyses: list[AnalysisResult] = []
+    timing: Timing | None = None
 
 
 def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
@@ -58,10 +60,14 @@ def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
     state, epoch = JournalState(), 0
     upgrades: list[list[Report]] = []
     open_maintenances: dict[str, MaintenanceSpan] = {}
+    timers: list[tuple[Report, OperationTimer]] = []
     for entry in entries:
         apply_entry(state, entry)
+        if timers:
+            timers[-1][1].add_entry(entry)
         if isinstance(entry.record, records.OperationStarted):
             _start_report(upgrades, entry.record, entry.time)
+            timers.append((upgrades[-1][-1], OperationTimer(entry.record, entry.time)))
         elif not upgrades or upgrades[-1][-1].finished_at is not None:
             continue
         else:
@@ -70,7 +76,22 @@ def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
         _add_entry(upgrades[-1][-1], entry, open_maintenances)
         if state.operation is not None:
             _copy_totals(upgrades[-1][-1], state.operation)
+    for report, timer in timers:
+        report.timing = timer.summarize()
     return upgrades
+
+
+def select_reports(upgrades: list[list[Report]], release: str | None) -> list[Report]:
+    """Return the reports of every attempt to reach `release`, or else of the latest upgrade."""
+    if release is None:
+        selected = upgrades[-1:]
+    else:
+        selected = [
+            reports
+            for reports in upgrades
+            if any((r.direction, r.target_release) == ("upgrade", release) for r in reports)
+        ]
+    return [report for reports in selected for report in reports]
 
 
 def _start_report(

@@ -31,6 +31,8 @@ def _describe_endpoint(endpoint: Endpoint, builder: DocumentBuilder) -> Document
     ]
     if endpoint.path in _PAGED_PATHS:
         parameters.append(("query", "after", SequenceNumber))
+    if endpoint.path == "/v1/report":
+        parameters.append(("query", "to", str))
     if endpoint.request_type is bytes:
         parameters.append(("query", "replace", bool))
     media_type = _MEDIA_TYPES.get(endpoint.path, "application/json")

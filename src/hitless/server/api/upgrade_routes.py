@@ -8,6 +8,7 @@ from hitless.orchestrator.driver import CloudVersion
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import Entry, Event
+from hitless.orchestrator.model.report import Report, build_reports, select_reports
 from hitless.orchestrator.model.status import Status
 from hitless.server.api.events import stream_events
 from hitless.server.api.messages import (
@@ -57,6 +58,15 @@ async def confirm_status(call: Call, status: Status) -> Status:
 async def get_history(call: Call) -> list[Entry]:
     """One page of the journal, after the sequence `after`."""
     return await call.leadership.store.read_page(call.get_after_sequence())
+
+
+async def get_report(call: Call) -> list[Report]:
+    """The latest upgrade and its rollback, or every attempt to reach the release `to`."""
+    entries: list[Entry] = []
+    while page := await call.leadership.store.read_page(entries[-1].sequence if entries else 0):
+        entries += page
+    upgrades = await asyncio.to_thread(build_reports, entries)
+    return select_reports(upgrades, call.request.query_params.get("to"))
 
 
 async def get_recording(call: Call) -> Recording:
@@ -144,6 +154,7 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/leader", "viewer", get_leader, LeaderReply),
     Endpoint("GET", "/v1/status", "viewer", get_status, Status),
     Endpoint("GET", "/v1/history", "viewer", get_history, list[Entry]),
+    Endpoint("GET", "/v1/report", "viewer", get_report, list[Report]),
     Endpoint("GET", "/v1/recording", "viewer", get_recording, Recording),
     Endpoint("GET", "/v1/events", "viewer", stream_events, Event),
     Endpoint("POST", "/v1/check", "viewer", check_release, CheckReply, CheckRequest),
