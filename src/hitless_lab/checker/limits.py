@@ -59,4 +59,5 @@ COLUMNS = {
     2: frozenset({"label_key", "label_value", "priority"}),
     3: frozenset({"label_key", "label_value", "priority_number"}),
     4: frozenset({"label_key", "label_value", "priority_number"}),
+    5: frozenset({"label_key", "label_value", "priority_number"}),
 }
