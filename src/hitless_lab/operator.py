@@ -6,8 +6,9 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from hitless.cli.client import ApiError, OperatorClient
+from hitless.orchestrator.model.policy import DEFAULT_WINDOW_S
 from hitless.orchestrator.model.status import Status
-from hitless.server.api.messages import ApplyRequest, RollbackRequest
+from hitless.server.api.messages import ApplyRequest, PolicyChange, RollbackRequest
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.launcher.units import count_cpus
 from hitless_lab.observation import Observation
@@ -114,6 +115,7 @@ class ScenarioOperator:
         is_window_closed = all(item.reason == "window_closing" for item in status.blockers)
         if schedule.change_count == self._resumed_change_count and not is_window_closed:
             return True
-        await self.client.resume()
+        is_over = is_window_closed or (status.window_end or 0) <= status.time
+        await self.client.resume(PolicyChange(window_s=DEFAULT_WINDOW_S) if is_over else None)
         self._resumed_change_count = schedule.change_count
         return False

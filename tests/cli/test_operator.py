@@ -84,7 +84,8 @@ def test_saved_plan_straggler_rollback_and_finalize(lab, tmp_path):
     assert "rolled_back" in lab.operate("rollback --yes")
     assert {item["release"] for item in json.loads(lab.operate("member list --json"))} == {"1"}
     assert "window_closing" in lab.operate("apply --to 2 --soak 0 --window 0 --yes", exit_code=3)
-    lab.operate("resume")
+    assert "resume --window" in lab.operate("resume", exit_code=1)
+    lab.operate("resume --window 1h")
     lab.operate("wait --state ready_to_finalize --timeout 60s")
     assert "finalized" in lab.operate("finalize --yes")
     assert "is finalized" in lab.operate("rollback --yes", exit_code=1)
@@ -95,6 +96,7 @@ def test_saved_plan_straggler_rollback_and_finalize(lab, tmp_path):
         "policy_changed",
         "operation_started",
         "operation_started",
+        "policy_changed",
         "resumed",
         "finalize_requested",
     ]

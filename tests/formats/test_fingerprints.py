@@ -14,6 +14,7 @@ from hitless.node.commands import CommandRecord
 from hitless.node.supervision.process import ProcessRecord
 from hitless.node.supervision.systemd import EnvironmentHeader
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.peer import Frame
@@ -61,7 +62,7 @@ UNVERSIONED_TYPES = (
 )
 # Formats with a version of their own.
 PRODUCT_TYPES = {
-    f"journal {records.JOURNAL_FORMAT_VERSION}": records.Entry,
+    f"journal {JOURNAL_FORMAT_VERSION}": records.Entry,
     UDP_FLOWS_PROTOCOL: UdpFlows,
     FALLBACK_PROTOCOL: FallbackAddress,
     EXPORT_SIZE_PROTOCOL: ExportSize,

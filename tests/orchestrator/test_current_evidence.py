@@ -98,7 +98,7 @@ async def test_locked_contract_does_not_commit_after_the_window():
         cloud.world.schema_lock_count -= 1
         await asyncio.sleep(60)
         assert (cloud.world.version.contracted, cloud.get_status().can_roll_back) == ("1", True)
-        await cloud.resume()
+        await cloud.resume(window_s=3600)
         await cloud.wait_for_state("finalized")
 
 
@@ -126,7 +126,7 @@ async def test_attempt_that_waits_for_its_lock_does_not_commit_after_a_pause(mon
         assert cloud.world.version.contracted == "1"
         await asyncio.sleep(30)
         assert (cloud.world.version.contracted, list_reasons(cloud)) == ("1", [reason])
-        await cloud.resume()
+        await cloud.resume(window_s=3600)
         await cloud.wait_for_state("finalized")
 
 

@@ -6,6 +6,7 @@ import pytest
 from hitless.cli.upgrade import _build_policy
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
@@ -66,7 +67,7 @@ async def test_upgraded_host_or_other_role_pauses(role):
 def test_only_a_policy_with_the_option_needs_journal_format_2():
     assert b"max_deferred_hosts" not in msgspec.json.encode(Policy())
     changes = [records.PolicyChanged(item, 0) for item in (Policy(), Policy(max_deferred_hosts=1))]
-    assert list(map(records.get_format_version, changes)) == [1, 2]
+    assert list(map(get_format_version, changes)) == [1, 2]
 
 
 @pytest.mark.parametrize("options", [{}, {"max_deferred_hosts": 3}])

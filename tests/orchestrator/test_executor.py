@@ -202,6 +202,25 @@ async def test_window_stops_admission_and_resume_opens_another():
         await cloud.wait_for_state("ready_to_finalize")
 
 
+@pytest.mark.parametrize("field", ["window_s", "window_end"])
+@on_virtual_loop
+async def test_resume_keeps_an_explicit_window_end(field):
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
+        window_end = cloud.get_status().time + 600
+        await cloud.apply(**{field: 600 if field == "window_s" else window_end})
+        await cloud.orchestrator.pause(actor=ACTOR)
+        await asyncio.sleep(100)
+        await cloud.resume()
+        assert cloud.get_status().window_end == pytest.approx(window_end, abs=1)
+        await cloud.orchestrator.pause(actor=ACTOR)
+        await asyncio.sleep(600)
+        status = cloud.get_status()
+        assert status.next_command == "hitless resume --window DURATION"
+        with pytest.raises(RefusedError, match="the window ended"):
+            await cloud.resume(soak_s=1)
+        assert cloud.get_status().sequence == status.sequence
+
+
 @on_virtual_loop
 async def test_operator_pause_holds_through_a_failover():
     async with Cloud() as cloud:

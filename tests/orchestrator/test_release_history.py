@@ -358,7 +358,7 @@ async def restore_stale_driver_state(cloud, monkeypatch):
     cloud.leaders.kill(takeover_s=5)
     await asyncio.sleep(1)
     cloud.world.version = CloudVersion("1", "1", "1")
-    restore = (records.JournalRestored(), records.ManualCommand(records.RESTORE_DRIVER_STATE, ""))
+    restore = (records.JournalRestored(), records.DriverStateRestored(""))
     cloud.world.journal[:] = [records.Entry(n, 0, 0, r) for n, r in enumerate(restore, 1)]
     phases, advance = [], SimulatedDriver.advance_schema_step
 

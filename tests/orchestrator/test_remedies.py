@@ -7,6 +7,7 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.report import build_reports
 from hitless.orchestrator.runtime.environment import RefusedError
@@ -450,4 +451,4 @@ async def test_upgrade_and_rollback_write_only_entries_of_format_version_1():
         await cloud.wait_for_state("rolled_back")
         await cloud.apply(finalize=True)
         await cloud.wait_for_state("finalized")
-        assert {records.get_format_version(entry.record) for entry in cloud.world.journal} == {1}
+        assert {get_format_version(entry.record) for entry in cloud.world.journal} == {1}

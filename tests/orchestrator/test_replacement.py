@@ -12,6 +12,7 @@ from hitless.cli.plan_view import format_plan
 from hitless.cli.status_view import format_headline
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.descriptions import describe_record
+from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.report import build_reports
 from hitless.orchestrator.planning.replacement import has_same_platform
@@ -71,7 +72,7 @@ async def test_nodes_go_straight_to_the_correction_with_one_reboot_each():
         assert "release 1 to 2.0.1, replacing 2" in format_headline(status)
         start = cloud.list_records(records.OperationStarted)[-1]
         assert "1 -> 2.0.1 replaces=2" in describe_record(start)
-        assert records.get_format_version(start) == 2
+        assert get_format_version(start) == 2
         [reports] = build_reports(cloud.world.journal)
         assert [item.state for item in reports] == ["replaced by the upgrade to 2.0.1", "finalized"]
 

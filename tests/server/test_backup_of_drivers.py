@@ -21,7 +21,7 @@ from tests.server.test_backup import Journal
 from tests.server.test_bundle_store import NEW, OLD
 
 TABLE = "static_driver_state"
-MARK = records.ManualCommand(records.RESTORE_DRIVER_STATE, TABLE)
+MARK = records.ManualCommand("restore driver state", TABLE)
 
 
 def create_version(release):

@@ -124,8 +124,8 @@ async def test_leader_and_follower_name_the_database_failure():
 
 
 async def test_unknown_format_version_is_refused(store, database):
-    await database.execute("INSERT INTO journal VALUES (1, 3, '{}')")
-    with pytest.raises(JournalError, match="format version 3"):
+    await database.execute("INSERT INTO journal VALUES (1, 99, '{}')")
+    with pytest.raises(JournalError, match="format version 99"):
         await store.read_page(0)
 
 

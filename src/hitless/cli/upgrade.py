@@ -43,23 +43,37 @@ def _parse_throttles(
         raise click.BadParameter(f"expected POOL=RATIO, got {list(values)}") from None
 
 
-# Each option's name but `window` is a field of Policy. None stands for "not given".
-_limit_options = _combine_options(
-    click.option("--max-hosts-in-maintenance", type=_HOST_LIMIT, metavar="N", help="Default: 1."),
-    click.option("--max-hosts-in-maintenance-per-rack", type=_HOST_LIMIT, metavar="N"),
-    click.option(
-        "--soak", "soak_s", type=DURATION, help="Between waves. Default: 5m; 0 in a rollback."
-    ),
-    click.option("--window", type=WINDOW, help="A duration or an end time. Default: 8h."),
-    click.option(
-        "--throttle",
-        "max_throttle_ratios",
-        multiple=True,
-        metavar="POOL=RATIO",
-        callback=_parse_throttles,
-        help="Let migrations slow the pool's busy guests, by at most 0.4.",
-    ),
-)
+def _build_limit_options(*, has_defaults: bool) -> Decorator:
+    """Each option's name but `window` is a field of Policy. None stands for "not given"."""
+
+    def describe(text: str, default: str) -> str:
+        return f"{text} Default: {default if has_defaults else 'unchanged'}.".strip()
+
+    return _combine_options(
+        click.option(
+            "--max-hosts-in-maintenance", type=_HOST_LIMIT, metavar="N", help=describe("", "1")
+        ),
+        click.option("--max-hosts-in-maintenance-per-rack", type=_HOST_LIMIT, metavar="N"),
+        click.option(
+            "--soak",
+            "soak_s",
+            type=DURATION,
+            help=describe("Between waves.", "5m; 0 in a rollback"),
+        ),
+        click.option("--window", type=WINDOW, help=describe("A duration or an end time.", "8h")),
+        click.option(
+            "--throttle",
+            "max_throttle_ratios",
+            multiple=True,
+            metavar="POOL=RATIO",
+            callback=_parse_throttles,
+            help="Let migrations slow the pool's busy guests, by at most 0.4.",
+        ),
+    )
+
+
+_limit_options = _build_limit_options(has_defaults=True)
+_change_options = _build_limit_options(has_defaults=False)
 _upgrade_options = _combine_options(
     click.option(
         "--canary", "canary_hosts", multiple=True, metavar="HOST", help="A host of the first wave."
@@ -319,16 +333,16 @@ async def pause_operation(client: OperatorClient, comment: str) -> None:
 
 
 @click.command("resume")
-@_limit_options
+@_change_options
 @pass_client
 async def resume_operation(client: OperatorClient, **options: Any) -> None:
-    """Go on after a pause, in a new window."""
+    """Go on after a pause. Only the default window of 8h starts again."""
     change, window_end = await _build_change(client, options)
     print_lines(format_status(await client.resume(change, await client.get_status(), window_end)))
 
 
 @click.command("set")
-@_limit_options
+@_change_options
 @pass_client
 async def change_limits(client: OperatorClient, **options: Any) -> None:
     """Change the limits or the window of the running operation."""

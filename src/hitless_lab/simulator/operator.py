@@ -6,7 +6,7 @@ from typing import Any
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.policy import DEFAULT_WINDOW_S, Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.runtime.core import Orchestrator
@@ -71,7 +71,12 @@ class Operator:
                 return
             elif not await self._changed.wait(_REACTION_S):
                 resume_count += 1
-                await self._send(lambda leader: leader.resume(actor=_ACTOR))
+                await self._send(self._resume)
+
+    async def _resume(self, leader: Orchestrator) -> None:
+        needs_window = "--window" in leader.get_status().next_command
+        changes = {"window_s": DEFAULT_WINDOW_S} if needs_window else None
+        await leader.resume(actor=_ACTOR, changes=changes)
 
     def _should_finalize(self) -> bool:
         scenario = self._world.scenario

@@ -94,7 +94,7 @@ def build_status(
         version=version,
         blockers=(*describe_blockers(blockers, can_roll_back=can_roll_back), *job_blockers),
         needs_resume=bool(pause and pause.needs_resume),
-        next_command=_choose_next_command(operation),
+        next_command=_choose_next_command(operation, now),
         can_roll_back=can_roll_back,
         operation_id=operation.operation_id,
         direction=plan.direction,
@@ -132,11 +132,13 @@ def _compute_soak_ends(operation: Operation) -> dict[str, float]:
     return {name: time + get_soak_s(operation, name) for name, time in start_times.items()}
 
 
-def _choose_next_command(operation: Operation) -> str:
+def _choose_next_command(operation: Operation, now: float) -> str:
     if operation.result:
         return "hitless plan --to RELEASE"
     if operation.pause and operation.pause.needs_resume:
-        return "hitless resume"
+        is_closing = any(item.reason == "window_closing" for item in operation.pause.blockers)
+        needs_window = is_closing or operation.needs_new_window(now)
+        return "hitless resume --window DURATION" if needs_window else "hitless resume"
     return (
         "hitless finalize" if operation.state == "ready_to_finalize" else "hitless status --watch"
     )

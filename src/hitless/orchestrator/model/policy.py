@@ -36,6 +36,10 @@ class Policy(Strict, frozen=True):
     # which suits a small fleet; set it where some host is always down (journal/design/scale.md).
     max_deferred_hosts: HostCount | UnsetType = UNSET
 
+    @property
+    def has_explicit_window(self) -> bool:
+        return self.window_end is not None or self.window_s != DEFAULT_WINDOW_S
+
     def get_window_end(self, now: float) -> float:
         return self.window_end or now + self.window_s
 

@@ -3,12 +3,11 @@
 In JSON each has a `type`: its class name in snake case. A record that ends in `Started` is an
 intent, and is committed before its effect.
 
-Format version 2 only adds to version 1. Each entry is stored under the oldest version that has it,
-so a standby that reads only version 1 can take over until the first entry that needs version 2.
+`formats` says which format version has each of them.
 """
 
 import re
-from typing import Literal, get_args
+from typing import Literal
 
 import msgspec
 
@@ -17,16 +16,6 @@ from hitless.orchestrator.driver import Blocker, Move
 from hitless.orchestrator.model.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.node_api import StepState
-
-JOURNAL_FORMAT_VERSION = 2
-# A ManualCommand whose subject is a format version. No entry of the operation may exceed it, so
-# a new kind of record must wait while `JournalState.max_format_version` is below its own version.
-LIMIT_FORMAT = "limit journal format"
-# The ManualCommands of a recovery. An older server replays a command that it does not know.
-RESTORE_DRIVER_STATE = "restore driver state"  # The driver's state is a backup's too.
-DROP_REBOOT = "drop pending reboot"  # Of the node in `subject`.
-END_ROLLBACK = "end rollback"  # The contract may have committed without any record.
-END_RECOVERY = "end recovery"  # The cloud is in no operation. It has this release and digest.
 
 # "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
 NodeAction = Literal[
@@ -39,6 +28,9 @@ MaintenanceResult = Literal["completed", "restored", "abandoned"]
 JobKind = Literal["update", "switch", "rejoin", "reboot"]
 # What the manifest's reboot commands have installed on a node.
 Platform = Literal["old", "changing", "new"]
+# "waiting": for a hook, the cloud, another node or the end of a pause. "rebooting" includes the
+# install and verify commands.
+Phase = Literal["waiting", "draining", "rebooting", "switching", "gate"]
 
 
 def _get_tag(class_name: str) -> str:
@@ -246,7 +238,52 @@ class ManualCommand(_Tagged, frozen=True):
     detail: str = ""
 
 
-_Version1Record = (
+class FormatLimited(_Tagged, frozen=True):
+    """Until the next operation ends, no entry exceeds the format `version`.
+
+    It precedes an upgrade of hitless itself, whose previous version has to read the journal.
+    """
+
+    version: int
+
+
+class DriverStateRestored(_Tagged, frozen=True):
+    """The driver's state in `table` is a backup's too."""
+
+    table: str
+
+
+class RebootDropped(_Tagged, frozen=True):
+    """A recovery has found that the pending reboot of `node` for `release` is not needed."""
+
+    node: str
+    release: str
+
+
+class RollbackEnded(_Tagged, frozen=True):
+    """The contract of `release` may have committed without any record."""
+
+    release: str
+
+
+class RecoveryEnded(_Tagged, frozen=True):
+    """The cloud is in no operation, and runs `release`. `digest` is empty if no node answered."""
+
+    release: str
+    digest: str
+
+
+class PhaseStarted(_Tagged, frozen=True):
+    """The node in maintenance is in `phase` until its next one, or until MaintenanceEnded.
+
+    No decision reads it, and it is omitted while the format is limited to version 2.
+    """
+
+    node: str
+    phase: Phase
+
+
+Record = (
     OperationStarted
     | PolicyChanged
     | StepStarted
@@ -268,9 +305,6 @@ _Version1Record = (
     | OperationFinished
     | HostDeferred
     | ManualCommand
-)
-Record = (
-    _Version1Record
     | StepsReordered
     | RebootPending
     | JobStarted
@@ -282,47 +316,13 @@ Record = (
     | HarmFound
     | StepUndone
     | MaintenanceResumed
+    | FormatLimited
+    | DriverStateRestored
+    | RebootDropped
+    | RollbackEnded
+    | RecoveryEnded
+    | PhaseStarted
 )
-_VERSION_1_REASONS = frozenset(
-    (
-        "member_unreachable",
-        "member_version_mismatch",
-        "insufficient_capacity",
-        "migration_not_converging",
-        "guest_not_migratable",
-        "step_failed",
-        "schema_lock_timeout",
-        "api_unhealthy",
-        "guest_probe_failed",
-        "window_closing",
-        "operator_hold",
-    )
-)
-
-
-def get_format_version(record: Record) -> int:
-    """Return the oldest format version that can express `record`."""
-    match record:
-        case OperationStarted(plan) if plan.replaced_releases:
-            return 2
-        case OperationStarted(plan) if plan.services:
-            return 2
-        case OperationStarted(Plan(policy=policy)) | PolicyChanged(policy) if (
-            policy.max_deferred_hosts
-        ):
-            return 2
-        case OperationStarted(plan):
-            blockers = plan.blockers
-        case MaintenanceStarted():
-            blockers = record.known_blockers
-        case NodeFailed() | Paused():
-            blockers = record.blockers
-        case ActionStarted(action="rejoin") | ActionFinished(action="rejoin"):
-            return 2
-        case _:
-            blockers = ()
-    has_old_reasons = all(blocker.reason in _VERSION_1_REASONS for blocker in blockers)
-    return 1 if type(record) in get_args(_Version1Record) and has_old_reasons else 2
 
 
 class Entry(_Tagged, frozen=True):

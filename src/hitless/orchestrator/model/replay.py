@@ -3,6 +3,7 @@
 import msgspec
 
 from hitless.orchestrator.model import reboot_state, records, release_history
+from hitless.orchestrator.model.formats import upgrade_record
 from hitless.orchestrator.model.state import JournalError, JournalState, Maintenance, Operation
 
 _REPLAN_RECORDS = (
@@ -19,7 +20,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
     """Advance `state`, or raise JournalError and leave it unchanged."""
     if entry.sequence != state.sequence + 1:
         raise JournalError(f"entry {entry.sequence} does not follow entry {state.sequence}")
-    record = entry.record
+    record = upgrade_record(entry.record)
     operation = state.get_unfinished_operation()
     match record:
         case records.OperationStarted():
@@ -60,15 +61,16 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             state.command_sequences[command, node] = entry.sequence
         case records.ManualCommand("node switch", node):
             state.manually_switched_nodes.add(node)
-        case records.ManualCommand(records.LIMIT_FORMAT, version):
-            state.max_format_version = int(version)
-        case records.ManualCommand(records.RESTORE_DRIVER_STATE):
+        case records.FormatLimited(version):
+            state.max_format_version = version
+        case records.DriverStateRestored():
             state.has_stale_driver_state, state.has_complete_driver_state = True, False
-        case records.ManualCommand(records.DROP_REBOOT, node):
+        case records.RebootDropped(node):
             state.pending_reboots.pop(node, None)
-        case records.ManualCommand(records.END_ROLLBACK) if operation:
-            operation.is_irreversible = True
-        case records.ManualCommand(records.END_RECOVERY, release, digest):
+        case records.RollbackEnded():
+            if operation:
+                operation.is_irreversible = True
+        case records.RecoveryEnded(release, digest):
             release_history.end_recovery(state, release, digest)
         case records.ManualCommand():
             pass
@@ -90,6 +92,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             | records.ActionStarted(node)
             | records.ActionFinished(node)
             | records.NodeFailed(node)
+            | records.PhaseStarted(node)
             | records.MaintenanceResumed(node)
             | records.MaintenanceEnded(node)
         ) if node in state.maintenances:
@@ -166,6 +169,7 @@ def _start_operation(
     state.is_restored, state.discarded_operation = False, None
     previous_id = state.operation.operation_id if state.operation else 0
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
+    state.operation.has_explicit_window = plan.policy.has_explicit_window
     state.operation.previous_operation_id = previous_id
     state.operation.soaks.hardware_classes = {n.name: n.hardware_class for n in plan.nodes}
     state.operation.initial_releases = dict(state.completed_releases)
@@ -183,7 +187,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
     record, time = entry.record, entry.time
     match record:
         case records.PolicyChanged(policy, window_end):
-            operation.has_new_window |= bool(operation.pause and window_end != operation.window_end)
+            operation.has_explicit_window |= window_end != operation.window_end
             operation.policy, operation.window_end = policy, window_end
         case records.StepStarted(step):
             operation.started_steps[step] = time
@@ -244,6 +248,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.is_ready = True
         case records.FinalizeRequested(window_end):
             operation.is_finalize_requested, operation.window_end = True, window_end
+            operation.has_explicit_window = False
         case records.OperationFinished(result):
             operation.end_pause(time)
             operation.result, operation.finished_at = result, time
@@ -359,6 +364,8 @@ def _apply_to_maintenance(
                         state, maintenance, is_undo=action == "verify_undo"
                     )
             maintenance.pending = None
+        case records.PhaseStarted(_, phase):
+            maintenance.phase = phase
         case records.MaintenanceResumed():
             maintenance.is_suspended = False
         case records.NodeFailed(_, blockers):

@@ -24,6 +24,7 @@ class Maintenance:
     operation_id: int
     started_at: float
     baseline: bytes
+    phase: records.Phase = "waiting"
     pending: records.ActionStarted | None = None
     pending_since: float = 0
     succeeded: set[tuple[records.NodeAction, str]] = dataclasses.field(default_factory=set)
@@ -71,7 +72,7 @@ class Operation:
     previous_operation_id: int = 0
     resume_sequence: int = 0  # Of the operator's latest resume.
     blocker_sequence: int = 0  # Of the latest entry that gave a resume more to accept.
-    has_new_window: bool = False  # The operator has set it during this pause.
+    has_explicit_window: bool = False  # The operator has chosen `window_end`.
     is_irreversible: bool = False  # Although no recorded step has ended its rollback.
     # The following belong to a rollback.
     is_reordered: bool = False
@@ -121,6 +122,10 @@ class Operation:
             return "ready_to_finalize"
         return "rolling_back" if self.is_rollback else "running"
 
+    def needs_new_window(self, unix_s: float) -> bool:
+        """Whether a resume is refused unless it names a window. The hold needs none."""
+        return self.has_explicit_window and self.window_end <= unix_s and not self.is_holding
+
     def count_soak_time(self, time: float) -> None:
         """Call it before a soak starts or ends. Soaks of different roles overlap."""
         if self.soak_started_at is not None or self.soaks.start_times:
@@ -130,7 +135,7 @@ class Operation:
     def end_pause(self, time: float) -> None:
         if self.pause:
             self.paused_s += time - self.paused_at
-            self.pause, self.has_new_window = None, False
+            self.pause = None
 
 
 @dataclasses.dataclass

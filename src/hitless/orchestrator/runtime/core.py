@@ -19,6 +19,7 @@ from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Dri
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.hooks import Hooks
 from hitless.orchestrator.model.journal import Journal
 from hitless.orchestrator.model.plan import Plan
@@ -287,7 +288,10 @@ class Orchestrator:
         precondition: Precondition = None,
         observed: Observed | None = None,
     ) -> None:
-        """End the pause and open a new window. `changes` replaces fields of the policy."""
+        """End the pause. `changes` replaces fields of the policy.
+
+        A window that the operator has chosen keeps its end; the default one starts again.
+        """
         async with self._run_command(precondition):
             require_operation(self.state, observed)
             latest = self.state.operation
@@ -295,12 +299,19 @@ class Orchestrator:
             if is_repeated and not self.state.get_unfinished_operation():
                 return
             operation = self._get_operation("resume")
+            ends_pause = bool(operation.pause and not is_repeated)
+            has_new_window = "window_s" in (changes or ())
+            now = self.environment.clock.get_time()
+            if ends_pause and not has_new_window and operation.needs_new_window(now):
+                raise RefusedError(
+                    f"the window ended {now - operation.window_end:.0f} s ago;"
+                    " run `hitless resume --window DURATION`"
+                )
             if changes:
                 self._submit_policy(operation, changes, actor)
-            if operation.pause and not is_repeated:
-                is_open = operation.window_end > self.environment.clock.get_time()
-                has_window = "window_s" in (changes or ()) or (operation.has_new_window and is_open)
-                window_end = operation.window_end if has_window else self._get_default_window_end()
+            if ends_pause:
+                is_kept = has_new_window or operation.has_explicit_window
+                window_end = operation.window_end if is_kept else self._get_default_window_end()
                 self._recorder.submit(records.Resumed(window_end), actor)
 
     async def change_policy(
@@ -364,8 +375,7 @@ class Orchestrator:
     def _start_operation(self, plan: Plan, actor: str) -> None:
         window_end = plan.policy.get_window_end(self.environment.clock.get_time())
         if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
-            version = str(records.JOURNAL_FORMAT_VERSION)
-            self._recorder.submit(records.ManualCommand(records.LIMIT_FORMAT, version), actor)
+            self._recorder.submit(records.FormatLimited(JOURNAL_FORMAT_VERSION), actor)
         self._recorder.submit(records.OperationStarted(plan, window_end), actor)
 
     async def _get_upgrade(self, release: str) -> Transition:

@@ -7,9 +7,10 @@ from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
+from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION, downgrade_record
 from hitless.orchestrator.model.journal import Journal
 from hitless.orchestrator.model.replay import apply_entry
-from hitless.orchestrator.model.state import JournalError, JournalState
+from hitless.orchestrator.model.state import JournalState
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless.rpc.warning_throttle import WarningThrottle
 
@@ -22,6 +23,7 @@ _DETAIL_RECORDS = (
     records.ActionStarted,
     records.ActionFinished,
     records.BaselineRecorded,
+    records.PhaseStarted,
     records.MigrationStarted,
     records.MigrationFinished,
 )
@@ -71,14 +73,13 @@ class Recorder:
 
     def submit(self, record: records.Record, actor: str = "") -> None:
         """Change the state. No effect may depend on the change before `commit` returns."""
-        limit = self.state.max_format_version
-        if limit and (version := records.get_format_version(record)) > limit:
-            raise JournalError(
-                f"{type(record).__name__} needs format version {version}, but the limit is {limit}"
-                " until the upgrade of hitless is finalized"
-            )
+        version = self.state.max_format_version or JOURNAL_FORMAT_VERSION
+        if isinstance(record, records.FormatLimited):
+            version = record.version
+        if (stored := downgrade_record(record, version)) is None:
+            return
         time = self._clock.get_time()
-        entry = records.Entry(self.state.sequence + 1, time, self.epoch, record, actor)
+        entry = records.Entry(self.state.sequence + 1, time, self.epoch, stored, actor)
         apply_entry(self.state, entry)
         self._queue.append(entry)
         self._has_entries.set()

@@ -129,7 +129,7 @@ async def pause_operation(call: Call) -> Status:
 
 
 async def resume_operation(call: Call) -> Status:
-    """End the pause, in a new window."""
+    """End the pause. A window that the operator has chosen keeps its end."""
     await call.term.orchestrator.resume(
         actor=call.actor, changes=call.body.get_changes(), observed=call.get_observed()
     )

@@ -17,10 +17,10 @@ import msgspec
 
 from hitless.database.client import Database
 from hitless.linux.files import write_file
+from hitless.orchestrator.model.formats import upgrade_record
 from hitless.orchestrator.model.records import (
-    RESTORE_DRIVER_STATE,
+    DriverStateRestored,
     JournalRestored,
-    ManualCommand,
     Record,
 )
 from hitless.orchestrator.model.replay import apply_entry
@@ -92,8 +92,7 @@ class Backup(msgspec.Struct, frozen=True):
         shared_count = len(set(self.entries).intersection(current.entries))
         later = [_decode_record(row) for row in current.entries[shared_count:]]
         was_outdated = any(epoch == RESTORED_EPOCH for _, epoch, _ in own.values()) or any(
-            isinstance(item, ManualCommand) and item.command == RESTORE_DRIVER_STATE
-            for item in later
+            isinstance(item, DriverStateRestored) for item in later
         )
         if shared_count < len(self.entries):  # Only a restore removes entries and keeps documents.
             was_restored = later[0] == JournalRestored() if later else is_restore_pending
@@ -106,7 +105,7 @@ class Backup(msgspec.Struct, frozen=True):
 def _decode_record(row: EntryRow) -> Record | None:
     """A restore also replaces a damaged journal."""
     with contextlib.suppress(JournalError):
-        return decode_entry(row[0], row[2]).record
+        return upgrade_record(decode_entry(row[0], row[2]).record)
     return None
 
 

@@ -8,15 +8,12 @@ import msgspec
 
 from hitless.database.client import BARRIER_CALL, Database
 from hitless.database.timeline import FORCED_TIMELINE_STEP, TIMELINE_SQL
-from hitless.orchestrator.model.records import (
+from hitless.orchestrator.model.formats import (
     JOURNAL_FORMAT_VERSION,
-    RESTORE_DRIVER_STATE,
-    Entry,
-    JournalRestored,
-    ManualCommand,
-    Record,
+    downgrade_record,
     get_format_version,
 )
+from hitless.orchestrator.model.records import DriverStateRestored, Entry, JournalRestored, Record
 from hitless.orchestrator.model.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, fetch_documents
@@ -194,12 +191,14 @@ class JournalStore:
             await connection.execute("UPDATE journal_timeline SET timeline = DEFAULT")
             records: list[Record] = [JournalRestored()]
             records += (
-                ManualCommand(RESTORE_DRIVER_STATE, table)
+                DriverStateRestored(table)
                 for table, document_epoch, _ in await fetch_documents(connection)
                 if is_dump or document_epoch == RESTORED_EPOCH
             )
             start = await connection.fetchval("SELECT coalesce(max(sequence), 0) + 1 FROM journal")
-            entries = [Entry(n, time, epoch, record) for n, record in enumerate(records, start)]
+            # The restore may interrupt an upgrade of hitless, whose limit only a replay shows.
+            stored = filter(None, (downgrade_record(item, 2) for item in records))
+            entries = [Entry(n, time, epoch, record) for n, record in enumerate(stored, start)]
             if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns(entries)):
                 raise StaleEpochError(f"epoch {epoch} no longer holds the lease")
 

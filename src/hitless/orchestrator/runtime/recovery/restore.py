@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from hitless.orchestrator.control.reporting import find_rollback_boundary
 from hitless.orchestrator.driver import BlockedError, Blocker, RecoveredState
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.plan import Plan, PlanStep
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.status import Status, describe_blockers
@@ -47,7 +48,7 @@ _STALE_DRIVER_DETAIL = (
     " unrecorded: `resume` or `finalize` runs it again, and `rollback` does not undo it"
 )
 # The database has replaced a lost one, so a later restore must not take its state for current.
-_STALE_DRIVER_RECORD = records.ManualCommand(records.RESTORE_DRIVER_STATE, "initial_release")
+_STALE_DRIVER_RECORD = records.DriverStateRestored("initial_release")
 _log = logging.getLogger(__name__)
 
 
@@ -227,7 +228,7 @@ class UpgradeRecovery:
             if state.discarded_operation:  # Its end has cleared these.
                 for node in sorted(state.deferred_hosts):
                     submit(records.HostDeferred(node, False))
-            submit(records.ManualCommand(records.END_RECOVERY, contracted, digest))
+            submit(records.RecoveryEnded(contracted, digest))
         await self._recorder.commit()
 
     async def _adopt_upgrade(self, upgrade: LostUpgrade) -> None:
@@ -279,7 +280,7 @@ class UpgradeRecovery:
         elif is_stale:
             self._submit_finished(lost_upgrade.list_passed_expansions(transition, plan, survey))
             if not (nodes or upgrade.is_decided):
-                self._recorder.submit(records.ManualCommand(records.END_ROLLBACK, upgrade.new))
+                self._recorder.submit(records.RollbackEnded(upgrade.new))
                 detail += "; every node runs it, so its contract may have committed"
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
         # The driver applies and undoes each schema step once, unless its state is stale.
@@ -321,7 +322,7 @@ class UpgradeRecovery:
     ) -> None:
         submit = self._recorder.submit
         if is_hitless_release(plan.target_release):
-            submit(records.ManualCommand(records.LIMIT_FORMAT, str(records.JOURNAL_FORMAT_VERSION)))
+            submit(records.FormatLimited(JOURNAL_FORMAT_VERSION - 1))  # Its source may be older.
         window_end = plan.policy.get_window_end(self._environment.clock.get_time())
         submit(records.OperationStarted(plan, window_end))
         for name, platform in lost_upgrade.infer_platforms(transition, plan, survey).items():

@@ -47,7 +47,7 @@ async def reconcile_reboots(
         )
         if results.get(node) or is_abandoned:
             if pending:
-                recorder.submit(records.ManualCommand(records.DROP_REBOOT, node, reboot.release))
+                recorder.submit(records.RebootDropped(node, reboot.release))
         elif reboot != pending and (pending or results.get(node) is False):
             recorder.submit(reboot)
 

@@ -1,0 +1,128 @@
+"""The journal's format versions, and the conversions between them.
+
+Each entry is stored under the oldest version that has its record. A record type that is not listed
+here belongs to the current version. An optional field may be added to any record except `Policy`,
+since older versions ignore it; no decision may then depend on its presence.
+"""
+
+import msgspec
+
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Plan
+
+JOURNAL_FORMAT_VERSION = 3
+_VERSION_1_TYPES = (
+    records.OperationStarted,
+    records.PolicyChanged,
+    records.StepStarted,
+    records.StepFinished,
+    records.MaintenanceStarted,
+    records.MaintenanceEnded,
+    records.BaselineRecorded,
+    records.ActionStarted,
+    records.ActionFinished,
+    records.NodeFailed,
+    records.MigrationStarted,
+    records.MigrationFinished,
+    records.SoakStarted,
+    records.SoakFinished,
+    records.Paused,
+    records.Resumed,
+    records.ReadyToFinalize,
+    records.FinalizeRequested,
+    records.OperationFinished,
+    records.HostDeferred,
+    records.ManualCommand,
+)
+_VERSION_2_TYPES = (
+    records.StepsReordered,
+    records.RebootPending,
+    records.JobStarted,
+    records.PlatformObserved,
+    records.JournalRestored,
+    records.StepSoakStarted,
+    records.StepSoakFinished,
+    records.EvidenceRecorded,
+    records.HarmFound,
+    records.StepUndone,
+    records.MaintenanceResumed,
+)
+_VERSION_1_REASONS = frozenset(
+    (
+        "member_unreachable",
+        "member_version_mismatch",
+        "insufficient_capacity",
+        "migration_not_converging",
+        "guest_not_migratable",
+        "step_failed",
+        "schema_lock_timeout",
+        "api_unhealthy",
+        "guest_probe_failed",
+        "window_closing",
+        "operator_hold",
+    )
+)
+# Version 2 stores these as a ManualCommand with this name. Their fields are its subject and detail.
+_VERSION_2_COMMANDS: dict[type[records.Record], str] = {
+    records.FormatLimited: "limit journal format",
+    records.DriverStateRestored: "restore driver state",
+    records.RebootDropped: "drop pending reboot",
+    records.RollbackEnded: "end rollback",
+    records.RecoveryEnded: "end recovery",
+}
+_TYPES_BY_COMMAND = {command: record_type for record_type, command in _VERSION_2_COMMANDS.items()}
+_INFORMATIONAL_TYPES = (records.PhaseStarted,)
+
+
+class FormatError(Exception):
+    """The journal's format limit excludes a record."""
+
+
+def get_format_version(record: records.Record) -> int:
+    """Return the oldest format version that can express `record`."""
+    if type(record) not in _VERSION_1_TYPES:
+        return 2 if type(record) in _VERSION_2_TYPES else 3
+    match record:
+        case records.OperationStarted(plan) if plan.replaced_releases:
+            return 2
+        case records.OperationStarted(plan) if plan.services:
+            return 2
+        case records.OperationStarted(Plan(policy=policy)) | records.PolicyChanged(policy) if (
+            policy.max_deferred_hosts
+        ):
+            return 2
+        case records.OperationStarted(plan):
+            blockers = plan.blockers
+        case records.MaintenanceStarted():
+            blockers = record.known_blockers
+        case records.NodeFailed() | records.Paused():
+            blockers = record.blockers
+        case records.ActionStarted(action="rejoin") | records.ActionFinished(action="rejoin"):
+            return 2
+        case _:
+            blockers = ()
+    return 1 if all(blocker.reason in _VERSION_1_REASONS for blocker in blockers) else 2
+
+
+def upgrade_record(record: records.Record) -> records.Record:
+    """Return the stored `record` in the current format."""
+    if not isinstance(record, records.ManualCommand) or record.command not in _TYPES_BY_COMMAND:
+        return record
+    record_type = _TYPES_BY_COMMAND[record.command]
+    fields = zip(record_type.__struct_fields__, (record.subject, record.detail), strict=False)
+    tag = record_type.__struct_config__.tag
+    return msgspec.convert({"type": tag, **dict(fields)}, record_type, strict=False)
+
+
+def downgrade_record(record: records.Record, version: int) -> records.Record | None:
+    """Return `record` in the format `version`, or None if it may be omitted. Raises FormatError."""
+    if (needed_version := get_format_version(record)) <= version:
+        return record
+    if command := _VERSION_2_COMMANDS.get(type(record)):
+        return records.ManualCommand(command, *map(str, msgspec.structs.astuple(record)))
+    if isinstance(record, _INFORMATIONAL_TYPES):
+        return None
+    raise FormatError(
+        f"{type(record).__name__} needs format version {needed_version}, but the limit is"
+        f" {version} until the upgrade of hitless is finalized"
+    )
