@@ -50,7 +50,7 @@ lint: setup
 # Labs check time limits, so they run apart from the other tests and with 8 cores each. Those with
 # limits in milliseconds run one at a time: a virtual machine's host may not have CPU time for two.
 test: lint
-	@scripts/setup.sh chromium dropbear-bin etcd-client etcd-server fonts-dejavu-core openssh-client \
+	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client \
 		prometheus sqlite3 systemd
 	$(BIN)/pytest -q -m "not lab and not timed" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
 	$(RUN_LABS) -n $$(( ($$(nproc) + 7) / 8 )) -m "lab and not chaos and not timed"
@@ -60,9 +60,8 @@ test-timed:
 	$(BIN)/pytest -q -m "timed and not lab" --dist worksteal -n $$(( ($$(nproc) + 3) / 4 ))
 	$(RUN_LABS) -n 1 -m "timed and lab and not chaos"
 
-# From both released commits, which it takes from Git history. `make test` includes these tests.
-test-upgrade:
-	@scripts/setup.sh etcd-client etcd-server systemd
+# From hitless 0.2.1, which it takes from Git history. `make test` includes these tests.
+test-upgrade: setup
 	$(BIN)/pytest -q tests/upgrade
 
 # The README's known issues, each as an expected failure. Some need 32 idle cores.

@@ -23,7 +23,6 @@ TIMED_TESTS = (
     "tests/migration/",
     "tests/upgrade/test_released_cloud.py",
     "tests/upgrade/test_released_guests.py",
-    "tests/upgrade/test_second_release.py",
     "tests/upgrade/test_self_upgrade.py",
 )
 

@@ -71,10 +71,6 @@ class Upgrade(ReleaseChain, frozen=True):
         resolve_defect(self.defect)
         msgspec.convert(msgspec.to_builtins(self.create_policy()), Policy)  # Checks its limits.
 
-    def has_released_code(self) -> bool:
-        versions = [bundle.manifest_version for bundle in self.own_bundles.values()]
-        return bool(self.released_commit) or 1 in versions
-
     def create_policy(self, *, finalize: bool = False) -> Policy:
         return Policy(
             max_hosts_in_maintenance=self.max_hosts_in_maintenance,

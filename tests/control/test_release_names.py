@@ -10,8 +10,8 @@ from hitless_cloud.releases.build import get_initial_schema
 from hitless_lab.launcher.released import build_released_bundles
 from tests.control.test_releases import retire_old_release
 from tests.support.releases import KEYS, create_bundle, edit_bundle
-from tests.upgrade.test_released_cloud import COMMIT
 
+COMMIT = "c6c4a59"  # Its bundles have version 1 of the manifest.
 VERSION_1 = {"format_version": 1, "cloud_format_version": None}
 REBUILD = "build it with `hitless release build 2 --name"
 

@@ -1,3 +1,4 @@
+import os
 import re
 import shutil
 import stat
@@ -23,8 +24,9 @@ from hitless_cloud.deployment.playbook.roles.hitless.library.hitless_files impor
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.services.config import CloudConfig
 from tests.deployment.test_inventory import edit_inventory
-from tests.upgrade.released_lab import adapt_example, extract_released_commit, list_blocks
+from tests.upgrade.released import extract_commit
 
+SUBNETS = {"control": 0, "network": 1, "host": 2}  # In the first guide's addresses.
 CONTROL_NODES = ["control-0", "control-1", "control-2"]
 
 
@@ -157,8 +159,46 @@ def test_role_refuses_only_changes_that_break_a_node(inventory_path, old, new, n
     assert conflict in str(conflicts) if conflict else conflicts == []
 
 
-def test_cloud_of_the_released_guide_keeps_its_keys_and_settings(inventory_path, tmp_path):
-    released, home = extract_released_commit(tmp_path / "released"), tmp_path / ".hitless"
+def test_files_of_the_released_deployment_do_not_conflict(inventory_path, tmp_path):
+    """The keys that hitless 0.2.1 generated stay, and its nodes accept this version's files."""
+    source = extract_commit(tmp_path / "released") / "src"
+    command = [sys.executable, "-Pm", "hitless", "deploy", "generate", inventory_path]
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": str(source)}, check=True)
+    authority_files = read_files(inventory_path.with_name("authority"))
+    names = ("control-1", "network-1", "host-1", "storage-0")
+    old_files = {name: read_node_files(inventory_path, name) for name in names}
+
+    generate_deployment(inventory_path)
+
+    assert authority_files.items() <= read_files(inventory_path.with_name("authority")).items()
+    for name in names:
+        assert list_conflicts(old_files[name], read_node_files(inventory_path, name)) == []
+
+
+def list_blocks(path):
+    return re.findall(r"```sh\n# On .*?\.\n(.*?)```", path.read_text(), re.S)
+
+
+def adapt_example(example, role, index, repository):
+    """Give the example the node's own name and addresses. Lines that list peers stay."""
+
+    def adapt_line(line):
+        if line.startswith("ETCDCTL_ENDPOINTS"):
+            return line.replace(f"10.1.0.1{index}", "10.1.0.10")
+        if re.search(r"10\.1\.0\.11|node = |^control-\d = |server control-|storage_addr", line):
+            return line
+        line = re.sub(rf"\b({role}|server)-0", rf"\1-{index}", line)
+        return re.sub(r"\b(10\.\d\.\d\.1?1)0\b(?!/2)", rf"\g<1>{index}", line)
+
+    text = (repository / "deploy/examples" / example).read_text()
+    if example == "node.toml":
+        text = text.replace('"host', f'"{role}').replace("10.1.2.", f"10.1.{SUBNETS[role]}.")
+    return "".join(map(adapt_line, text.splitlines(keepends=True)))
+
+
+def test_cloud_installed_by_hand_keeps_its_keys_and_settings(inventory_path, tmp_path):
+    """Its files are those of the first guide, which had no inventory."""
+    released, home = extract_commit(tmp_path / "released", "c6c4a59"), tmp_path / ".hitless"
     environment = {"HOME": str(tmp_path), "PATH": f"{Path(sys.executable).parent}:/usr/bin"}
     keys_block = list_blocks(released / "docs/deployment.md")[0]
     subprocess.run(["bash", "-euc", keys_block], env=environment, check=True, capture_output=True)
@@ -180,7 +220,7 @@ def test_cloud_of_the_released_guide_keeps_its_keys_and_settings(inventory_path,
         old_files = read_files(home / f"authority/issued/{role}-1")
         for name, example in examples.items():
             text = adapt_example(example, role, 1, released).replace("0" * 64, digest)
-            text = text.replace("patroni_urls", "database_agents")  # As leave-patroni.sh does.
+            text = text.replace("patroni_urls", "database_agents")  # Renamed by 0.2.1.
             old_files[name] = re.sub(r'"https://([^"]*:8008)"', r'"\1"', text).encode()
         old_files = {Path("/etc/hitless", name): content for name, content in old_files.items()}
         new_files = read_node_files(inventory_path, f"{role}-1")

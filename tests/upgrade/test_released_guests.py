@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.lab import run_scenario_file, write_scenario
+from tests.upgrade.released import UPGRADE_TABLE
 
 pytestmark = pytest.mark.lab
 
@@ -19,6 +20,6 @@ def test_node_agent_and_hypervisor_are_killed_together(tmp_path):
         for event in ("upgrade_started", "contract_ready")
         for component in ("node_agent", "hypervisor")
     ]
-    path = write_scenario(tmp_path, "released-upgrade", upgrade={"releases": [3, 4]}, faults=faults)
+    path = write_scenario(tmp_path, "released-upgrade", upgrade=UPGRADE_TABLE, faults=faults)
     report = run_scenario_file(path, tmp_path)
     assert [fault["fired"] for fault in report["faults"]] == [True] * 4

@@ -31,7 +31,7 @@ from tests.migration.test_connections import (
 )
 from tests.migration.test_migration import check_backlog_delivery
 from tests.support.waiting import wait_until
-from tests.upgrade.released_lab import COMMIT
+from tests.upgrade.released import COMMIT
 
 
 def use_released_bundle(host):
@@ -56,10 +56,7 @@ async def move_between_builds(running_cluster, spec, finish_switch):
     for release in (2, 1, 2, 1):
         assert (await host.switch_release(release)).state == "succeeded"
         await finish_switch(host)
-        if release == 2:
-            assert not await is_forwarded_by_kernel(host, spec.address)
-        else:
-            await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
+        await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
     assert (await host.switch_release(2)).state == "succeeded"
     await finish_switch(host)
     await check_migrations(running_cluster, spec, 2)  # It returns into its earlier slot.
@@ -68,7 +65,7 @@ async def move_between_builds(running_cluster, spec, finish_switch):
     await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
 
 
-async def test_process_guest_moves_between_both_packet_paths(cluster):  # noqa: F811
+async def test_process_guest_moves_between_both_builds(cluster):  # noqa: F811
     use_released_bundle(cluster.hosts[0])
     spec = await cluster.start_guest()
     async with Load(spec.address):
@@ -76,7 +73,7 @@ async def test_process_guest_moves_between_both_packet_paths(cluster):  # noqa: 
 
 
 @pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
-async def test_virtual_machine_moves_between_both_packet_paths(qemu_config):  # noqa: F811
+async def test_virtual_machine_moves_between_both_builds(qemu_config):  # noqa: F811
     async with run_cluster(None, link_mib_per_s=200, config=qemu_config) as qemu_cluster:
         use_released_bundle(qemu_cluster.hosts[0])
         spec = await qemu_cluster.start_guest(image.MIN_MEMORY_MIB)

@@ -1,4 +1,4 @@
-"""A hypervisor of hitless 0.1.0 recovers the guests of a newer one that crashed."""
+"""A hypervisor of hitless 0.2.1 recovers the guests of a newer one that crashed."""
 
 import pytest
 
@@ -9,11 +9,11 @@ from tests.support.waiting import wait_until
 from tests.upgrade.test_released_hypervisor import use_released_bundle
 
 CRASH_IN_EXPORT = "local_runtime.LocalRuntime.export_state"
-CRASH_AFTER_RESUME = "migration.engine.MigrationEngine.resume"
+CRASH_AFTER_RESUME = "migration.protocol.engine.MigrationEngine.resume"
 
 
 @pytest.mark.parametrize("function", [CRASH_IN_EXPORT, CRASH_AFTER_RESUME])
-async def test_kernel_stops_forwarding_once_the_released_hypervisor_has_recovered(function):
+async def test_kernel_forwards_once_the_released_hypervisor_has_recovered(function):
     async with run_host() as host:
         use_released_bundle(host)
         spec, trigger = build_spec(0), inject_signal(host, 3, function, "SIGKILL")
@@ -29,7 +29,6 @@ async def test_kernel_stops_forwarding_once_the_released_hypervisor_has_recovere
             trigger.touch()
             assert (await host.switch_release(2)).state == "succeeded"
         assert not trigger.exists()
-        # Otherwise it cannot hold the packets of a migration.
-        assert not await is_forwarded_by_kernel(host, spec.address)
+        await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
         assert (await host.switch_release(3)).state == "succeeded"
         await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))

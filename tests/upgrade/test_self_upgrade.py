@@ -20,6 +20,7 @@ from tests.support.lab import write_scenario
 from tests.support.observed_lab import DAEMONS, list_daemon_versions, observe_lab
 from tests.support.waiting import wait_until
 from tests.support.wheels import build_wheel
+from tests.upgrade import released
 
 pytestmark = pytest.mark.lab
 OLD_VERSION = importlib.metadata.version("hitless")
@@ -103,7 +104,7 @@ async def check_defective_version(lab, version, expected_detail):
 async def test_upgrade_with_defects_a_killed_leader_and_a_rollback(tmp_path):
     fleet = {"own_installations": True, "host_count": 2, "reboot_required_ranges": []}
     fleet["host_classes"] = [{"count": 2, "memory_mib": 96}]
-    upgrade = {"releases": [3, 4]}
+    upgrade = released.UPGRADE_TABLE
     path = write_scenario(tmp_path, "released-upgrade", fleet=fleet, upgrade=upgrade, faults=[])
     options = lifecycle.LaunchOptions(tmp_path / "lab")
     async with (
@@ -118,7 +119,7 @@ async def test_upgrade_with_defects_a_killed_leader_and_a_rollback(tmp_path):
         await asyncio.gather(kill_leader_during_switch(lab, "host-1"), start_upgrade(lab, "9.3"))
         await wait_for_version(lab, "9.3")
         assert "agent 9.3" in await lab.run_command("node", "status", "host-0")
-        assert "must finish" in await lab.run_command("apply", "--to=4", "--yes", expected_code=1)
+        assert "must finish" in await lab.run_command("apply", "--to=5", "--yes", expected_code=1)
         await lab.run_command("rollback", "--yes")
         await wait_for_version(lab, OLD_VERSION)
 
@@ -130,6 +131,6 @@ async def test_upgrade_with_defects_a_killed_leader_and_a_rollback(tmp_path):
         assert json.loads(output)["agent_version"] == "9.3"
         assert list_services(lab) == services
 
-        await lab.upgrade_cloud(4)
+        await lab.upgrade_cloud(released.NEXT_RELEASE)
         await lab.run_command("finalize", "--yes")
         await lab.finish()

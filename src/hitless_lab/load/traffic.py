@@ -161,9 +161,8 @@ class ApiTraffic:
 
     async def change_rules(self, guest: Guest) -> None:
         if change := await toggle_ports(self._client, guest):
-            if not self._scenario.upgrade.has_released_code():  # Its filter knows no direction.
-                flows = self._flows_by_guest.setdefault(guest.guest_id, {})
-                await probe_flows(change, guest.floating_address, flows)
+            flows = self._flows_by_guest.setdefault(guest.guest_id, {})
+            await probe_flows(change, guest.floating_address, flows)
             self._history.rule_changes.append(change)
 
     async def fetch_placements(self) -> list[Placement]:
