@@ -17,20 +17,16 @@ from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
-    ABSENT_MARKER,
-    ENDED_MARKER,
-    NOT_STARTED_MARKER,
     REVISION_STEP,
-    START_FAILED_MARKER,
-    UNLISTED_COPY_MARKER,
-    UNLISTED_MARKER,
-    VOLUME_USAGE_MARKER,
     Acknowledgement,
+    GuestEvent,
     GuestReport,
     GuestSpec,
     HostState,
     MigrationReport,
     MigrationSpec,
+    UnlistedCopy,
+    UnlistedGuest,
     VolumeSpec,
     VolumeUsage,
 )
@@ -117,7 +113,14 @@ class Host:
         self.conductor.update_state(guests=(self.build_guest(*arguments, **keywords),))
 
     def list_reports(self):
-        return [report for request in self.conductor.reports for report in request.guests]
+        return [
+            report
+            for request in self.conductor.reports
+            for report in (
+                *(*request.guests, *request.events, *request.unlisted_guests),
+                *filter(None, (request.volume_usage, request.unlisted_copy)),
+            )
+        ]
 
     def list_modes(self):
         return [attachment.mode for attachment in self.storage._attachments.values()]
@@ -153,16 +156,13 @@ async def test_unlisted_guest_is_reported_with_its_spec_after_a_restart(host):
 
     await host.start_compute_agent(1)
 
-    report = await wait_until(lambda: host.list_reports()[-1].migration)
-    assert report.migration_id == UNLISTED_MARKER
-    assert msgspec.json.decode(report.detail, type=GuestSpec) == host.build_guest("starting")
+    expected = UnlistedGuest("guest", host.build_guest("starting"))
+    await wait_until(lambda: host.list_reports()[-1] == expected)
 
 
 async def test_volumes_of_unlisted_guests_are_reported_after_lost_commits(host):
     def list_usages():
-        markers = filter(None, (report.migration for report in host.list_reports()))
-        details = (item.detail for item in markers if item.migration_id == VOLUME_USAGE_MARKER)
-        return [msgspec.json.decode(detail, type=VolumeUsage) for detail in details]
+        return [report for report in host.list_reports() if isinstance(report, VolumeUsage)]
 
     await host.create_guest()
     assert list_usages() == []
@@ -177,10 +177,10 @@ async def test_volumes_of_unlisted_guests_are_reported_after_lost_commits(host):
 
 # The recoveries of one backup that is restored twice are only seconds apart.
 @pytest.mark.parametrize(
-    ("revision", "marker"),
-    [(REVISION_STEP, MigrationReport(ENDED_MARKER, "finished")), (10**7, None)],
+    ("revision", "expected"),
+    [(REVISION_STEP, GuestEvent("guest", "ended")), (10**7, GuestReport("guest", "exited"))],
 )
-async def test_reports_are_repeated_after_the_database_has_lost_commits(host, revision, marker):
+async def test_reports_are_repeated_after_the_database_has_lost_commits(host, revision, expected):
     await host.create_guest()
     host.guests["guest"] = GuestReport("guest", "exited")
     await host.wait_for_report("exited")
@@ -189,7 +189,6 @@ async def test_reports_are_repeated_after_the_database_has_lost_commits(host, re
     host.conductor.state = msgspec.structs.replace(host.conductor.state, revision=revision)
     host.set_desired("running")
 
-    expected = GuestReport("guest", "exited", migration=marker)
     await wait_until(lambda: expected in host.list_reports())
 
 
@@ -215,18 +214,15 @@ async def test_unusable_volume_blocks_only_its_own_guest(host):
 
 @pytest.mark.parametrize("is_launched_late", [False, True])
 async def test_guest_that_does_not_start_is_given_back(host, monkeypatch, is_launched_late):
-    def build_marker(marker):
-        return GuestReport("guest", "departed", migration=MigrationReport(marker, "finished"))
-
     monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
     host.start_error = RemoteError("internal", "no space left on device")
     host.set_desired("starting")
-    await wait_until(lambda: host.list_reports() == [build_marker(START_FAILED_MARKER)])
+    await wait_until(lambda: host.list_reports() == [GuestEvent("guest", "start_failed")])
     host.launching_guests = {"guest": build_report("running")} if is_launched_late else {}
 
     host.set_desired("running")
 
-    expected = build_report("running") if is_launched_late else build_marker(NOT_STARTED_MARKER)
+    expected = build_report("running") if is_launched_late else GuestEvent("guest", "not_started")
     await wait_until(lambda: host.list_reports()[1:] == [expected])
 
 
@@ -240,7 +236,6 @@ async def test_successor_waits_for_a_start_that_its_predecessor_requested(host):
 
 
 async def test_return_of_a_guest_is_repeated_while_it_is_listed(host, monkeypatch):
-    """A conductor of 0.2.0 acknowledges and ignores it."""
     monkeypatch.setattr(guest_controller, "START_TIMEOUT_S", 0)
     monkeypatch.setattr(compute_agent, "_RETURN_INTERVAL_S", 0.01)
     host.start_error = RemoteError("internal", "no space left on device")
@@ -249,8 +244,7 @@ async def test_return_of_a_guest_is_repeated_while_it_is_listed(host, monkeypatc
 
     host.set_desired("running")
 
-    marker = MigrationReport(NOT_STARTED_MARKER, "finished")
-    await wait_until(lambda: [item.migration for item in host.list_reports()].count(marker) > 1)
+    await wait_until(lambda: host.list_reports().count(GuestEvent("guest", "not_started")) > 1)
 
 
 async def test_no_further_attempt_delays_the_return_of_a_guest(host, monkeypatch):
@@ -286,10 +280,7 @@ async def test_absence_deletes_nothing(host):
 
 async def test_lost_guest_is_reported_and_not_launched_again(host):
     host.set_desired("running")
-    marker = MigrationReport(ABSENT_MARKER, "finished")
-    await wait_until(
-        lambda: host.list_reports() == [GuestReport("guest", "exited", migration=marker)]
-    )
+    await wait_until(lambda: host.list_reports() == [GuestEvent("guest", "absent")])
     assert host.requests == []
     assert "guest guest is absent in the hypervisor" in await query_problems(
         host.compute, GUESTS_QUERY
@@ -382,8 +373,7 @@ async def test_unlisted_copy_is_discarded_once_the_conductor_calls_it_aborted(ho
     await host.compute.stop()
     host.conductor.update_state(guests=())
     await host.start_compute_agent(1)
-    marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail="m")
-    await wait_until(lambda: [item.migration for item in host.list_reports()].count(marker) > 1)
+    await wait_until(lambda: host.list_reports().count(UnlistedCopy("guest", "m")) > 1)
     assert (list(host.guests), host.list_modes()) == (["guest"], ["standby"])
 
     async def refuse_report(request):
@@ -422,7 +412,9 @@ async def test_destination_that_already_runs_the_guest_ends_the_migration_as_swi
     host.set_desired("running", "preparing", incoming=True)
     await wait_until(
         lambda: any(
-            item.migration.status == "aborted" for item in host.list_reports() if item.migration
+            item.migration.status == "aborted"
+            for item in host.list_reports()
+            if isinstance(item, GuestReport) and item.migration
         )
     )
     host.set_desired("running", "aborted", incoming=True)

@@ -1,3 +1,6 @@
+from typing import get_args
+
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -64,6 +67,10 @@ PORTS = st.builds(
 )
 ROUTES = st.builds(messages.Route, ADDRESSES, ADDRESSES, ADDRESSES | st.just(""))
 GATEWAYS = st.builds(messages.Gateway, st.text(), ADDRESSES, ADDRESSES)
+EVENTS = st.builds(messages.GuestEvent, st.text(), st.sampled_from(get_args(messages.EventKind)))
+UNLISTED_GUESTS = st.builds(messages.UnlistedGuest, st.text(), st.none() | GUESTS)
+USAGES = st.builds(messages.VolumeUsage, NUMBERS, build_tuples(st.text()))
+COPIES = st.builds(messages.UnlistedCopy, st.text(), st.text())
 
 
 @settings(derandomize=True, deadline=None)
@@ -73,9 +80,52 @@ GATEWAYS = st.builds(messages.Gateway, st.text(), ADDRESSES, ADDRESSES)
     | st.builds(messages.PortState, NUMBERS, build_tuples(PORTS), build_tuples(GATEWAYS))
     | st.builds(messages.RouteState, NUMBERS, build_tuples(ROUTES), st.booleans())
     | st.builds(messages.ReportPorts, st.dictionaries(st.text(), NUMBERS))
+    | st.builds(messages.ReportGuests, events=build_tuples(EVENTS))
+    | st.builds(messages.ReportGuests, unlisted_guests=build_tuples(UNLISTED_GUESTS))
+    | st.builds(messages.ReportGuests, volume_usage=USAGES)
+    | st.builds(messages.ReportGuests, unlisted_copy=COPIES)
 )
 def test_every_version_preserves_a_message(message):
     for release in list_release_numbers():
         codec = import_release(release, "messages").CODEC
         for version in codec.formats_by_version:
             assert codec.decode(codec.encode(message, version), type(message), version) == message
+
+
+USAGE = messages.VolumeUsage(7, ("volume",))
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"events": [("g", "start_failed")]}, ("departed", "start-failed", "")),
+        ({"events": [("g", "not_started")]}, ("departed", "not-started", "")),
+        ({"events": [("g", "absent")]}, ("exited", "absent", "")),
+        ({"events": [("g", "ended")]}, ("exited", "ended", "")),
+        ({"unlisted_guests": [messages.UnlistedGuest("g", None)]}, ("running", "unlisted", "")),
+        ({"unlisted_copy": messages.UnlistedCopy("g", "m")}, ("incoming", "unlisted-copy", "m")),
+        (
+            {"volume_usage": USAGE},
+            ("departed", "volume-usage", '{"revision":7,"volume_ids":["volume"]}'),
+        ),
+    ],
+)
+def test_version_4_has_the_reserved_migration_ids_of_its_released_code(fields, expected):
+    events = tuple(messages.GuestEvent(*item) for item in fields.get("events", ()))
+    report = messages.ReportGuests(**fields | {"events": events})
+
+    [guest] = msgspec.msgpack.decode(import_release(5, "messages").CODEC.encode(report, 4))[
+        "guests"
+    ]
+
+    migration = guest["migration"]
+    assert (guest["state"], migration["migration_id"], migration["detail"]) == expected
+
+
+def test_only_version_5_carries_two_kinds_of_report_in_one_request():
+    codec = import_release(5, "messages").CODEC
+    report = messages.ReportGuests(erased_volume_ids=("volume",), volume_usage=USAGE)
+
+    assert codec.decode(codec.encode(report, 5), messages.ReportGuests, 5) == report
+    with pytest.raises(ValueError, match="in one request"):
+        codec.encode(report, 4)

@@ -10,10 +10,8 @@ import pytest
 from hitless.orchestrator.driver import Move
 from hitless_cloud.compat import cap
 from hitless_cloud.services.messages import (
-    ABSENT_MARKER,
-    ENDED_MARKER,
-    UNLISTED_MARKER,
-    VOLUME_USAGE_MARKER,
+    ReportGuests,
+    UnlistedGuest,
     VolumeUsage,
     WatchHost,
     WatchPorts,
@@ -22,7 +20,13 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.store import history, operations
 from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from tests.control.test_api import get_error
-from tests.support.control_plane import get_guests, get_tenant_token, report_guest, start_migration
+from tests.support.control_plane import (
+    get_guests,
+    get_tenant_token,
+    report_event,
+    report_guest,
+    start_migration,
+)
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -61,9 +65,7 @@ async def wait_for_rebase(cloud):
 
 async def report_volume_usage(link, *volume_ids, revision=None):
     revision = (await link.call(WatchHost(-1))).revision if revision is None else revision
-    detail = msgspec.json.encode(VolumeUsage(revision, volume_ids)).decode()
-    marker = VOLUME_USAGE_MARKER, "finished"
-    await report_guest(link, str(uuid.UUID(int=0)), "departed", *marker, detail=detail)
+    await link.call(ReportGuests(volume_usage=VolumeUsage(revision, volume_ids)))
 
 
 async def end_recovery(cloud, monkeypatch):
@@ -72,8 +74,7 @@ async def end_recovery(cloud, monkeypatch):
 
 
 async def report_unlisted_guest(link, spec):
-    detail = msgspec.json.encode(spec).decode()
-    await report_guest(link, spec.guest_id, "running", UNLISTED_MARKER, "finished", detail=detail)
+    await link.call(ReportGuests(unlisted_guests=(UnlistedGuest(spec.guest_id, spec),)))
 
 
 @pytest.mark.parametrize("is_election_forced", [True, False])
@@ -331,7 +332,7 @@ async def test_volume_of_an_unlisted_guest_returns_to_its_server(cloud, host, mo
     assert volume["server_id"] == server["id"]
 
 
-async def report_absent_guest(cloud, host, monkeypatch, marker=ABSENT_MARKER):
+async def report_absent_guest(cloud, host, monkeypatch, kind="absent"):
     """Return the guest's spec, and a host that has not reported since the lost commits."""
     other = await cloud.add_node("host-1")
     guest_id = await cloud.run_server(host)
@@ -339,7 +340,10 @@ async def report_absent_guest(cloud, host, monkeypatch, marker=ABSENT_MARKER):
     await save_tables(cloud)
     await lose_commits(cloud, monkeypatch)
     await report_volume_usage(host)
-    await report_guest(host, guest_id, "exited", marker, "finished")
+    if kind in ("absent", "ended"):
+        await report_event(host, guest_id, kind)
+    else:
+        await report_guest(host, guest_id, "exited", kind, "finished")
     return spec, other
 
 
@@ -348,13 +352,11 @@ async def get_checked_status(cloud, server_id):
     return (await cloud.client.get(f"/v1/servers/{server_id}")).json()["status"]
 
 
-# An agent of 0.2.0 sends no marker, and the source of a migration sends that one's ID.
-@pytest.mark.parametrize("marker", [ABSENT_MARKER, None, "migration"])
-async def test_guest_whose_migration_was_lost_does_not_read_exited(
-    cloud, host, monkeypatch, marker
-):
+# The hypervisor's own report has no migration, or the one of which it was the source.
+@pytest.mark.parametrize("kind", ["absent", None, "migration"])
+async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch, kind):
     monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
-    spec, other = await report_absent_guest(cloud, host, monkeypatch, marker)
+    spec, other = await report_absent_guest(cloud, host, monkeypatch, kind)
 
     statuses = [await get_checked_status(cloud, spec.guest_id)]
     await report_volume_usage(other, spec.volume.volume_id)
@@ -384,11 +386,9 @@ async def test_absent_guest_exits_once_no_other_host_has_it(
 async def test_absent_guest_of_an_intact_database_exits_at_once(cloud, host):
     guest_id = await cloud.run_server(host)
 
-    await report_guest(
-        await cloud.add_node("host-1"), guest_id, "exited", ABSENT_MARKER, "finished"
-    )
+    await report_event(await cloud.add_node("host-1"), guest_id, "absent")
     assert (await cloud.get_placement(guest_id))["status"] == "running"
-    await report_guest(host, guest_id, "exited", ABSENT_MARKER, "finished")
+    await report_event(host, guest_id, "absent")
     assert (await cloud.get_placement(guest_id))["status"] == "exited"
 
 
@@ -681,7 +681,7 @@ async def test_guest_that_leaves_and_returns_during_a_recovery_does_not_exit(
 async def test_exit_that_a_hypervisor_has_seen_is_not_deferred(cloud, host, monkeypatch):
     monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
 
-    spec, _ = await report_absent_guest(cloud, host, monkeypatch, ENDED_MARKER)
+    spec, _ = await report_absent_guest(cloud, host, monkeypatch, "ended")
 
     assert (await cloud.get_placement(spec.guest_id))["status"] == "exited"
 

@@ -13,9 +13,6 @@ from hitless_cloud.services import limits
 from hitless_cloud.services.api import servers, tenant_queues
 from hitless_cloud.services.api.operation import MAX_PAGE_BYTES, ApiError
 from hitless_cloud.services.messages import (
-    ABSENT_MARKER,
-    NOT_STARTED_MARKER,
-    START_FAILED_MARKER,
     GuestSpec,
     HostState,
     Port,
@@ -29,7 +26,7 @@ from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import desired_state, operations, scheduling
 from hitless_cloud.services.store.ledger import change_ledger
 from tests.control.test_api import get_error
-from tests.support.control_plane import get_guests, import_release, report_guest
+from tests.support.control_plane import get_guests, import_release, report_event, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
@@ -143,9 +140,9 @@ async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkey
     server_id = (await cloud.create_server())["id"]
     pinned_id = (await cloud.create_server(host="host-0"))["id"]
 
-    async def report_and_schedule(marker):
-        for guest_id in (server_id, pinned_id) if marker else ():
-            await report_guest(host, guest_id, "departed", marker, "finished")
+    async def report_and_schedule(kind):
+        for guest_id in (server_id, pinned_id) if kind else ():
+            await report_event(host, guest_id, kind)
         for _ in ("placed", "routed"):
             await schedule_guests(cloud.database, view=view)
         return {key: guest.state for key, guest in (await get_guests(host)).items()}
@@ -156,10 +153,10 @@ async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkey
     other = await cloud.add_node("host-1")
     await asyncio.sleep(0.01)  # The view caches the responsive hosts.
 
-    assert (await report_and_schedule(NOT_STARTED_MARKER))[server_id] == "starting"
-    assert (await report_and_schedule(START_FAILED_MARKER))[server_id] == "running"
+    assert (await report_and_schedule("not_started"))[server_id] == "starting"
+    assert (await report_and_schedule("start_failed"))[server_id] == "running"
     assert await get_guests(other) == {}
-    assert await report_and_schedule(NOT_STARTED_MARKER) == {pinned_id: "starting"}
+    assert await report_and_schedule("not_started") == {pinned_id: "starting"}
     assert (await get_guests(other))[server_id].state == "starting"
 
 
@@ -168,9 +165,9 @@ async def test_guest_that_starts_while_it_is_given_back_stays(cloud):
     server_id = (await cloud.create_server())["id"]
     await cloud.schedule_guests()
 
-    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+    await report_event(host, server_id, "start_failed")
     await report_guest(host, server_id, "running")
-    await report_guest(host, server_id, "departed", NOT_STARTED_MARKER, "finished")
+    await report_event(host, server_id, "not_started")
 
     placement = await cloud.get_placement(server_id)
     assert (placement["host"], placement["status"]) == ("host-0", "running")
@@ -289,11 +286,11 @@ async def test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_serve
     host = await cloud.add_node("host-0")
     server_id = (await cloud.create_server())["id"]
     await cloud.schedule_guests()
-    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+    await report_event(host, server_id, "start_failed")
 
     placements = []
     for _ in ("first report", "its repeat after the next placement"):
-        await report_guest(host, server_id, "exited", ABSENT_MARKER, "finished")
+        await report_event(host, server_id, "absent")
         placements.append(await cloud.get_placement(server_id))
         await cloud.schedule_guests()
 
@@ -306,7 +303,7 @@ async def test_rollback_of_an_agent_that_gives_a_guest_back_loses_no_server(clou
     host = await cloud.add_node("host-0")
     server_id = (await cloud.create_server())["id"]
     await cloud.schedule_guests()
-    await report_guest(host, server_id, "departed", START_FAILED_MARKER, "finished")
+    await report_event(host, server_id, "start_failed")
 
     await report_guest(host, server_id, "exited")  # The agent of 0.2.0 finds no process.
 

@@ -13,15 +13,15 @@ from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
-    ENDED_MARKER,
-    UNLISTED_COPY_MARKER,
+    ReportGuests,
     ReportPorts,
+    UnlistedCopy,
     WatchPorts,
     WatchRoutes,
 )
 from hitless_cloud.services.store import operations
 from tests.control.test_migrations import Fleet
-from tests.support.control_plane import get_guests, report_guest
+from tests.support.control_plane import get_guests, report_event, report_guest
 from tests.support.waiting import wait_until
 
 RULES = [{"protocol": "icmp"}]
@@ -181,9 +181,8 @@ async def test_returned_destination_learns_that_its_copy_is_aborted(cloud, fleet
     migration_id = await cloud.database.fetch_value("SELECT id FROM migrations")
     other = await cloud.add_node("other")
 
-    async def report_copy(link, detail=migration_id):
-        marker = UNLISTED_COPY_MARKER, "finished"
-        await report_guest(link, fleet.guest_id, "incoming", *marker, detail=detail)
+    async def report_copy(link, reported_id=migration_id):
+        await link.call(ReportGuests(unlisted_copy=UnlistedCopy(fleet.guest_id, reported_id)))
 
     await remove_host(cloud, "destination", powered_off=False)
     await report_copy(fleet.destination)  # The source may still switch.
@@ -197,14 +196,17 @@ async def test_returned_destination_learns_that_its_copy_is_aborted(cloud, fleet
     assert error.value.code == ABORTED_CODE
 
 
-@pytest.mark.parametrize("marker", [None, ENDED_MARKER])
-async def test_exit_cancels_the_reservation_of_its_guest(cloud, marker):
+@pytest.mark.parametrize("is_event", [False, True])
+async def test_exit_cancels_the_reservation_of_its_guest(cloud, is_event):
     source, _ = await cloud.add_node("source"), await cloud.add_node("destination")
     guest_id = await cloud.run_server(source)
     moves = [Move("move", guest_id, "source", "destination")]
     assert await cloud.run_operation(operations.reserve, moves, cordon="source", owner="test")
 
-    await report_guest(source, guest_id, "exited", marker, "finished")
+    if is_event:
+        await report_event(source, guest_id, "ended")
+    else:
+        await report_guest(source, guest_id, "exited")
 
     assert await cloud.run_operation(operations.list_migrations) == []
     assert await cloud.run_operation(operations.is_drained, "source")

@@ -19,6 +19,7 @@ from hitless_cloud.services.api.service import Api
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.config import CloudConfig, ControlConfig, NetworkConfig
 from hitless_cloud.services.messages import (
+    GuestEvent,
     GuestReport,
     MigrationReport,
     ReportGuests,
@@ -223,6 +224,10 @@ class ControlPlane:
 async def report_guest(link, guest_id, state, migration_id=None, status=None, **fields):
     migration = MigrationReport(migration_id, status, **fields) if migration_id else None
     await link.call(ReportGuests((GuestReport(guest_id, state, migration=migration),)))
+
+
+async def report_event(link, guest_id, kind):
+    await link.call(ReportGuests(events=(GuestEvent(guest_id, kind),)))
 
 
 async def get_guests(link):

@@ -13,23 +13,7 @@ from hitless_cloud.compat.codec import Request
 
 WATCH_TIMEOUT_S = 10.0
 BYTES_PER_GB = 10**9
-# The `migration_id` in the report of a running guest that the desired state does not list. Its
-# `detail` is the guest's GuestSpec as JSON, if known. An older conductor ignores such a report.
-UNLISTED_MARKER = "unlisted"
-# Likewise for a report that is about no guest, and whose `detail` is a VolumeUsage as JSON.
-VOLUME_USAGE_MARKER = "volume-usage"
-# The `migration_id`s with which a host gives back a guest that it cannot start. After the first,
-# the guest's row is `pending` on that host, and so is listed as "running", which no agent launches.
-# The second answers that listing: the guest has no process, and may be placed again.
-START_FAILED_MARKER, NOT_STARTED_MARKER = "start-failed", "not-started"
-# In the "exited" report of a guest that is listed as "running", and that the hypervisor never had
-# or has lost. If its row is `pending`, it was given back, and this counts as NOT_STARTED_MARKER.
-ABSENT_MARKER = "absent"
-# After lost commits, in the "exited" report of a guest whose end the hypervisor has seen.
-ENDED_MARKER = "ended"
-# In the report of an incoming guest that the desired state does not list; `detail` is its
-# migration's ID. A conductor answers with the error ABORTED_CODE if that migration has ended so.
-UNLISTED_COPY_MARKER, ABORTED_CODE = "unlisted-copy", "migration_aborted"
+ABORTED_CODE = "migration_aborted"  # The error for an `UnlistedCopy` whose migration has ended so.
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 
@@ -105,6 +89,36 @@ class GuestReport(Strict, frozen=True):
     migration: MigrationReport | None = None
 
 
+# start_failed  The host gives back a guest that it cannot start. The guest's row is then `pending`
+#               on that host, and so is listed as "running", which no agent launches.
+# not_started   The answer to that listing: the guest has no process, and may be placed again.
+# absent        The hypervisor never had or has lost a guest that is listed as "running". It counts
+#               as `not_started` if the row is `pending`, and otherwise as an exit.
+# ended         After lost commits: the hypervisor saw the exit, so no other host runs the guest.
+EventKind = Literal["start_failed", "not_started", "absent", "ended"]
+
+
+class GuestEvent(Strict, frozen=True):
+    """What the compute agent has concluded about a guest, in place of the hypervisor's report."""
+
+    guest_id: str
+    kind: EventKind
+
+
+class UnlistedGuest(Strict, frozen=True):
+    """A running guest that the desired state does not list."""
+
+    guest_id: str
+    spec: GuestSpec | None  # As the host last received it.
+
+
+class UnlistedCopy(Strict, frozen=True):
+    """An incoming guest that the desired state does not list."""
+
+    guest_id: str
+    migration_id: str
+
+
 class VolumeUsage(Strict, frozen=True):
     """All volumes that a host uses for guests that its state at `revision` does not list."""
 
@@ -116,8 +130,13 @@ class ReportGuests(Request[Acknowledgement], frozen=True):
     """Only the guests that changed. Repeated until acknowledged."""
 
     reply_type = Acknowledgement
-    guests: tuple[GuestReport, ...]
+    guests: tuple[GuestReport, ...] = ()
     erased_volume_ids: tuple[str, ...] = ()
+    events: tuple[GuestEvent, ...] = ()
+    # Before version 5, each of these needs a request of its own.
+    unlisted_guests: tuple[UnlistedGuest, ...] = ()
+    volume_usage: VolumeUsage | None = None
+    unlisted_copy: UnlistedCopy | None = None
 
 
 class SecurityRule(Strict, frozen=True):

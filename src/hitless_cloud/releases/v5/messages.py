@@ -1,7 +1,14 @@
-"""Message formats of release 5."""
+"""Message formats of release 5.
+
+request  ReportGuests has a field for each kind of report, where version 4 reserves migration IDs
+"""
 
 from hitless_cloud.compat.codec import Codec, Formats
 from hitless_cloud.releases.v4 import messages as previous
+from hitless_cloud.services import messages as neutral
 
-FORMATS: Formats = {**previous.FORMATS}
+_OWN_WIRE_TYPES = (neutral.ReportGuests,)
+FORMATS: Formats = {
+    key: wire_format for key, wire_format in previous.FORMATS.items() if key not in _OWN_WIRE_TYPES
+}
 CODEC = Codec({4: previous.FORMATS, 5: FORMATS})

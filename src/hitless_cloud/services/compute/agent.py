@@ -5,10 +5,7 @@ reported.
 """
 
 import asyncio
-import uuid
 from collections.abc import Mapping
-
-import msgspec
 
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.backoff import Backoff
@@ -23,14 +20,12 @@ from hitless_cloud.services.compute.host import HostServices, build_copy_refusal
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, WatchGuests
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
-    NOT_STARTED_MARKER,
     REVISION_STEP,
-    UNLISTED_COPY_MARKER,
-    VOLUME_USAGE_MARKER,
+    GuestEvent,
     GuestReport,
     HostState,
-    MigrationReport,
     ReportGuests,
+    UnlistedCopy,
     VolumeSpec,
     VolumeUsage,
     WatchHost,
@@ -48,15 +43,21 @@ _USAGE_RETRY_DELAY_S = 2.0
 _RETURN_INTERVAL_S = _UNLISTED_COPY_INTERVAL_S = 5.0
 
 
-def _may_be_ignored(report: GuestReport) -> bool:
+def _may_be_ignored(report: GuestReport | GuestEvent) -> bool:
     """Return whether a conductor can acknowledge `report`, and go on listing the guest here.
 
-    An older one ignores a guest's return. A departure by a lost migration counts only once the
-    destination has reported.
+    A guest that is given back can be placed here again. A departure by a lost migration counts only
+    once the destination has reported.
     """
-    if report.migration is None:
-        return report.state == "departed"
-    return report.migration.migration_id == NOT_STARTED_MARKER
+    if isinstance(report, GuestEvent):
+        return report.kind == "not_started"
+    return report.migration is None and report.state == "departed"
+
+
+def _is_exit(report: GuestReport | GuestEvent) -> bool:
+    if isinstance(report, GuestEvent):
+        return report.kind in ("absent", "ended")
+    return report.state == "exited"
 
 
 class ComputeAgent(AgentBase):
@@ -66,8 +67,8 @@ class ComputeAgent(AgentBase):
         self._revision = -1
         self._state_known = asyncio.Event()
         self._controllers: dict[str, GuestController] = {}
-        self._published: dict[str, GuestReport] = {}
-        self._unreported: dict[str, GuestReport] = {}
+        self._published: dict[str, GuestReport | GuestEvent] = {}
+        self._unreported: dict[str, GuestReport | GuestEvent] = {}
         self._volumes_to_erase: dict[str, VolumeSpec] = {}
         self._erased_volume_ids: set[str] = set()
         self._unreported_volume_ids: set[str] = set()
@@ -146,7 +147,7 @@ class ComputeAgent(AgentBase):
             # exit only after the switch, so those are sent again.
             if spec.migration and (published := self._published.get(guest_id)):
                 is_aborted = spec.migration.phase in ("aborting", "aborted")
-                if is_aborted or published.state == "exited":
+                if is_aborted or _is_exit(published):
                     del self._published[guest_id]
             existing.spec, existing.retired = spec, False
             existing.schedule()
@@ -189,7 +190,7 @@ class ComputeAgent(AgentBase):
             revision, guests = self._revision, await self._host.fetch_guests()
             if revision == self._revision and (guest_ids := self._find_unlisted_guests(guests)):
                 reports = map(self._spec_files.build_unlisted_report, guest_ids)
-                await self.link.call(ReportGuests(tuple(reports)))
+                await self.link.call(ReportGuests(unlisted_guests=tuple(reports)))
                 if any(guests[guest_id].migration for guest_id in guest_ids):
                     delay_s = min(delay_s, _MAX_ARRIVAL_DELAY_S)
             await asyncio.sleep(_MIN_UNLISTED_DELAY_S)
@@ -218,16 +219,14 @@ class ComputeAgent(AgentBase):
         for guest_id, copy in (self._host.guests or {}).items():
             if copy.state != "incoming" or not copy.migration:
                 continue
-            detail = copy.migration.migration_id
+            migration_id = copy.migration.migration_id
             if self._is_listed(guest_id):
-                await self._refuse_lost_return(copy, detail)
+                await self._abort_unrecorded_copy(copy, migration_id)
                 continue
-            marker = MigrationReport(UNLISTED_COPY_MARKER, "finished", detail=detail)
             is_aborted = False
             try:
-                await self.link.call(
-                    ReportGuests((msgspec.structs.replace(copy, migration=marker),))
-                )
+                unlisted = UnlistedCopy(guest_id, migration_id)
+                await self.link.call(ReportGuests(unlisted_copy=unlisted))
             except RemoteError as error:
                 if error.code != ABORTED_CODE:
                     raise
@@ -236,10 +235,12 @@ class ComputeAgent(AgentBase):
             is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
             if is_unchanged and not self._is_listed(guest_id):
                 await self._host.hypervisor.call(
-                    DeleteGuest(guest_id) if is_aborted else build_copy_refusal(guest_id, detail)
+                    DeleteGuest(guest_id)
+                    if is_aborted
+                    else build_copy_refusal(guest_id, migration_id)
                 )
 
-    async def _refuse_lost_return(self, copy: GuestReport, migration_id: str) -> None:
+    async def _abort_unrecorded_copy(self, copy: GuestReport, migration_id: str) -> None:
         """The copy of a guest that is listed here hides its absence, so no host can adopt it.
 
         One that is still being sent stays, since its arrival makes the listing right.
@@ -256,15 +257,12 @@ class ComputeAgent(AgentBase):
                 await self._host.hypervisor.call(refusal)
 
     async def _report_volume_usage(self) -> None:
-        """Only a database that has lost commits waits for this. An older conductor ignores it."""
+        """Only a database that has lost commits waits for this."""
         self._revision_jumped.clear()
         delay_s = _MAX_UNLISTED_DELAY_S
         if self._revision >= REVISION_STEP:
             if usage := await self._fetch_volume_usage():
-                detail = msgspec.json.encode(usage).decode()
-                marker = MigrationReport(VOLUME_USAGE_MARKER, "finished", detail=detail)
-                report = GuestReport(str(uuid.UUID(int=0)), "departed", migration=marker)
-                await self.link.call(ReportGuests((report,)))
+                await self.link.call(ReportGuests(volume_usage=usage))
             if usage is None or usage.volume_ids:
                 delay_s = _USAGE_RETRY_DELAY_S
         await wait_for_event(self._revision_jumped, delay_s)
@@ -331,7 +329,7 @@ class ComputeAgent(AgentBase):
         self._unreported_volume_ids.add(volume.volume_id)
         self._report_due.set()
 
-    def _publish(self, report: GuestReport) -> None:
+    def _publish(self, report: GuestReport | GuestEvent) -> None:
         guest_id = report.guest_id
         if self._published.get(guest_id) != report and not self._controllers[guest_id].retired:
             self._published[guest_id] = self._unreported[guest_id] = report
@@ -351,7 +349,9 @@ class ComputeAgent(AgentBase):
                 self._unreported |= dict(returned.items() & self._published.items())
             return
         reports, volume_ids = dict(self._unreported), set(self._unreported_volume_ids)
-        await self.link.call(ReportGuests(tuple(reports.values()), tuple(volume_ids)))
+        guests = tuple(item for item in reports.values() if isinstance(item, GuestReport))
+        events = tuple(item for item in reports.values() if isinstance(item, GuestEvent))
+        await self.link.call(ReportGuests(guests, tuple(volume_ids), events))
         self._unreported_volume_ids -= volume_ids
         for guest_id, report in reports.items():
             if self._unreported.get(guest_id) is report:

@@ -1,7 +1,7 @@
 """Brings one guest to its desired state. Every step is idempotent, and all are repeated on failure.
 
 create      attach, start, connect the port                        -> running
-            after START_TIMEOUT_S of failures, give it back   -> start-failed, not-started
+            after START_TIMEOUT_S of failures, give it back   -> start_failed, not_started
 delete      delete, detach                                         -> deleted
             during a migration: delete, and follow its phases to their end
 preparing   destination: attach as standby, listen, connect        -> listening
@@ -22,10 +22,7 @@ from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.services.compute.host import HostServices
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
 from hitless_cloud.services.messages import (
-    ABSENT_MARKER,
-    ENDED_MARKER,
-    NOT_STARTED_MARKER,
-    START_FAILED_MARKER,
+    GuestEvent,
     GuestReport,
     GuestSpec,
     MigrationReport,
@@ -49,7 +46,7 @@ class GuestController:
         spec: GuestSpec,
         host: HostServices,
         tasks: TaskSet,
-        publish: Callable[[GuestReport], None],
+        publish: Callable[[GuestReport | GuestEvent], None],
     ) -> None:
         self.spec = spec
         self.retired = False  # The desired state no longer lists the guest.
@@ -120,7 +117,7 @@ class GuestController:
         except (OSError, RemoteError):
             is_late = self._start_deadline is not None and time.monotonic() >= self._start_deadline
             if is_late and spec.guest_id not in await self._host.fetch_guests():
-                self._publish_marker(START_FAILED_MARKER)
+                self._publish(GuestEvent(spec.guest_id, "start_failed"))
                 if not self._is_given_back:  # Another attempt could block the second step.
                     self._is_given_back = True
                     await wait_for_event(self._changed, _RETURN_TIMEOUT_S)
@@ -131,10 +128,6 @@ class GuestController:
             self._executed_spec = spec
         if (observed := self._get_observed()) is not None:
             self._publish(observed)
-
-    def _publish_marker(self, marker: str) -> None:
-        report = MigrationReport(marker, "finished")
-        self._publish(GuestReport(self.spec.guest_id, "departed", migration=report))
 
     async def _is_launched(self, spec: GuestSpec) -> bool:
         """The hypervisor answers after any start that timed out, and `spec` launches nothing."""
@@ -155,7 +148,7 @@ class GuestController:
     async def _adopt(self, spec: GuestSpec) -> None:
         if self._start_deadline is not None:
             if not await self._is_launched(spec):
-                self._publish_marker(NOT_STARTED_MARKER)
+                self._publish(GuestEvent(spec.guest_id, "not_started"))
                 self._is_given_back = False
                 return
             await self._host.network.call(ConnectPort(spec.guest_id))
@@ -166,19 +159,18 @@ class GuestController:
             observed = (await self._host.fetch_guests()).get(spec.guest_id)
         if observed is None:
             if not await self._is_launched(spec):  # The previous agent's start can still run.
-                marker = MigrationReport(ABSENT_MARKER, "finished")
-                self._publish(GuestReport(spec.guest_id, "exited", migration=marker))
+                self._publish(GuestEvent(spec.guest_id, "absent"))
                 return
             observed = (await self._host.fetch_guests()).get(spec.guest_id)
             observed = observed or GuestReport(spec.guest_id, "exited")
             if observed.state == "running":
                 await self._host.network.call(ConnectPort(spec.guest_id))
-        ended = None
         # The hypervisor also lists a guest that it does not have as exited, after a migration.
         is_in_doubt = observed.state == "exited" and self._host.are_commits_lost
         if is_in_doubt and await self._has_ended_here(spec):
-            ended = MigrationReport(ENDED_MARKER, "finished")
-        self._publish(msgspec.structs.replace(observed, migration=ended))
+            self._publish(GuestEvent(spec.guest_id, "ended"))
+            return
+        self._publish(msgspec.structs.replace(observed, migration=None))
         if observed.state == "running" and self._host.attachments is not None:
             await self._host.attach_volume(spec, "writer")
 

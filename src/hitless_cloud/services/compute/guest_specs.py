@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from hitless.linux.files import write_file
-from hitless_cloud.services.messages import UNLISTED_MARKER, GuestReport, GuestSpec, MigrationReport
+from hitless_cloud.services.messages import GuestSpec, UnlistedGuest
 
 _log = logging.getLogger(__name__)
 
@@ -36,7 +36,8 @@ class GuestSpecFiles:
             (self._directory / guest_id).unlink(missing_ok=True)
             self._guest_ids.remove(guest_id)
 
-    def build_unlisted_report(self, guest_id: str) -> GuestReport:
-        content = (self._directory / guest_id).read_text() if guest_id in self._guest_ids else ""
-        marker = MigrationReport(UNLISTED_MARKER, "finished", detail=content)
-        return GuestReport(guest_id, "running", migration=marker)
+    def build_unlisted_report(self, guest_id: str) -> UnlistedGuest:
+        if guest_id not in self._guest_ids:
+            return UnlistedGuest(guest_id, None)
+        content = (self._directory / guest_id).read_bytes()
+        return UnlistedGuest(guest_id, msgspec.json.decode(content, type=GuestSpec))

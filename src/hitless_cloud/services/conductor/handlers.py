@@ -27,12 +27,6 @@ def _authorize_node(peer: Peer, role: str) -> str:
     return peer.identity.name
 
 
-def _list_marked_guests(report: Report, marker: str) -> list[messages.GuestReport]:
-    """An agent sends them in a request of their own."""
-    guests = report.guests if isinstance(report, messages.ReportGuests) else ()
-    return [guest for guest in guests if guest.migration and guest.migration.migration_id == marker]
-
-
 class AgentRequests:
     def __init__(self, database: Database, tasks: TaskSet, network: NetworkConfig) -> None:
         self._database = database
@@ -88,24 +82,22 @@ class AgentRequests:
         node = _authorize_node(peer, role)
         try:
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                if unlisted := _list_marked_guests(report, messages.UNLISTED_MARKER):
-                    for guest in unlisted:
-                        await unlisted_guests.adopt_guest(
-                            self._database, self._network, node, guest
-                        )
-                    return Acknowledgement()
-                for guest in _list_marked_guests(report, messages.VOLUME_USAGE_MARKER):
-                    content = guest.migration.detail if guest.migration else ""
-                    await unverified_volumes.record_volume_usage(self._database, node, content)
-                    return Acknowledgement()
-                for guest in _list_marked_guests(report, messages.UNLISTED_COPY_MARKER):
-                    migration_id = guest.migration.detail if guest.migration else ""
-                    if await unlisted_guests.is_copy_aborted(self._database, node, migration_id):
-                        raise RemoteError(messages.ABORTED_CODE, f"{migration_id!r} is aborted")
-                    return Acknowledgement()
+                if isinstance(report, messages.ReportGuests):
+                    await self._record_unlisted(node, report)
                 if await is_already_recorded(self._database, node, report):
                     return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
         await self._reports.commit_change(lambda batch: batch.add_report(node, report))
         return Acknowledgement()
+
+    async def _record_unlisted(self, host: str, report: messages.ReportGuests) -> None:
+        """Record what `host` has although its desired state does not list it."""
+        database = self._database
+        for guest in report.unlisted_guests:
+            await unlisted_guests.adopt_guest(database, self._network, host, guest)
+        if report.volume_usage:
+            await unverified_volumes.record_volume_usage(database, host, report.volume_usage)
+        copy = report.unlisted_copy
+        if copy and await unlisted_guests.is_copy_aborted(database, host, copy.migration_id):
+            raise RemoteError(messages.ABORTED_CODE, f"{copy.migration_id!r} is aborted")

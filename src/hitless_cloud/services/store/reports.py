@@ -8,10 +8,7 @@ import asyncpg
 
 from hitless.database.client import Database
 from hitless_cloud.services.messages import (
-    ABSENT_MARKER,
-    ENDED_MARKER,
-    NOT_STARTED_MARKER,
-    START_FAILED_MARKER,
+    EventKind,
     GuestReport,
     MigrationReport,
     ReportGuests,
@@ -95,6 +92,7 @@ Report = ReportGuests | ReportPorts | ReportRoutes
 @dataclasses.dataclass
 class ReportBatch:
     guests: dict[tuple[str, uuid.UUID], GuestReport] = dataclasses.field(default_factory=dict)
+    events: dict[tuple[str, uuid.UUID], EventKind] = dataclasses.field(default_factory=dict)
     migrations: list[tuple[str, MigrationReport, bool]] = dataclasses.field(default_factory=list)
     erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
     applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
@@ -105,8 +103,15 @@ class ReportBatch:
         match report:
             case ReportGuests():
                 guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
+                events = {(node, uuid.UUID(event.guest_id)): event.kind for event in report.events}
                 self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
+                # A guest's latest report or event replaces the earlier ones.
+                for key in guests:
+                    self.events.pop(key, None)
+                for key in events:
+                    self.guests.pop(key, None)
                 self.guests |= guests
+                self.events |= events
                 self.migrations += [
                     (node, migration, guest.state == "exited")
                     for guest in report.guests
@@ -120,6 +125,10 @@ class ReportBatch:
                 ]
             case ReportRoutes():
                 self.applied_routes.append((node, _check_revision(report.applied_revision)))
+
+    def list_events(self, *kinds: EventKind) -> list[tuple[str, uuid.UUID]]:
+        """Return the host and the guest's ID of each event of `kinds`."""
+        return [key for key, kind in self.events.items() if kind in kinds]
 
 
 def _check_revision(revision: int) -> int:
@@ -145,12 +154,14 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
     """
     batch = ReportBatch()
     batch.add_report(node, report)
+    if batch == ReportBatch():
+        return True
     rows: list[tuple[object, ...]]
     if batch.applied_rules:
         sql, rows = _CHANGES_RULES_SQL, [row[1:] for row in batch.applied_rules]
     elif (
         batch.guests
-        and not (batch.migrations or batch.erased_volumes)
+        and not (batch.events or batch.migrations or batch.erased_volumes)
         and all(guest.state == "running" for guest in batch.guests.values())
     ):
         sql = _CHANGES_GUESTS_SQL
@@ -165,10 +176,10 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
 
 async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
     rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
-    await _record_guests(change, batch.guests)
-    await _record_exits(change, batch.guests)
+    await _record_guests(change, batch)
+    await _record_exits(change, batch)
+    await _record_failed_starts(change, batch)
     if batch.migrations:
-        await _record_failed_starts(change, batch.guests)
         await migrations.apply_reports(change, batch.migrations)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
@@ -181,14 +192,12 @@ async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
         await migrations.complete_confirmed_migrations(change)
 
 
-async def _record_guests(
-    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
-) -> None:
+async def _record_guests(change: LedgerChange, batch: ReportBatch) -> None:
+    guests = batch.guests
     states = [
-        (*key, guest.state)
-        for key, guest in guests.items()
-        if guest.state in ("running", "exited") and _get_marker(guest) != ABSENT_MARKER
+        (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
     ]
+    states += [(*key, "exited") for key in batch.list_events("ended")]
     for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
         change.notified_hosts.add(host)
         change.changed_hosts.add(spare_host)
@@ -204,34 +213,25 @@ async def _record_guests(
     await ledger.delete_guests(change, [row[0] for row in rows])
 
 
-def _get_marker(guest: GuestReport) -> str:
-    return guest.migration.migration_id if guest.migration else ""
-
-
-async def _record_exits(
-    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
-) -> None:
-    if ended := [key for key, guest in guests.items() if _get_marker(guest) == ENDED_MARKER]:
+async def _record_exits(change: LedgerChange, batch: ReportBatch) -> None:
+    guests = batch.guests
+    if ended := batch.list_events("ended"):
         await unverified_exits.record_verified_exits(change, ended)
-    unmarked = {key: guest for key, guest in guests.items() if guest.migration is None}
-    if departed := [key for key, guest in unmarked.items() if guest.state == "departed"]:
+    settled = {key: guest for key, guest in guests.items() if guest.migration is None}
+    if departed := [key for key, guest in settled.items() if guest.state == "departed"]:
         await unverified_exits.defer_departures(change, departed)
-    if exited := [key for key, guest in guests.items() if guest.state == "exited"]:
+    exited = [key for key, guest in guests.items() if guest.state == "exited"]
+    if exited := exited + batch.list_events("absent"):
         await unverified_exits.defer_exits(change, exited)
         if not await change.connection.fetchval(f"SELECT {history.IS_RECOVERING_SQL}"):
             await unverified_exits.confirm_exits(change)
 
 
-async def _record_failed_starts(
-    change: LedgerChange, guests: dict[tuple[str, uuid.UUID], GuestReport]
-) -> None:
-    markers = {key: _get_marker(guest) for key, guest in guests.items()}
-    failed = [key for key, marker in markers.items() if marker == START_FAILED_MARKER]
+async def _record_failed_starts(change: LedgerChange, batch: ReportBatch) -> None:
+    failed = batch.list_events("start_failed")
     for row_hosts in await _run_for_rows(change, _WITHDRAW_STARTS_SQL, failed):
         change.notified_hosts.update(row_hosts)
-    unstarted = [
-        key for key, marker in markers.items() if marker in (NOT_STARTED_MARKER, ABSENT_MARKER)
-    ]
+    unstarted = batch.list_events("not_started", "absent")
     if rows := await _run_for_rows(change, _RELEASE_UNSTARTED_SQL, unstarted):
         await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)
         change.notified_hosts.update(row["host"] for row in rows)

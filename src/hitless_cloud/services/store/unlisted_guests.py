@@ -8,12 +8,10 @@ import ipaddress
 import logging
 import uuid
 
-import msgspec
-
 from hitless.database.client import Connection, Database
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_MEMORY_MIB
-from hitless_cloud.services.messages import GuestReport, GuestSpec
+from hitless_cloud.services.messages import GuestSpec, UnlistedGuest
 from hitless_cloud.services.store.ledger import (
     UNLISTED_TENANT,
     LedgerChange,
@@ -84,10 +82,10 @@ SELECT FROM migrations WHERE id = $1 AND destination = $2 AND phase = 'aborted' 
 
 
 async def adopt_guest(
-    database: Database, network: NetworkConfig, host: str, report: GuestReport
+    database: Database, network: NetworkConfig, host: str, report: UnlistedGuest
 ) -> None:
     """Raises ValueError for an invalid `report`. Only a database that has lost commits adopts."""
-    guest_id, spec = uuid.UUID(report.guest_id), _decode_spec(report, network)
+    guest_id, spec = uuid.UUID(report.guest_id), _check_spec(report, network)
     is_adopted = False
     if await database.fetch_value("SELECT base_revision > 0 FROM database_history"):
         async with database.transaction() as connection, change_ledger(connection) as change:
@@ -108,10 +106,9 @@ async def is_copy_aborted(database: Database, host: str, migration_id: str) -> b
     return bool(await database.fetch(_ABORTED_COPY_SQL, migration_id, host))
 
 
-def _decode_spec(report: GuestReport, network: NetworkConfig) -> GuestSpec | None:
-    if report.migration is None or not report.migration.detail:
+def _check_spec(report: UnlistedGuest, network: NetworkConfig) -> GuestSpec | None:
+    if (spec := report.spec) is None:
         return None
-    spec = msgspec.json.decode(report.migration.detail, type=GuestSpec)
     uuid.UUID(spec.volume.volume_id)
     if not (
         spec.guest_id == report.guest_id

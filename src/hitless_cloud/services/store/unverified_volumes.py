@@ -6,8 +6,6 @@ whose compute agent sends no `VolumeUsage`, holds all of them until it reports o
 
 import uuid
 
-import msgspec
-
 from hitless.database.client import Database
 from hitless_cloud.services.messages import VolumeUsage
 from hitless_cloud.services.store.ledger import change_ledger
@@ -61,9 +59,8 @@ def build_unverified_sql(volume_id_sql: str) -> str:
     return f"EXISTS (SELECT FROM unverified_volumes held WHERE held.id = {volume_id_sql})"
 
 
-async def record_volume_usage(database: Database, host: str, content: str) -> None:
-    """Raises ValueError unless `content` is a `VolumeUsage` as JSON."""
-    usage = msgspec.json.decode(content, type=VolumeUsage)
+async def record_volume_usage(database: Database, host: str, usage: VolumeUsage) -> None:
+    """Raises ValueError for an invalid `usage`."""
     if not 0 <= usage.revision < 1 << 63:
         raise ValueError(f"revision {usage.revision} is out of range")
     volume_ids = sorted(map(uuid.UUID, usage.volume_ids))
