@@ -160,6 +160,8 @@ class Fault(Strict, frozen=True):
     offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
     speed_ratio: Annotated[float, Meta(ge=0.001, le=1)] | None = None  # For slow_host.
     ratio: Ratio | None = None  # For fail_migrations: the share of the attempts that fail.
+    # On several machines: whether a power_loss or partition_network is made from outside the lab.
+    declared: bool = True
 
     def __post_init__(self) -> None:
         for key in _REQUIRED_KEYS.get(self.action, ()):

@@ -23,6 +23,13 @@ def test_declaration_stands_for_one_fault_of_the_scenario():
     assert faults.pending == []
 
 
+def test_fault_that_needs_only_a_supervisor_is_injected():
+    slow_rack = Fault("slow", TRIGGER, "slow_host", Target(rack=1), speed_ratio=0.5)
+    power_loss = Fault("off", TRIGGER, "power_loss", Target(host=1), declared=False)
+    by_process = Fault("old", TRIGGER, "fail_reboot", Target(release="old"))
+    assert ExternalFaults([slow_rack, power_loss, by_process]).pending == [by_process]
+
+
 def test_fault_that_cannot_be_declared_is_refused():
     check_declarable([STOP, POWER_LOSS, ROLLBACK])
     empty_disk = Fault("empty_disk", TRIGGER, "power_loss", disk="empty")

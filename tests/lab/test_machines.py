@@ -7,13 +7,15 @@ import os
 import signal
 import subprocess
 import time
+import tomllib
 
 import pytest
 
 from hitless_lab.launcher.control import get_supervisor_pid
-from tests.support.lab import run_lab_command, write_scenario
+from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_lab_command, write_scenario
 
 ADDRESSES = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
+UNRELIABLE_HOSTS = SCENARIO_DIRECTORY / "unreliable-hosts.toml"
 
 
 @contextlib.contextmanager
@@ -87,3 +89,44 @@ def test_lab_spans_machines_and_resumes_after_a_power_loss(tmp_path, machine_pre
     finally:
         for directory in directories:
             run_lab_command("down", "--directory", directory)
+
+
+@pytest.mark.lab
+def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefixes):
+    report_path = tmp_path / "report.json"
+    slow_rack, failures, reboot = tomllib.loads(UNRELIABLE_HOSTS.read_text())["faults"]
+    failures |= {"when": {"event": "drain_started"}, "ratio": 1, "duration_s": 1.5}
+    scenario = write_scenario(
+        tmp_path,
+        UNRELIABLE_HOSTS.stem,
+        fleet={"reboot_required_ranges": [[0, 1]]},
+        guests={"sizes": [{"memory_mib": 4, "count": 12}]},
+        faults=[slow_rack | {"duration_s": 5}, failures, reboot | {"duration_s": 6}],
+    )
+    directories = [tmp_path / f"machine-{index}" for index in range(3)]
+    run_lab_command("credentials", tmp_path / "credentials")
+
+    def start_machine(index):
+        options = ("--machines", ",".join(ADDRESSES), "--machine", index)
+        options += ("--credentials", tmp_path / "credentials", "--directory", directories[index])
+        if index:
+            run_lab_command("up", scenario, *options, prefix=machine_prefixes[index])
+        else:  # The subject is the faults' effect, not the verdict, which needs idle CPUs.
+            command = (*LAB_COMMAND, "run", scenario, *options, "--report", report_path)
+            subprocess.run([*machine_prefixes[0], *map(str, command)], check=False)
+
+    try:
+        with concurrent.futures.ThreadPoolExecutor(3) as executor:
+            list(executor.map(start_machine, range(3)))
+        logs = "".join(path.read_text() for path in tmp_path.glob("*/nodes/*/logs/server.log"))
+        boot_logs = [path.read_text() for path in tmp_path.glob("*/nodes/host-*/boots.jsonl")]
+    finally:
+        for directory in directories:
+            run_lab_command("down", "--directory", directory)
+    report = json.loads(report_path.read_text())
+    assert report["final_state"] == "finalized"
+    assert [fault["fired"] for fault in report["faults"]] == [True] * 3
+    assert "migration_finished state=aborted" in logs
+    times = [[json.loads(line)["time"] for line in log.splitlines()] for log in boot_logs]
+    reboot_durations_s = sorted(events[2] - events[1] for events in times if len(events) > 2)
+    assert reboot_durations_s[-2] < 4 < reboot_durations_s[-1]

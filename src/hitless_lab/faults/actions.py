@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import signal
 import uuid
 from collections.abc import Awaitable, Callable, Sequence
@@ -17,6 +18,7 @@ from hitless_lab.faults.targets import WHOLE_NODE, ProcessHandles, TargetResolve
 from hitless_lab.launcher import readiness
 from hitless_lab.launcher.control import ControlRequest, LinkCut, send_request
 from hitless_lab.launcher.lifecycle import add_host
+from hitless_lab.launcher.remote_control import send_node_request
 from hitless_lab.layout import PlannedGuest
 from hitless_lab.observation import Observation
 from hitless_lab.operator import ScenarioOperator
@@ -100,8 +102,7 @@ class FaultInjector:
         return Injection(nodes[0].name if nodes else "", component)
 
     async def _send_request(self, command: Any, nodes: Sequence[LabNode], **fields: Any) -> None:
-        request = ControlRequest(command, tuple(node.name for node in nodes), **fields)
-        await send_request(self._description.directory, request)
+        await send_node_request(self._description, nodes, ControlRequest(command, **fields))
 
     async def _inject_sigstop(self, fault: Fault, event: LabEvent) -> Injection | None:
         if not (victim := await self._targets.find_victim(fault, event)):
@@ -227,6 +228,34 @@ class FaultInjector:
         self._record_start(fault, nodes)
         await self._send_request("extend_reboot", nodes, value=fault.duration_s)
         return self._finish_later(fault, lambda: asyncio.sleep(0), nodes)
+
+    async def _inject_fail_reboot(self, fault: Fault, event: LabEvent) -> Injection | None:
+        if not (nodes := await self._targets.find_nodes(fault, event)):
+            return None
+        self._record_start(fault, nodes)
+        await self._send_request("block_boot", nodes)
+        return self._finish_later(fault, lambda: self._send_request("allow_boot", nodes), nodes)
+
+    async def _inject_slow_host(self, fault: Fault, event: LabEvent) -> Injection | None:
+        if not (nodes := await self._targets.find_nodes(fault, event)):
+            return None
+        set_ratio = functools.partial(
+            self._send_request, "set_speed_ratio", nodes, fault_id=uuid.uuid4().hex
+        )
+        self._record_start(fault, nodes)
+        await set_ratio(value=fault.speed_ratio)
+        return self._finish_later(fault, lambda: set_ratio(value=1), nodes)
+
+    async def _inject_fail_migrations(self, fault: Fault, event: LabEvent) -> Injection | None:
+        """Every machine with hosts gets the rules, since a copy is reset at its source's switch."""
+        hosts = self._description.get_nodes("host")
+        if not (nodes := await self._targets.find_nodes(fault, event) if fault.target else hosts):
+            return None
+        send = functools.partial(self._send_request, nodes=hosts, fault_id=uuid.uuid4().hex)
+        addresses = tuple(node.addresses["migration"] for node in nodes)
+        self._record_start(fault, nodes, network="migration")
+        await send("fail_migrations", value=fault.ratio, addresses=addresses)
+        return self._finish_later(fault, lambda: send("restore_migrations"), nodes)
 
     async def _inject_fill_disk(self, fault: Fault, event: LabEvent) -> Injection | None:
         if not (nodes := await self._targets.find_nodes(fault, event)):

@@ -8,13 +8,19 @@ from typing import Literal, get_args
 import msgspec
 
 from hitless_lab.description import LabDescription, LabError
-from hitless_lab.scenario_faults import Fault, Trigger
+from hitless_lab.scenario_faults import Fault, Target, Trigger
 from hitless_lab.scenario_values import Network
 
 DeclaredAction = Literal["power_loss", "partition_network", "sigstop", "sigkill"]
 _CLIENT_ACTIONS = (
     *("create_guests", "delete_guest", "set_dirty_rate", "set_api_rate"),
     *("hold_read_transaction", "request_rollback", "start_upgrade"),
+)
+# These need only requests to the supervisors, which reach every machine.
+_SUPERVISOR_ACTIONS = (
+    *("power_loss", "partition_network", "partition_control_network", "slow_link"),
+    *("cut_replication", "slow_replication", "extend_reboot", "drain_host"),
+    *("fail_reboot", "slow_host", "fail_migrations"),
 )
 _FILE = "declared-faults.jsonl"
 _POLL_INTERVAL_S = 0.05
@@ -38,11 +44,23 @@ def check_declarable(faults: Sequence[Fault]) -> None:
         raise LabError(f"the faults {fault_ids} act on nodes, which needs a lab on one machine")
 
 
+def _is_injectable(fault: Fault) -> bool:
+    """Return whether the first machine injects `fault` itself. It sees no other's processes."""
+    target = fault.target or Target()
+    reads_processes = target.release or target.guest or target.database_role == "clone_source"
+    return fault.action in _CLIENT_ACTIONS or (
+        fault.action in _SUPERVISOR_ACTIONS
+        and not (fault.declared and fault.action in get_args(DeclaredAction))
+        and not reads_processes
+        and fault.disk == "intact"
+    )
+
+
 class ExternalFaults:
-    """A scenario's faults on nodes. On several machines, each awaits a declaration."""
+    """The faults of a scenario on several machines that each await a declaration."""
 
     def __init__(self, faults: Sequence[Fault]) -> None:
-        self.pending = [fault for fault in faults if fault.action not in _CLIENT_ACTIONS]
+        self.pending = [fault for fault in faults if not _is_injectable(fault)]
         self._declared_count = 0
 
     def match_declaration(self, declared: DeclaredFault) -> Fault:

@@ -32,6 +32,7 @@ _COMPONENT_ROLES = {
     "node_agent": ("control", "network", "host"),
     WHOLE_NODE: ("control", "network", "host", "storage"),
 }
+_HOST_ACTIONS = ("slow_host", "fail_migrations")
 _PROCESS_NAMES = {ORCHESTRATOR: "server", DATABASE: "postgres", "storage": "nbdkit"}
 
 
@@ -134,7 +135,9 @@ class TargetResolver:
         """Return the matching nodes in the order in which to try them."""
         target = fault.target or Target()
         component = _get_component(target, event)
-        nodes = [node for node in self.description.get_local_nodes() if node.role != "client"]
+        nodes = [node for node in self.description.nodes if node.role != "client"]
+        if fault.action in _HOST_ACTIONS:
+            nodes = [node for node in nodes if node.host]
         if component:
             roles = _COMPONENT_ROLES.get(component, ("control",))
             nodes = [node for node in nodes if node.role in roles]

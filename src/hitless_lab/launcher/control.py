@@ -43,11 +43,20 @@ class ControlRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         "cut_link",
         "restore_link",
         "set_clock_offset",
+        "block_boot",
+        "allow_boot",
+        "set_speed_ratio",
+        "fail_migrations",
+        "restore_migrations",
     ]
     names: tuple[str, ...] = ()  # Of nodes, or of racks.
-    value: float = 0  # MiB/s for set_rack_uplink, syncs/s for set_sync_rate, otherwise seconds.
+    # MiB/s for set_rack_uplink, syncs/s for set_sync_rate, a ratio for set_speed_ratio and
+    # fail_migrations, otherwise seconds.
+    value: float = 0
     disk: Literal["intact", "old", "empty"] = "intact"  # For replace_disk.
     cut: LinkCut | None = None  # For cut_link and restore_link.
+    fault_id: str = ""  # Pairs set_speed_ratio or fail_migrations with the request that ends it.
+    addresses: tuple[str, ...] = ()  # For fail_migrations: one end of each migration to affect.
 
 
 @contextlib.contextmanager

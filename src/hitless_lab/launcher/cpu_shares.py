@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import uuid
+from collections.abc import Callable
 
 from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, ControlGroup, find_own_group
 from hitless_lab.description import LabNode
@@ -22,7 +23,8 @@ class NodeGroups:
         try:
             if (parent := find_own_group()) is None:
                 raise OSError("this process has no writable group with the CPU controller")
-            self._group = _create_lab_group(parent)
+            weight = DEFAULT_WEIGHT * count_cpus()
+            self._group = create_lab_group(parent, lambda name: parent.create_child(name, weight))
         except OSError as error:
             print(f"warning: the nodes have no control groups: {error}", flush=True)
 
@@ -38,7 +40,9 @@ class NodeGroups:
             self._group.remove_tree()
 
 
-def _create_lab_group(parent: ControlGroup) -> ControlGroup:
+def create_lab_group(
+    parent: ControlGroup, create_child: Callable[[str], ControlGroup]
+) -> ControlGroup:
     """Also removes the groups of killed labs. A lab locks its group's directory until it exits."""
     parent_lock = _lock_group(parent, fcntl.LOCK_EX)
     try:
@@ -47,8 +51,7 @@ def _create_lab_group(parent: ControlGroup) -> ControlGroup:
                 with contextlib.suppress(OSError):
                     os.close(_lock_group(parent.get_child(name), fcntl.LOCK_EX | fcntl.LOCK_NB))
                     parent.get_child(name).remove_tree()
-        name = _NAME_PREFIX + uuid.uuid4().hex[:12]
-        group = parent.create_child(name, DEFAULT_WEIGHT * count_cpus())
+        group = create_child(_NAME_PREFIX + uuid.uuid4().hex[:12])
         _lock_group(group, fcntl.LOCK_EX)
         return group
     finally:

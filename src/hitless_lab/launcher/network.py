@@ -8,6 +8,7 @@ routers of several machines are joined by one VXLAN device, the trunk.
 
 import asyncio
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 from hitless_cloud.linux import libc
@@ -27,6 +28,11 @@ _NODE_MAC = "02:00:00:00:00:02"
 _UPLINK_GATEWAY = "10.0.255.254"
 _QUEUE_LATENCY_MS = 5
 _MIN_BURST_BYTES = 128 << 10  # Holds a whole GSO packet.
+_DEFAULT_LINK_MIB_PER_S = 1192  # 10 GbE. What a slow host's ratio applies to, if it has no rate.
+_UNLIMITED_MIB_PER_S = 50_000
+_DRAW_MODULUS = 1_000_000
+_DRAW_LIFETIME_MS = 1000  # Covers the streams that one attempt opens.
+_FAILING_STREAM_BYTES = 64 << 10  # Past the handshakes, which the source would repeat.
 
 
 def get_link_name(node: LabNode, network: Network) -> str:
@@ -124,6 +130,38 @@ async def delete_interfaces(pid: int) -> None:
     await run_program("nsenter", f"--net=/proc/{pid}/ns/net", "ip", "-batch", "-", lines=lines)
 
 
+async def _run_tc(pid: int, lines: list[str]) -> None:
+    await run_program("nsenter", f"--net=/proc/{pid}/ns/net", "tc", "-batch", "-", lines=lines)
+
+
+def _format_migration_failures(table: str, addresses: Sequence[str], ratio: float) -> list[str]:
+    """Return a switch's rules that reset `ratio` of the copies that its hosts begin.
+
+    The streams that one host opens to another within `_DRAW_LIFETIME_MS` share one draw.
+    """
+    pair, threshold = "ip saddr . ip daddr", round(ratio * _DRAW_MODULUS)
+    pairs = f"type ipv4_addr . ipv4_addr; flags dynamic; timeout {_DRAW_LIFETIME_MS}ms;"
+    return [
+        f"table ip {table} {{",
+        f"set affected {{ type ipv4_addr; elements = {{ {', '.join(addresses)} }}; }}",
+        *(f"set {name} {{ {pairs} }}" for name in ("drawn", "failing")),
+        "chain draw {",
+        f"{pair} != @drawn numgen random mod {_DRAW_MODULUS} offset 1 <= {threshold}"
+        f" add @failing {{ {pair} }}",
+        f"add @drawn {{ {pair} }}",
+        f"{pair} @failing ct mark set 1",
+        "}",
+        "chain forward { type filter hook forward priority 0;",
+        *(
+            f'iifname != "uplink" tcp flags syn / syn,ack ip {end} @affected goto draw'
+            for end in ("saddr", "daddr")
+        ),
+        f"ct mark 1 ct bytes > {_FAILING_STREAM_BYTES} reject with tcp reset",
+        "}",
+        "}",
+    ]
+
+
 class Fabric:
     """The router and the rack switches. It is used from the router's network namespace."""
 
@@ -186,6 +224,7 @@ class Fabric:
                 await self._run_on_switch(rack, "ip", lines)
                 shaper = format_shaper(name, node.host.migration_mib_per_s)
                 await self._run_on_switch(rack, "tc", [shaper])
+                await _run_tc(pid, [format_shaper(network, node.host.migration_mib_per_s)])
                 lines = [f"route replace {address} via {_UPLINK_GATEWAY} dev {rack} onlink"]
             router_lines += lines
         await run_program("ip", "-batch", "-", lines=router_lines)
@@ -234,6 +273,39 @@ class Fabric:
         rack = node.host.rack if node.host and network == "migration" else None
         prefix = ("nsenter", f"--net={self._switches[rack]}") if rack else ()
         await run_program(*prefix, "nft", "-f", "-", lines=lines)
+
+    async def scale_links(self, node: LabNode, pid: int, speed_ratio: float) -> None:
+        """Limit each link of a host to `speed_ratio` of its migration rate; 1 restores them.
+
+        Only the first call drops packets, since the later ones change each qdisc in place.
+        """
+        assert node.host is not None
+        rates = dict.fromkeys(node.addresses, float(_UNLIMITED_MIB_PER_S))
+        rates["migration"] = node.host.migration_mib_per_s or _UNLIMITED_MIB_PER_S
+        if speed_ratio < 1:
+            rate = (node.host.migration_mib_per_s or _DEFAULT_LINK_MIB_PER_S) * speed_ratio
+            rates = dict.fromkeys(rates, rate)
+        await _run_tc(pid, [format_shaper(name, rate) for name, rate in rates.items()])
+        lines = {name: format_shaper(get_link_name(node, name), rates[name]) for name in rates}
+        await self._run_on_switch(node.host.rack, "tc", [lines.pop("migration")])
+        await run_program("tc", "-batch", "-", lines=lines.values())
+
+    async def fail_migrations(self, fault_id: str, addresses: Sequence[str], ratio: float) -> None:
+        """Reset `ratio` of the copies from this machine that have an end in `addresses`."""
+        lines = _format_migration_failures(f"failures-{fault_id}", addresses, ratio)
+        await self._run_nft_on_switches(lines)
+
+    async def restore_migrations(self, fault_id: str) -> None:
+        table = f"table ip failures-{fault_id}"  # A switch that is newer than the fault has none.
+        await self._run_nft_on_switches([f"add {table}", f"delete {table}"])
+
+    async def _run_nft_on_switches(self, lines: list[str]) -> None:
+        await asyncio.gather(
+            *(
+                run_program("nsenter", f"--net={path}", "nft", "-f", "-", lines=lines)
+                for path in self._switches.values()
+            )
+        )
 
     async def set_rack_uplink(self, rack: str, mib_per_s: float) -> None:
         await run_program("tc", "-batch", "-", lines=[format_shaper(rack, mib_per_s)])

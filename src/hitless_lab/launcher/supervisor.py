@@ -28,6 +28,8 @@ from hitless_lab.launcher.commands import create_namespaces, open_descriptor
 from hitless_lab.launcher.control import ControlRequest
 from hitless_lab.launcher.cpu_shares import NodeGroups
 from hitless_lab.launcher.network import Fabric, delete_interfaces
+from hitless_lab.launcher.remote_control import serve_remote_requests
+from hitless_lab.launcher.slow_hosts import SlowHosts
 
 # Ending thousands of guests at once stalls network configuration on the whole machine.
 _CONCURRENT_NODE_COUNT = 24
@@ -47,10 +49,15 @@ class Supervisor:
         self._proc_directory = Path("/proc", outer_pid, "root/proc")  # As seen from outside.
         self._fabric = Fabric(self._description)
         self._groups = NodeGroups(is_enabled=self._description.scenario.fleet.control_groups)
+        faults = self._description.scenario.faults
+        has_slow_hosts = any(fault.action == "slow_host" for fault in faults)
+        self._slow_hosts = SlowHosts(self._fabric, is_enabled=has_slow_hosts)
         self._boots: dict[str, _Boot] = {}
+        self._boot_blocks: dict[str, asyncio.Event] = {}  # Set when the node may boot again.
         self._restarts: dict[str, asyncio.Task[None]] = {}
         self._disk_fillers: dict[str, asyncio.Task[None]] = {}
         self._reboot_extensions_s: dict[str, float] = collections.defaultdict(float)
+        self._serves_other_machines = False
         self._tasks = TaskSet()
 
     async def start(self) -> None:
@@ -73,6 +80,7 @@ class Supervisor:
 
         await _run_on_nodes(kill_node, reversed(self._description.get_local_nodes()))
         self._groups.close()
+        self._slow_hosts.close()
 
     async def serve_request(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -86,11 +94,23 @@ class Supervisor:
         writer.close()
 
     async def _run_request(self, request: ControlRequest) -> None:
-        if request.command == "set_rack_uplink":
-            for rack in request.names:
-                await self._fabric.set_rack_uplink(rack, request.value)
-            return
+        match request.command:
+            case "set_rack_uplink":
+                for rack in request.names:
+                    await self._fabric.set_rack_uplink(rack, request.value)
+            case "fail_migrations":
+                addresses = request.addresses
+                await self._fabric.fail_migrations(request.fault_id, addresses, request.value)
+            case "restore_migrations":
+                await self._fabric.restore_migrations(request.fault_id)
+            case _:
+                await self._run_node_request(request)
+
+    async def _run_node_request(self, request: ControlRequest) -> None:
         self._description = load_description(self._description.directory)  # It may have new hosts.
+        if self._description.machines and not self._serves_other_machines:
+            self._serves_other_machines = True  # The first request follows the lab's credentials.
+            await serve_remote_requests(self._description, self._run_request)
 
         async def run_command(node: LabNode) -> None:
             match request.command:
@@ -103,6 +123,12 @@ class Supervisor:
                     await asyncio.shield(boot.watcher)
                 case "extend_reboot":
                     self._reboot_extensions_s[node.name] += request.value
+                case "block_boot":
+                    self._boot_blocks.setdefault(node.name, asyncio.Event())
+                case "allow_boot" if node.name in self._boot_blocks:
+                    self._boot_blocks.pop(node.name).set()
+                case "set_speed_ratio":
+                    await self._slow_hosts.set_speed_ratio(node, request.fault_id, request.value)
                 case "save_disk":
                     await disks.save_disk(node)
                 case "replace_disk":
@@ -133,8 +159,8 @@ class Supervisor:
         if self._description.scenario.uses_action("fill_disk"):
             await disks.mount_limited_disk(node)
         boot_id = str(uuid.uuid4())
-        group = json.dumps(self._groups.create_group(node))
-        arguments = (node.directory, self._description.directory, boot_id, group)
+        group = self._groups.create_group(node)
+        arguments = (node.directory, self._description.directory, boot_id, json.dumps(group))
         with open(node.log_directory / "init.log", "ab") as log, create_namespaces():
             process = subprocess.Popen(
                 [sys.executable, "-P", "-m", node_init.__name__, *arguments],
@@ -148,6 +174,7 @@ class Supervisor:
         node.init_directory.symlink_to(self._proc_directory / str(process.pid))
         _record_power_event(node, "boot", boot_id)
         await self._fabric.connect_node(node, process.pid)
+        await self._slow_hosts.add_host(node, process.pid, group)
         if process.stdin:
             process.stdin.close()
 
@@ -169,6 +196,7 @@ class Supervisor:
             await wait_for_exit(process.pid)
             node.init_directory.unlink()
             exit_code = process.wait()
+            self._slow_hosts.remove_host(node)
             self._groups.remove_group(node)
             if not self.stop_requested.is_set():
                 with contextlib.suppress(LabError):  # The boot may have ended before any link.
@@ -184,6 +212,8 @@ class Supervisor:
         await asyncio.sleep((node.host or self._description.scenario.fleet).reboot_duration_s)
         while extension_s := self._reboot_extensions_s.pop(node.name, 0):
             await asyncio.sleep(extension_s)
+        while (boot_allowed := self._boot_blocks.get(node.name)) is not None:
+            await boot_allowed.wait()
         del self._restarts[node.name]
         await self._power_on(node)
 
