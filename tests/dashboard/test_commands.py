@@ -12,7 +12,7 @@ from hitless.server.api.messages import PolicyChange
 from hitless.server.dashboard import commands
 from tests.dashboard.servers import TOKENS
 from tests.drivers.conftest import start_orchestrator  # noqa: F401
-from tests.support.browser import open_page, sign_in
+from tests.support.browser import confirm_after, open_page, sign_in
 
 COMMANDS = ("pause", "resume", "rollback")
 
@@ -37,11 +37,14 @@ async def test_operator_pauses_resumes_and_rolls_back_through_a_follower(
         await expect(page.locator("#blockers")).to_contain_text("operator: <b>disk alarm</b>")
 
         # A confirmation does not cover a later pause.
+        async def replace_pause():
+            await client.resume(PolicyChange(window_s=2 * 86400))
+            await client.pause("another cause")
+
         await page.click("#resume")
-        await client.resume(PolicyChange(window_s=2 * 86400))
-        window_end = (await client.pause("another cause")).window_end
-        await page.click("#confirm")
+        await confirm_after(page, replace_pause)
         await expect(page.locator("#confirmation-error")).to_contain_text("blockers have changed")
+        window_end = (await client.get_status()).window_end
         await page.click("#cancel")
         await expect(page.locator("#blockers")).to_contain_text("another cause")
         await page.click("#resume")

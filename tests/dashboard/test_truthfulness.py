@@ -1,6 +1,7 @@
 """The dialogs do what they say, and the figures agree with the journal."""
 
 import asyncio
+import re
 import time
 
 import msgspec
@@ -10,7 +11,7 @@ from playwright.async_api import expect
 from hitless.orchestrator.model.policy import Policy
 from hitless.server.api.messages import ApplyRequest, PolicyChange
 from tests.dashboard.servers import TOKENS
-from tests.support.browser import open_page, sign_in, wait_for_refreshes
+from tests.support.browser import confirm_after, open_page, sign_in, wait_for_refreshes
 from tests.support.waiting import wait_until
 
 
@@ -47,15 +48,85 @@ async def test_dialogs_refuse_a_dropped_comment_and_another_window(start_servers
         await sign_in(page, TOKENS["operator"])
         await page.click("#pause")
         await page.fill("[name=comment]", "disk alarm")
-        await servers.client.pause("first")
-        await page.click("#confirm")
+        await confirm_after(page, lambda: servers.client.pause("first"))
         await expect(error).to_contain_text("you have paused it already: first")
         await page.click("#cancel")
 
         await page.click("#resume")
-        await servers.client.change_policy(PolicyChange(window_s=6 * 3600))
-        await page.click("#confirm")
+        change = PolicyChange(window_s=6 * 3600)
+        await confirm_after(page, lambda: servers.client.change_policy(change))
         await expect(error).to_contain_text("its window or blockers have changed")
+
+
+async def test_open_dialog_follows_the_window_and_is_disabled_once_it_is_outdated(start_servers):
+    servers = await start_servers(1, is_soaking=True)
+    await servers.client.pause("")
+    async with open_page(servers.urls[0], timezone_id="UTC") as page:
+        await sign_in(page, TOKENS["operator"])
+        await page.click("#resume")
+        await expect(page.locator("#confirm")).to_be_enabled()
+        status = await servers.client.change_policy(PolicyChange(window_s=6 * 3600))
+        window_end = time.strftime("%Y-%m-%d %H:%M", time.gmtime(status.window_end))
+        await expect(page.locator("dialog")).to_contain_text(window_end)
+        await expect(page.locator("#confirm")).to_be_disabled()
+        await page.click("#cancel")
+        await page.click("#resume")
+        await page.click("#confirm")
+        await expect(page.locator("#state")).to_have_text("running")
+        await expect(page.locator("#commands")).to_be_focused()
+
+
+async def test_finished_upgrade_shows_its_time_and_no_later_outage(start_servers, api, hold_path):
+    servers = await start_servers(1)
+    hold_path.touch()
+    await servers.client.apply(ApplyRequest("2", Policy(soak_s=0, finalize=True)))
+    async with open_page(servers.urls[0]) as page:
+        probes = page.locator("#api-summary")
+        await sign_in(page, TOKENS["viewer"])
+        await expect(page.locator("#maintenance")).to_contain_text("node-0")
+        await asyncio.sleep(3)
+        hold_path.unlink()
+        await wait_for_state(servers.client, "finalized")
+        slowest = page.locator("#timing-nodes tr").nth(1)
+        await expect(slowest).to_contain_text(re.compile(r"node-0\d\.\d s"))
+        await expect(page.locator("#timing-phases")).to_contain_text("switch")
+
+        await asyncio.sleep(1)
+        api.status_code = 500
+        await page.select_option("#range", "600")
+        await page.reload()
+        await expect(probes).to_contain_text("an outage of about")
+        await page.select_option("#range", "")
+        await expect(probes).to_contain_text(re.compile(r"^0 of \d+ probes failed"))
+
+
+async def test_expected_finish_follows_the_measured_hosts(start_servers, hold_path):
+    servers = await start_servers(1)
+    client = servers.client
+
+    async def has_maintenance():
+        return (await client.get_status()).in_maintenance
+
+    async def get_remaining_s():
+        status = await client.get_status()
+        is_measured = status.completed_host_count and status.expected_finish
+        return is_measured and status.expected_finish - status.time
+
+    hold_path.touch()
+    await client.apply(ApplyRequest("2", Policy(soak_s=0)))
+    await wait_until(has_maintenance, 60)
+    await asyncio.sleep(5)
+    await client.pause("")
+    hold_path.unlink()
+
+    async def has_completed_host():
+        return (await client.get_status()).completed_host_count
+
+    await wait_until(has_completed_host, 60)
+    hold_path.touch()
+    await client.resume(PolicyChange())
+    assert await wait_until(get_remaining_s, 60) > 4
+    hold_path.unlink()
 
 
 async def test_dialog_says_that_its_command_was_sent(start_servers):

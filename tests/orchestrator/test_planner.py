@@ -1,5 +1,8 @@
+import dataclasses
+
 import hypothesis
 import hypothesis.strategies as st
+from msgspec.structs import replace
 
 from hitless.orchestrator.driver import Guarantees
 from hitless.orchestrator.model.policy import Policy
@@ -8,7 +11,8 @@ from hitless.orchestrator.planning.planner import (
     build_upgrade_steps,
     compute_wave_sizes,
 )
-from hitless.protocol.manifest import Manifest, Role, SchemaStep
+from hitless.protocol.manifest import Feature, Manifest, Role, SchemaStep
+from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 seeded = hypothesis.settings(derandomize=True, database=None, deadline=None, max_examples=150)
 
@@ -79,3 +83,15 @@ def test_wave_sizes():
     assert compute_wave_sizes(10, Policy(canary_hosts=("a", "b", "c", "d"))) == (4, 5, 10)
     assert compute_wave_sizes(1, Policy()) == (1,)
     assert compute_wave_sizes(0, Policy()) == ()
+
+
+@on_virtual_loop
+async def test_plan_lists_only_the_features_that_change():
+    kept, added = Feature("kept", "activation"), Feature("added", "contract")
+    async with Cloud() as cloud:
+        for release, features in (("1", (kept,)), ("2", (kept, added))):
+            bundle = cloud.world.bundles[release]
+            manifest = replace(bundle.manifest, features=features)
+            cloud.world.bundles[release] = dataclasses.replace(bundle, manifest=manifest)
+        plan = await cloud.orchestrator.create_plan("2", Policy())
+    assert plan.features == (added,)

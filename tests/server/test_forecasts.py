@@ -5,7 +5,7 @@ from hitless.server.leadership.forecasts import Forecaster
 
 
 async def test_cached_estimate_never_lies_in_the_past():
-    forecaster = Forecaster(None)
+    forecaster = Forecaster(None, None)
 
     async def estimate_finish(status):
         forecaster._expected_finish = status.time + 2

@@ -1,6 +1,7 @@
 """Opens the dashboard in Chromium."""
 
 import contextlib
+import re
 import shutil
 
 from playwright.async_api import async_playwright, expect
@@ -34,6 +35,17 @@ async def submit_token(page, token):
 async def sign_in(page, token):
     await submit_token(page, token)
     await expect(page.locator("main")).to_be_visible()
+
+
+async def confirm_after(page, change_state):
+    """Confirm the open dialog, and delay its request until `change_state` has returned."""
+
+    async def delay_request(route):
+        await change_state()
+        await route.continue_()
+
+    await page.route(re.compile("/(pause|resume|rollback)$"), delay_request, times=1)
+    await page.click("#confirm")
 
 
 async def wait_for_refreshes(page, refresh_count):

@@ -31,6 +31,10 @@ def build_bundle(
     number: int, key: Path, reboot: Path | None, output: Path | None, **options: Any
 ) -> None:
     """Pack and sign a release of the built-in cloud, with the format version NUMBER."""
+    for source in map(str, set(list_release_numbers()) - {number - 1, number}):
+        if source in options["upgrades_from"]:
+            message = f"format version {number} cannot follow {source}; upgrade one at a time"
+            raise click.BadParameter(message, param_hint="--upgrades-from")
     output = output or Path(f"{options['name'] or number}.bundle")
     with report_errors(ValueError):
         reboot_keys = load_toml(reboot, Reboot) if reboot else None

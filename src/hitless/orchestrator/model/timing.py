@@ -1,15 +1,18 @@
 """Where an operation's time went. It uses only journal entries, so it works with every driver."""
 
 import collections
+import copy
 import dataclasses
 import heapq
 import math
+import statistics
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 import msgspec
 
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import Strategy
 
 # A maintenance is in one phase at a time. "preparation" is the cordon, the reservations and the
 # hooks. "wait" has no migration and no action, and "pause" is such a time in a paused operation.
@@ -172,9 +175,18 @@ class OperationTimer:
 
     def summarize(self, now: float = 0) -> Timing:
         """An unfinished operation is counted up to `now`, or else up to its latest entry."""
+        timer = copy.copy(self)  # Entries from before `now` may follow, so `self` stays as it is.
+        timer._durations_s = dict(self._durations_s)
+        timer._open_nodes = copy.deepcopy(self._open_nodes)
+        timer._nodes = self._nodes | {
+            (name, node.start.role): node for name, node in timer._open_nodes.items()
+        }
         if not self._is_finished:
-            self._advance(now)
-        self._update_open_nodes()
+            timer._advance(now)
+        timer._update_open_nodes()
+        return timer._build_timing()
+
+    def _build_timing(self) -> Timing:
         nodes = [node for node in self._nodes.values() if node.durations_s]
         phases = list(self._summarize_phases(nodes))
         medians_s: dict[tuple[str, str], float] = {
@@ -200,6 +212,17 @@ class OperationTimer:
                 heapq.nlargest(_LISTED_NODE_COUNT, hosts or nodes, lambda node: node.updated_at)
             ),
         )
+
+    def compute_fixed_durations_s(self) -> dict[tuple[str, Strategy], float]:
+        """Return a maintenance's mean time without migrations and pauses, by role and strategy."""
+        durations_s = collections.defaultdict(list)
+        for node in self._nodes.values():
+            if node.is_completed:
+                variable_s = node.durations_s.get("migration", 0) + node.durations_s.get("pause", 0)
+                durations_s[node.start.role, node.start.strategy].append(
+                    node.duration_s - variable_s
+                )
+        return {key: statistics.fmean(values) for key, values in durations_s.items()}
 
     def _advance(self, time: float) -> None:
         """The clock of a new leader may be behind, and no duration is negative."""

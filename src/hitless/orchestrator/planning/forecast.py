@@ -14,7 +14,7 @@ from hitless.orchestrator.control.soaks import MAX_BASELINE_S
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.parts import get_role_name
-from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep
+from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep, Strategy
 from hitless.orchestrator.planning.drain.destinations import describe_shortage, plan_drain
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.guests import (
@@ -31,6 +31,8 @@ from hitless.placement.model import Host
 HOST_SWITCH_S = 0.15
 NODE_SWITCH_S = 0.5
 FIXED_STEPS_S = 1.0
+# The time of one maintenance without its migrations, by part of a role and strategy.
+FixedDurations = Mapping[tuple[str, Strategy], float]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,14 +54,21 @@ class _Schedule:
 
 
 def compute_forecast(
-    plan: Plan, hosts: Mapping[str, Host], soaked_steps: Collection[str] = ()
+    plan: Plan,
+    hosts: Mapping[str, Host],
+    soaked_steps: Collection[str] = (),
+    measured_s: FixedDurations | None = None,
 ) -> Forecast:
-    """Schedule `plan.nodes` as the planner would, without placing single guests or any churn."""
+    """Schedule `plan.nodes` as the planner would, without placing single guests or any churn.
+
+    `measured_s` replaces the expected durations of the nodes that it covers.
+    """
+    fixed_s = {**_list_expected_durations_s(plan), **(measured_s or {})}
     policy = plan.policy
     fleet = Fleet(policy.create_reserve_ratio)
     pending = {node.name for node in plan.nodes}
     fleet.update({name: _reset_host(host, name in pending) for name, host in hosts.items()})
-    jobs, blockers = _create_jobs(plan, fleet)
+    jobs, blockers = _create_jobs(plan, fleet, fixed_s)
     wave_ends = plan.wave_sizes or (len(jobs),)
     has_host_soaked = all(f"role:{n.role}" in soaked_steps for n in plan.nodes if n.runs_guests)
     is_analyzed = plan.is_analyzed(policy)
@@ -73,8 +82,10 @@ def compute_forecast(
     @functools.cache
     def compute_schedule(limit: int) -> _Schedule:
         schedule = _Scheduler(jobs, fleet, min(limit, max_limit)).run(wave_ends)
-        work_s = _add_other_nodes(plan, schedule.duration_s, {})
-        schedule.duration_s = _add_other_nodes(plan, schedule.duration_s + soak_s, step_soaks_s)
+        work_s = _add_other_nodes(plan, fixed_s, schedule.duration_s, {})
+        schedule.duration_s = _add_other_nodes(
+            plan, fixed_s, schedule.duration_s + soak_s, step_soaks_s
+        )
         schedule.soak_s = round(schedule.duration_s - work_s, 3)
         return schedule
 
@@ -145,38 +156,57 @@ def _has_step_canary(plan: Plan, part: str) -> bool:
     return bool(nodes and remaining_names)
 
 
-def _add_other_nodes(plan: Plan, hosts_s: float, step_soaks_s: Mapping[str, float]) -> float:
+def _add_other_nodes(
+    plan: Plan, fixed_s: FixedDurations, hosts_s: float, step_soaks_s: Mapping[str, float]
+) -> float:
     """Return the length of the longest path through the plan's steps."""
     end_times: dict[str, float] = {}
     for step in plan.steps:
         start_time = max((end_times.get(name, 0) for name in step.after), default=0)
         end_times[step.name] = (
-            start_time + step_soaks_s.get(step.name, 0) + _estimate_step_s(plan, step, hosts_s)
+            start_time
+            + step_soaks_s.get(step.name, 0)
+            + _estimate_step_s(plan, fixed_s, step, hosts_s)
         )
     return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
 
 
-def _estimate_step_s(plan: Plan, step: PlanStep, hosts_s: float) -> float:
+def _estimate_step_s(plan: Plan, fixed_s: FixedDurations, step: PlanStep, hosts_s: float) -> float:
     if step.kind != "role":  # A role's step includes its last node.
         return plan.expected_durations_s.get(step.name, 0)
     nodes = [node for node in plan.nodes if node.role == get_role_name(step.subject)]
     if nodes and nodes[0].runs_guests:
         host_count = sum(node.runs_guests for node in plan.nodes)
         return hosts_s * len(nodes) / host_count if plan.services else hosts_s
-    reboot_count = sum((node.strategy, node.role) == ("reboot", step.subject) for node in nodes)
-    switch_s = plan.expected_durations_s.get(step.name, NODE_SWITCH_S)
-    return len(nodes) * switch_s + reboot_count * plan.reboot_duration_s
+    return sum(
+        fixed_s[step.subject, node.strategy if node.role == step.subject else "switch"]
+        for node in nodes
+    )
 
 
-def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
+def _list_expected_durations_s(plan: Plan) -> FixedDurations:
+    host_roles = {node.role for node in plan.nodes if node.runs_guests}
+    parts = {step.subject for step in plan.steps if step.kind == "role"} | host_roles
+    durations_s: dict[tuple[str, Strategy], float] = {}
+    for part in parts:
+        default_s = HOST_SWITCH_S if part in host_roles else NODE_SWITCH_S
+        switch_s = plan.expected_durations_s.get(f"role:{part}", default_s)
+        durations_s[part, "switch"] = durations_s[part, "partial_drain"] = switch_s
+        durations_s[part, "reboot"] = switch_s + plan.reboot_duration_s
+    return durations_s
+
+
+def _create_jobs(
+    plan: Plan, fleet: Fleet, durations_s: FixedDurations
+) -> tuple[list[_Job], list[Blocker]]:
     jobs, guest_blockers = [], []
     shortages: dict[str, tuple[int, Host, DrainScope]] = {}
     for node in plan.nodes:
         if not node.runs_guests or (host := fleet.hosts.get(node.name)) is None:
             continue
-        switch_s = plan.expected_durations_s.get(f"role:{node.role}", HOST_SWITCH_S)
+        fixed_s = durations_s[node.role, node.strategy]
         if node.strategy == "switch":
-            jobs.append(_Job(host, 0, 0, switch_s, 0))
+            jobs.append(_Job(host, 0, 0, fixed_s, 0))
             continue
         is_reboot = node.strategy == "reboot"
         scope: DrainScope = "all_guests" if is_reboot else "guests_without_handoff"
@@ -191,7 +221,6 @@ def _create_jobs(plan: Plan, fleet: Fleet) -> tuple[list[_Job], list[Blocker]]:
             if missing_mib > shortages.get(host.pool, (0,))[0]:
                 shortages[host.pool] = missing_mib, host, scope
         elif not blockers:
-            fixed_s = switch_s + plan.reboot_duration_s * is_reboot
             jobs.append(_Job(host, moved_mib, estimate_drain_s(host, scope), fixed_s, needed_mib))
     pool_blockers = [
         describe_shortage(fleet, host, plan_drain(fleet, host, list_guests(host, scope), {}))

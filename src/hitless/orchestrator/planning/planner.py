@@ -59,7 +59,9 @@ def build_plan(
             ComponentPlan(item.name, item.roles, item.switch)
             for item in transition.target.manifest.components
         ),
-        features=manifest.features,
+        features=tuple(
+            item for item in manifest.features if item not in transition.old.manifest.features
+        ),
         reboot_duration_s=manifest.reboot.expected_duration_s if manifest.reboot else 0,
         rollback_ends_at=next((step.name for step in steps if step.ends_rollback), ""),
         blockers=tuple(blockers),

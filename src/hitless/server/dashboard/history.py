@@ -14,6 +14,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.descriptions import describe_record
+from hitless.orchestrator.model.timing import OperationTimer
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless.server.leadership.leader import Leadership
 
@@ -64,6 +65,7 @@ class UpgradeEvidence:
             previous.migration_pauses if previous else []
         )
         self.migration_counts = collections.Counter[str]()  # By result.
+        self.timer: OperationTimer | None = None  # Of the latest of these operations.
         self.analysis: records.Entry | None = None  # The latest EvidenceRecorded with a test.
 
 
@@ -186,12 +188,15 @@ class JournalFollower:
 
     def _add_evidence(self, entry: records.Entry) -> None:
         is_uncounted = entry.time > self._counted_until
+        if self.upgrade.timer:
+            self.upgrade.timer.add_entry(entry)
         match entry.record:
             case records.OperationStarted(plan):
                 if self.upgrade.finished_at is not None:
                     self.upgrade = UpgradeEvidence(self.upgrade, entry.time)
                 start = OperationStart(entry.time, plan.direction, plan.target_release)
                 self.upgrade.starts.append(start)
+                self.upgrade.timer = OperationTimer(entry.record, entry.time)
             case records.OperationFinished():
                 self.upgrade.finished_at = entry.time
             case records.ActionFinished(node, handoff_pause_ms=float(pause_ms)):

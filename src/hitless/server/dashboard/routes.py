@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 from pathlib import Path
 
 from starlette.requests import Request
@@ -15,6 +16,7 @@ from hitless.server.dashboard import commands
 from hitless.server.dashboard.snapshot import (
     NodeDetail,
     Snapshot,
+    TimingReply,
     list_cap_holders,
     list_running_migrations,
     summarize_analysis,
@@ -48,6 +50,11 @@ def create_endpoints(monitor: Monitor) -> list[Endpoint]:
         history = await monitor.journal.read_node_lines(node)
         return NodeDetail(fleet.members_by_node.get(node, []), history)
 
+    async def get_timing(_call: Call) -> TimingReply:
+        """Where the latest operation's time went."""
+        timer = monitor.journal.upgrade.timer
+        return TimingReply(timer.summarize(time.time()) if timer else None)
+
     create = functools.partial(Endpoint, follower_handler=monitor.peers.forward_request)
     handlers = {
         "pause": (commands.pause_confirmed_operation, commands.ConfirmedPause),
@@ -57,6 +64,7 @@ def create_endpoints(monitor: Monitor) -> list[Endpoint]:
     return [
         create("GET", "/v1/dashboard", "viewer", get_snapshot, Snapshot, is_compressed=True),
         create("GET", "/v1/dashboard/nodes/{node}", "viewer", get_node_detail, NodeDetail),
+        create("GET", "/v1/dashboard/timing", "viewer", get_timing, TimingReply),
         *(
             create("POST", f"/v1/dashboard/{name}", "operator", handler, dict, request_type)
             for name, (handler, request_type) in handlers.items()

@@ -10,6 +10,7 @@ from hitless.orchestrator.driver import Member, Migration
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.status import HostState, HostStatus, Status
+from hitless.orchestrator.model.timing import Timing
 from hitless.protocol.installation import is_hitless_release
 from hitless.server.dashboard.api_probes import ApiState
 from hitless.server.dashboard.api_series import ApiSample
@@ -65,6 +66,10 @@ class Snapshot(msgspec.Struct, kw_only=True):
 class NodeDetail(msgspec.Struct):
     members: list[Member]
     history: list[JournalLine]
+
+
+class TimingReply(msgspec.Struct):
+    timing: Timing | None
 
 
 def summarize_nodes(

@@ -8,19 +8,25 @@ import msgspec
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.records import OperationStarted
 from hitless.orchestrator.model.status import Status
-from hitless.orchestrator.planning.forecast import FIXED_STEPS_S, compute_forecast
+from hitless.orchestrator.model.timing import OperationTimer
+from hitless.orchestrator.planning.forecast import FIXED_STEPS_S, FixedDurations, compute_forecast
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.rpc.tasks import TaskSet
+from hitless.server.storage.store import PAGE_SIZE, JournalStore
 
 _REFRESH_INTERVAL_S = 15.0
 _MAX_WAIT_S = 0.3
 
 
 class Forecaster:
-    def __init__(self, orchestrator: Orchestrator) -> None:
+    def __init__(self, orchestrator: Orchestrator, store: JournalStore) -> None:
         self._orchestrator = orchestrator
+        self._store = store
+        self._timer: OperationTimer | None = None
+        self._timed_sequence = 0
         self._tasks = TaskSet()
         self._refresh: asyncio.Task[None] | None = None
         self._inputs: object = None
@@ -30,9 +36,14 @@ class Forecaster:
     async def close(self) -> None:
         await self._tasks.cancel()
 
-    async def add_to_plan(self, plan: Plan, soaked_steps: Collection[str] = ()) -> Plan:
+    async def add_to_plan(
+        self,
+        plan: Plan,
+        soaked_steps: Collection[str] = (),
+        measured_s: FixedDurations | None = None,
+    ) -> Plan:
         hosts = await list_hosts(self._orchestrator.environment)
-        forecast = await asyncio.to_thread(compute_forecast, plan, hosts, soaked_steps)
+        forecast = await asyncio.to_thread(compute_forecast, plan, hosts, soaked_steps, measured_s)
         return msgspec.structs.replace(plan, forecast=forecast)
 
     async def add_to_status(self, status: Status) -> Status:
@@ -40,7 +51,9 @@ class Forecaster:
         if status.state not in ("running", "rolling_back"):
             self._inputs = None
             return status
-        inputs = (status.operation_id, status.policy, status.paused_s)
+        # The first hosts correct the estimate most, so each doubling of their count renews it.
+        measured_order = status.completed_host_count.bit_length()
+        inputs = (status.operation_id, status.policy, status.paused_s, measured_order)
         if inputs != self._inputs or status.time - self._requested_at > 2 * _REFRESH_INTERVAL_S:
             self._expected_finish = None
         is_old = inputs != self._inputs or status.time - self._requested_at > _REFRESH_INTERVAL_S
@@ -77,7 +90,22 @@ class Forecaster:
         soaks = operation.soaks
         soaked_steps = {*soaks.soaked_steps, *soaks.start_times}
         soaked_steps |= {f"role:{node.role}" for node in plan.nodes if node.name in completed}
-        with contextlib.suppress(BlockedError):
-            if forecast := (await self.add_to_plan(remaining, soaked_steps)).forecast:
+        with contextlib.suppress(BlockedError, ConnectionError):
+            measured_s = await self._measure_nodes(operation.operation_id)
+            if forecast := (await self.add_to_plan(remaining, soaked_steps, measured_s)).forecast:
                 start = max(status.time, status.soak_end or 0)
                 self._expected_finish = start + forecast.duration_s
+
+    async def _measure_nodes(self, operation_id: int) -> FixedDurations:
+        """Read the operation's new entries, which include those of earlier leaders."""
+        self._timed_sequence = max(self._timed_sequence, operation_id - 1)
+        while page := await self._store.read_page(self._timed_sequence):
+            for entry in page:
+                if isinstance(entry.record, OperationStarted):
+                    self._timer = OperationTimer(entry.record, entry.time)
+                elif self._timer:
+                    self._timer.add_entry(entry)
+            self._timed_sequence = page[-1].sequence
+            if len(page) < PAGE_SIZE:
+                break
+        return self._timer.compute_fixed_durations_s() if self._timer else {}

@@ -81,7 +81,7 @@ class Term:
             create_self_environment=functools.partial(self_upgrade.create_environment, self.nodes),
         )
         self.manual = ManualOperations(self.orchestrator)
-        self.forecaster = Forecaster(self.orchestrator)
+        self.forecaster = Forecaster(self.orchestrator, leadership.store)
         self._commands: set[asyncio.Task[Any]] = set()
         self._refusals = asyncio.Queue[StaleEpochError]()  # Of commands.
         self._known_nodes: dict[str, Node] = {}

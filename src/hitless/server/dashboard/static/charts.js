@@ -9,7 +9,7 @@ const MIN_PERIOD_S = 60;
 const CONTEXT_S = 600; // The default period includes this much before the upgrade.
 const MAX_PROBE_S = 6;
 const MIN_BAND_WIDTH = 2;
-const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+const sumValues = (items, getValue) => items.reduce((sum, item, index) => sum + getValue(item, index), 0);
 
 export function renderCharts(snapshot) {
   const samples = snapshot.api_samples.map(([time, value, errorCount, startTime, probeCount, gap_s]) =>
@@ -26,7 +26,7 @@ export function renderCharts(snapshot) {
     setChildren(getElement(`${kind}-summary`), describePauses(kind, shown),
       unreportedCount > 0 && ` The driver reported no pause for ${formatCount(unreportedCount, "migration")}.`);
   }
-  const shown = samples.filter(({ time }) => time >= period.start);
+  const shown = samples.filter(({ time, startTime }) => time >= period.start && startTime <= period.end);
   const margins = [
     { startTime: period.start, time: shown[0]?.startTime ?? period.end },
     { startTime: shown.at(-1)?.time ?? period.end, time: period.end },
@@ -40,9 +40,10 @@ export function renderCharts(snapshot) {
   setChildren(getElement("api-summary"), describeProbes(snapshot, shown));
 }
 
-function choosePeriod({ status: { time: end }, operation_starts: starts, previous_finished_at: previousEnd }, samples) {
+function choosePeriod({ status, operation_starts: starts, previous_finished_at: previousEnd }, samples) {
   const period_s = Number(getElement("range").value);
-  if (period_s) return { start: end - period_s, end };
+  if (period_s) return { start: status.time - period_s, end: status.time };
+  const end = status.finished_at ?? status.time;
   const upgradeStart = starts[0]?.[0] ?? end;
   const contextStart = Math.max(upgradeStart - CONTEXT_S, samples[0]?.startTime ?? upgradeStart);
   return { start: Math.max(Math.min(contextStart, upgradeStart, end - MIN_PERIOD_S), previousEnd ?? 0), end };
@@ -59,8 +60,14 @@ function describeProbes({ api_state: state, api_samples: allSamples }, samples) 
   if (state === "unsupported") return "The driver has no API to probe.";
   if (!allSamples.length) return "The API has not answered a probe yet.";
   const [errorCount, probeCount, gap_s] = ["errorCount", "probeCount", "gap_s"].map((name) => sumValues(samples, (item) => item[name]));
+  const outage_s = sumValues(samples, (item, index) => {
+    if (!item.errorCount) return 0;
+    const next = samples[index + 1]; // A failure lasts until the next probe starts.
+    return ((next?.startTime ?? item.time) - item.startTime) * (item.errorCount / item.probeCount);
+  });
   return [
     describeElement("span", { class: errorCount ? "error" : undefined }, `${formatNumber(errorCount)} of ${formatCount(probeCount, "probe")} failed.`),
+    errorCount && ` That is an outage of about ${formatDuration(outage_s)}.`,
     gap_s && ` No data for ${formatDuration(gap_s)}.`,
   ];
 }

@@ -42,9 +42,9 @@ const COMMANDS = {
   resume: {
     verb: "Resume",
     isAvailable: (status) => status.state === "paused",
-    describeBody: ({ status }) => [
+    describeBody: ({ status }, confirmed) => [
       describeParagraph("You accept these blockers as resolved:"),
-      describeBlockers(status.blockers),
+      describeBlockers(confirmed.status.blockers),
       describeWindowField(status),
     ],
     buildRequest: (fields, snapshot) => ({ pause_digest: snapshot.pause_digest, window_s: readWindow(fields) }),
@@ -52,7 +52,7 @@ const COMMANDS = {
   rollback: {
     verb: "Roll back",
     isAvailable: (status) => status.can_roll_back,
-    isLive: true, // A refusal at each further node could make an urgent rollback impossible.
+    // It stays valid as nodes change: a refusal at each could make an urgent rollback impossible.
     describeBody: (snapshot) => {
       const { source_release: source, policy } = snapshot.status;
       const changed = listNodes(snapshot).filter((node) => isCompleted(node) || node.state === "in_maintenance");
@@ -77,12 +77,20 @@ export function renderCommands(currentConnection) {
     getElement(name).disabled = isStale;
   }
   const command = dialog.open && COMMANDS[confirmation.name];
-  if (command.isLive && status.operation_id === confirmation.snapshot.status.operation_id) {
-    setChildren(getElement("confirmation-body"), command.describeBody(connection.snapshot));
+  if (command && status.operation_id === confirmation.snapshot.status.operation_id) {
+    setChildren(getElement("confirmation-body"), command.describeBody(connection.snapshot, confirmation.snapshot));
   }
+  const isOutdated = dialog.open && !confirmation.isSending && !isStillValid(command, connection.snapshot);
   setChildren(getElement("confirmation-progress"),
-    confirmation?.isSending && "The command was sent, and has no answer yet. Closing this dialog does not withdraw it.");
-  getElement("confirm").disabled = isStale || Boolean(confirmation?.isSending);
+    confirmation?.isSending && "The command was sent, and has no answer yet. Closing this dialog does not withdraw it.",
+    isOutdated && "The operation or its blockers have changed since this dialog opened. Close it, and check the page.");
+  getElement("confirm").disabled = isStale || isOutdated || Boolean(confirmation?.isSending);
+}
+
+function isStillValid(command, { status, pause_digest: pauseDigest }) {
+  const shown = confirmation.snapshot;
+  const isSameOperation = isActive(status) && status.operation_id === shown.status.operation_id;
+  return isSameOperation && command.isAvailable(status) && (confirmation.name !== "resume" || pauseDigest === shown.pause_digest);
 }
 
 export const closeConfirmation = () => dialog.close();
@@ -94,7 +102,7 @@ function openConfirmation(name) {
   dialog.className = name;
   setChildren(getElement("confirmation-title"), `${verb} the ${formatOperation(snapshot.status)}?`);
   getElement("confirmation-body").replaceChildren();
-  setChildren(getElement("confirmation-body"), describeBody(snapshot));
+  setChildren(getElement("confirmation-body"), describeBody(snapshot, snapshot));
   setChildren(getElement("confirmation-error"));
   setChildren(getElement("confirm"), verb);
   setChildren(getElement("cancel"), "Cancel");
@@ -125,6 +133,8 @@ async function sendCommand(sent) {
 }
 
 for (const name of Object.keys(COMMANDS)) getElement(name).addEventListener("click", () => openConfirmation(name));
+// The button that opened the dialog is hidden once its command has taken effect.
+dialog.addEventListener("close", () => getElement("commands").focus());
 getElement("cancel").addEventListener("click", closeConfirmation);
 form.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -8,6 +8,7 @@ import { renderFleet } from "./fleet.js";
 import { formatDuration, formatName, formatTime } from "./format.js";
 import { renderNode } from "./node.js";
 import { renderPanels } from "./panels.js";
+import { renderTiming } from "./timing.js";
 
 const AGE_INTERVAL_MS = 250;
 let connection = null;
@@ -73,6 +74,7 @@ function renderSnapshot() {
   renderFleet(snapshot);
   renderCharts(snapshot);
   renderNode(connection);
+  renderTiming(connection);
   renderAge();
 }
 
@@ -103,7 +105,11 @@ getElement("sign-in").addEventListener("submit", (event) => {
   signIn(getElement("token").value);
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
-getElement("range").addEventListener("change", () => renderCharts(connection.snapshot));
+getElement("range").value = sessionStorage.getItem("range") ?? "";
+getElement("range").addEventListener("change", ({ target }) => {
+  sessionStorage.setItem("range", target.value);
+  renderCharts(connection.snapshot);
+});
 addEventListener("hashchange", () => connection?.snapshot && renderSnapshot());
 // A browser slows the timers of a hidden tab.
 document.addEventListener("visibilitychange", () => {

@@ -8,8 +8,11 @@ const MAX_ITEM_COUNT = 6;
 const FAILURE_PATTERN = /^(paused|node_failed|harm_found)|\b(state=(failed|aborted)|result=restored)\b/;
 const ANALYSIS_COLUMNS = ["Node", "Evidence", "Metric", "Now", "Unchanged nodes", "Before the change", "Worse intervals"];
 
-const describeRow = (attributes, ...cells) =>
+export const describeRow = (attributes, ...cells) =>
   describeElement("tr", attributes, cells.map((cell) => describeElement("td", {}, cell)));
+
+export const describeHeader = (labels) =>
+  describeElement("tr", { key: "" }, labels.map((label) => describeElement("th", { scope: "col" }, label)));
 
 function limitItems(items, describeItem) {
   const hiddenCount = items.length - MAX_ITEM_COUNT;
@@ -71,6 +74,9 @@ export function renderPanels(snapshot) {
   renderCap(snapshot);
   renderAnalysis(snapshot);
   renderMigrations(snapshot);
+  const isPartial = snapshot.journal[0]?.[3] > 1;
+  setChildren(getElement("journal-note"),
+    isPartial ? `the latest ${snapshot.journal.length} entries; hitless history --all lists the rest` : "newest first");
   setChildren(getElement("journal"), describeJournal(snapshot.journal));
 }
 
@@ -156,7 +162,7 @@ function renderAnalysis({ status, recorded_analysis: recorded }) {
   else note += `, as recorded for ${recorded.soak} at ${formatTime(recorded.time)}`;
   setChildren(getElement("analysis-note"), note);
   setChildren(getElement("analysis"),
-    count && describeElement("tr", { key: "" }, ANALYSIS_COLUMNS.map((label) => describeElement("th", { scope: "col" }, label))),
+    count && describeHeader(ANALYSIS_COLUMNS),
     comparisons.map(({ node, metric, unit = "", score = 0, block_count: blockCount = 0, worse_count: worseCount = 0, ...values }) => {
       const formatMeasurement = (value = null) => {
         if (value === null) return "–";
