@@ -12,3 +12,5 @@ is outside the protocol's proof. The window is a few seconds, and no commit is l
 
 **Test.** `test_database_survives_the_loss_of_a_node_after_the_last_rendezvous` in
 `tests/upgrade/test_released_database.py`, expected to fail.
+
+**Closed in 0.3.0,** which no longer runs beside 0.1.0 or takes a database from Patroni. The code and its test are gone.

@@ -14,3 +14,5 @@
   would block the upgrade that replaces it.
 - **Tests:** `tests/node/test_old_service_certificates.py`; the one for another file is expected to fail.
 - **Reruns:** K29 has no script.
+
+**Closed in 0.3.0,** which no longer runs beside 0.1.0 or takes a database from Patroni. The code and its test are gone.

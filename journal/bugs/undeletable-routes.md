@@ -20,3 +20,5 @@ differ. No fix was tried; it would need a release of 0.2.1 between that agent an
 
 **Tests.** `tests/agents/test_many_routes.py`. The deletion fails without the fix, and the open case is an expected failure.
 The test that first showed it passed in its rerun. In three labs of a model-run test, rollbacks to both released versions then deleted 9 of 9 routes.
+
+**Closed in 0.3.0,** which no longer runs beside 0.1.0 or takes a database from Patroni. The code and its test are gone.

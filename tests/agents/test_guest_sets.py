@@ -22,7 +22,6 @@ from tests.agents.test_replies import (
     build_echo,
     connect_inbound,
     connect_outbound,
-    install_stateless_filter,
     is_delivered,
     migrate_guest,
     open_shared_port,
@@ -117,10 +116,12 @@ def test_outbound_connection_keeps_its_record_while_a_rule_admits_its_peer(overl
 
 
 def accept_under_stateless_filter(overlay, ports):
-    host = overlay.hosts[0]
+    """Leave the sets as hitless 0.2.1 did for a connection that 0.1.0 had admitted."""
+    host, name = overlay.hosts[0], f"inet hitless served_ports_{overlay.guests[0].address}"
     set_rules(overlay, "tcp", ports=ports)
-    install_stateless_filter(host)
     inbound = connect_inbound(overlay)
+    host.stop_agent()
+    host.execute("nft", f"flush set {name}; add element {name} {{ 0 . 0, 0 . 1 }}")
     host.switch_agent(host.prepare_agent(4))
     assert is_delivered(*inbound)
     set_rules(overlay)
@@ -195,7 +196,7 @@ def test_port_of_the_gate_admits_only_its_probe(overlay):
     assert not is_received(capture)
 
 
-@pytest.mark.parametrize("cause", ["overflow", "rollback", "migration", "flush"])
+@pytest.mark.parametrize("cause", ["overflow", "migration", "flush"])
 def test_connection_to_an_unrecorded_peer_works(overlay, cause):
     guest, host = overlay.guests[0], overlay.hosts[0]
     create_guest_again(overlay)
@@ -203,8 +204,6 @@ def test_connection_to_an_unrecorded_peer_works(overlay, cause):
     if cause == "overflow":
         keys = [(struct.pack("!IH2x", 1, port), 0) for port in range(1, 16384)]
         host.call(host.agent.nftables.netlink.add_keys, TABLE_ID, name, keys)
-    elif cause == "rollback":
-        install_stateless_filter(host)
     elif cause == "migration":
         for _ in range(2):
             host.call(udp_flows.admit_unknown_peers, guest.address)

@@ -11,7 +11,6 @@ from hitless_cloud.linux.routes import NextHop, RouteTable
 from hitless_cloud.services.network.agent import GATEWAY_MAC, HOST_MAC, synchronize_routes
 from hitless_cloud.services.network.settings import GUEST_TABLE_ID, OVERLAY_NEXT_HOP, NodeSettings
 from tests.agents.test_large_maps import run_in_thread
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 HOST_COUNT = 1000
 
@@ -26,12 +25,6 @@ def open_table():
         for drift in settings.find_overlay_drift():
             drift.repair()
         yield RouteTable(netlink, GUEST_TABLE_ID, "10.3.0.1"), settings.overlay_index
-
-
-def delete_static_route(destination):
-    """As an agent of hitless 0.1.0 does, also after a rollback. Return whether it existed."""
-    command = ["ip", "route", "delete", destination, "table", str(GUEST_TABLE_ID)]
-    return subprocess.run([*command, "protocol", "static"]).returncode == 0
 
 
 def verify_routes():
@@ -49,12 +42,11 @@ def verify_routes():
             route_counts = collections.Counter(route.get("scope") for route in routes)
             assert route_counts.total() == HOST_COUNT
             assert max(route_counts.values()) < HOST_COUNT / 30
-        assert delete_static_route(next(iter(expected)))
         table.delete(list(expected))
         assert not table.read()
 
 
-def test_routes_are_spread_over_scopes_replace_each_other_and_are_static():
+def test_routes_are_spread_over_scopes_and_replace_each_other():
     run_in_thread(verify_routes)
 
 
@@ -65,11 +57,9 @@ def verify_inherited_route():
         subprocess.run(["ip", "route", "add", *route.split(), "protocol", "112"], check=True)
         installed = table.read()
         assert list(installed) == ["10.1.0.2/32"]
-        synchronize_routes(table, installed, installed)
-        with expect_known_issue():
-            assert delete_static_route("10.1.0.2")
+        synchronize_routes(table, installed, {})
+        assert not table.read()
 
 
-@mark_known_issue("undeletable-routes")
-def test_route_that_0_2_0_wrote_becomes_static():
+def test_route_that_0_2_0_wrote_can_be_deleted():
     run_in_thread(verify_inherited_route)

@@ -32,7 +32,7 @@ def test_successors_keep_the_guests_that_their_view_omits(overlay, revision_step
 
 
 def test_omitted_guest_without_a_current_record_receives_only_replies(overlay):
-    """An agent of an earlier bundle saves no ports, and may have removed the saved rules."""
+    """The saved ports are outdated, so their rules may have been removed since."""
     host, (listed, omitted, other) = overlay.hosts[0], overlay.guests
     path = host.files.directory / "network-ports"
     outdated_content = path.read_bytes()

@@ -9,7 +9,6 @@ import pytest
 from hitless_cloud.linux.packets import compute_checksum
 from hitless_cloud.services.messages import Route, SecurityRule
 from hitless_cloud.services.network import udp_flows
-from hitless_cloud.services.network.ruleset import compute_digest
 from tests.agents.overlay import CLIENT_ADDRESS, EVERY_RELEASE, is_received
 
 PORT, SERVER = 40_000, (CLIENT_ADDRESS, 9000)
@@ -70,15 +69,6 @@ def migrate_guest(overlay, *protocols):
     set_rules(overlay, *protocols, host_index=1)
 
 
-def install_stateless_filter(host):
-    """Leave what an agent of hitless 0.1.0 would: a generation that records no TCP or ICMP."""
-    host.stop_agent()
-    commands = "add chain T r1_00000000_entry; add rule T r1_00000000_entry accept;"
-    commands += "flush chain T dispatch; add rule T dispatch goto r1_00000000_entry"
-    commands += f' comment "{compute_digest("goto r1_00000000_entry")}"'
-    host.execute("nft", commands.replace("T", "inet hitless"))
-
-
 def build_echo(kind, identifier):
     body = struct.pack("!2H", identifier, 1)
     return bytes((kind, 0)) + compute_checksum(bytes((kind, 0)) + body) + body
@@ -103,7 +93,6 @@ def test_removed_rule_stops_inbound_connections_and_no_outbound_one(overlay, por
 @pytest.mark.parametrize("protocols", [["tcp"], []])
 def test_directions_outlast_an_upgrade_a_rollback_and_a_migration(overlay, protocols):
     guest, host = overlay.guests[0], overlay.hosts[0]
-    install_stateless_filter(host)
     outbound = [connect_outbound(overlay, guest.open_socket(socket.SOCK_STREAM))]
     host.switch_agent(host.prepare_agent(4))
     set_rules(overlay, "tcp")
@@ -118,17 +107,6 @@ def test_directions_outlast_an_upgrade_a_rollback_and_a_migration(overlay, proto
     set_rules(overlay, host_index=1)
     assert not is_delivered(*inbound)
     assert all(is_delivered(*ends) for ends in outbound)
-
-
-def test_port_that_was_reused_under_a_stateless_filter_keeps_its_connection(overlay):
-    host = overlay.hosts[0]
-    set_rules(overlay, "tcp")
-    connect_inbound(overlay)
-    set_rules(overlay)
-    install_stateless_filter(host)
-    outbound = connect_outbound(overlay, open_shared_port(overlay.guests[0]))
-    host.switch_agent(host.prepare_agent(4))
-    assert is_delivered(*outbound)
 
 
 @EVERY_RELEASE
@@ -168,16 +146,11 @@ def test_only_requested_echo_replies_arrive(overlay):
     assert not is_received(own)
 
 
-@pytest.mark.parametrize("is_migration", [False, True])
-def test_reply_to_an_unrecorded_echo_request_arrives_briefly(overlay, is_migration, monkeypatch):
+def test_reply_to_an_unrecorded_echo_request_arrives_briefly(overlay, monkeypatch):
     monkeypatch.setattr("hitless_cloud.services.network.replies.UNTRACKED_TIMEOUT_S", 1)
-    guest, host = overlay.guests[0], overlay.hosts[0]
+    guest = overlay.guests[0]
     own, peer = guest.open_raw_socket("icmp"), overlay.client.open_raw_socket("icmp")
-    if is_migration:
-        migrate_guest(overlay)
-    else:
-        install_stateless_filter(host)
-        host.switch_agent(host.prepare_agent(4))
+    migrate_guest(overlay)
     for is_expected in True, False:
         peer.sendto(build_echo(0, 7), (guest.floating_address, 0))
         assert is_received(own) == is_expected

@@ -118,14 +118,8 @@ def test_guest_with_too_many_flows_leaves_its_neighbour_alone(overlay):
     assert len(destination.call(udp_flows.export_flows, guest.address)) == FLOW_LIMIT
 
 
-@pytest.mark.parametrize("is_set_older", [False, True])
-def test_expired_flows_do_not_count_against_the_limit(overlay, is_set_older):
+def test_expired_flows_do_not_count_against_the_limit(overlay):
     guest, host = overlay.guests[0], overlay.hosts[0]
-    if is_set_older:
-        options = "type ipv4_addr . inet_service . ipv4_addr . inet_service; flags dynamic, timeout"
-        options += f"; timeout 30s; gc-interval 30s; size {FLOW_LIMIT};"
-        host.execute("nft", f"add set inet hitless udp_flows_{guest.address} {{ {options} }}")
-        host.switch_agent(host.prepare_agent(2))
     prefix = socket.inet_aton(guest.address) + bytes(8)
     expired = [(prefix + port.to_bytes(2) + bytes(2), 1) for port in range(FLOW_LIMIT)]
     host.call(udp_flows.import_flows, guest.address, expired)

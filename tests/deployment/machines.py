@@ -16,10 +16,8 @@ python3 -m venv --without-pip $prefix
 packages=$(echo $prefix/lib/*/site-packages)
 cp -r $source/src/hitless* $packages/
 echo /opt/site-packages >$packages/dependencies.pth
-for entry in hitless:hitless.cli.main patroni:patroni.__main__; do
-    printf '#!%s\\nfrom %s import main\\nif __name__ == "__main__": main()\\n' \
-        $prefix/bin/python3 ${entry#*:} | install /dev/stdin $prefix/bin/${entry%:*}
-done
+printf '#!%s\\nfrom hitless.cli.main import main\\nmain()\\n' $prefix/bin/python3 |
+    install /dev/stdin $prefix/bin/hitless
 ln -sfn /opt/hitless/current/bin/hitless /usr/local/bin/hitless
 """
 
@@ -105,7 +103,7 @@ def boot_machine(name, directory, source=".", mounts=()):
                 machine = Machine(name, wait_for_systemd(process))
                 machine.wait_until_succeeds("systemctl is-active multi-user.target", 30)
                 if source:
-                    machine.install_hitless("0.1.0", source)
+                    machine.install_hitless("0.3.0", source)
                 yield machine
             finally:
                 process.kill()

@@ -1,7 +1,3 @@
-import asyncio
-import multiprocessing
-import os
-import pwd
 from pathlib import Path
 
 import pytest
@@ -9,15 +5,9 @@ import pytest
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless_cloud.failover.config import AgentConfig
 from hitless_cloud.failover.disk import Disk
-from hitless_cloud.failover.handover import find_start_problem
 from hitless_cloud.failover.service import run_agent
-from hitless_cloud.failover.settings import find_parameter_problem
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy/examples/database.toml").read_text()
-
-
-def run_trial_start(config):
-    return asyncio.run(find_start_problem(config))
 
 
 @pytest.mark.parametrize(
@@ -53,22 +43,3 @@ def test_agent_does_not_start_with_a_parameter_that_postgres_refuses(tmp_path, l
     )
     with pytest.raises(ValueError, match=f"refuses `parameters`.*{line.split()[0]}"):
         run_agent(str(path))
-
-
-@pytest.mark.parametrize(
-    ("line", "expected"),
-    [
-        ('shared_preload_libraries = "pg_stat_statements"', ""),
-        ('shared_preload_libraries = "pg_stat_statement"', "pg_stat_statement"),
-        ('session_preload_libraries = "auto_explian"', "auto_explian"),
-        ('wal_level = "minimal"', "wal_level"),
-    ],
-)
-def test_parameter_that_fails_only_at_a_start_is_found_before_leaving_patroni(line, expected):
-    config = decode_toml(f"{EXAMPLE}{line}".encode(), AgentConfig, "database.toml")
-    assert find_parameter_problem(config) == ""
-    user = pwd.getpwnam("postgres")
-    context = multiprocessing.get_context("fork")
-    with context.Pool(1, os.setuid, (user.pw_uid,)) as pool:
-        problem = pool.apply(run_trial_start, (config,))
-    assert expected in problem and bool(problem) == bool(expected)

@@ -1,9 +1,12 @@
 """What a node installs and selects, in a directory that stands for /opt/hitless."""
 
 import subprocess
+import sys
 
 import pytest
+from click.testing import CliRunner
 
+from hitless.cli.installation import installation
 from hitless.node.certificates.issuance import create_release_keys
 from hitless.node.self_upgrade.installations import PACKAGES_PATH, InstallationError, Installations
 from hitless.node.self_upgrade.replacement import Replacement
@@ -81,3 +84,13 @@ async def test_node_agent_refuses_what_it_must_not_run(node):
         await client.stage(node.name, signed)
     with pytest.raises(NodeRefusedError, match="is not beside a link named 'current'"):
         await client.stage_installation(node.name, signed)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_unsupported_predecessor_is_refused(tmp_path, monkeypatch, version):
+    (tmp_path / "current").symlink_to(version)
+    (path := tmp_path / "hitless-0.3.0-py3-none-any.whl").touch()
+    monkeypatch.setattr(sys, "prefix", str(tmp_path / "0.3.0"))
+    for arguments in (["replace"], ["pack", path, f"--upgrades-from={version}", f"--key={path}"]):
+        result = CliRunner().invoke(installation, list(map(str, arguments)))
+        assert (result.exit_code, "upgrade to 0.2.1 first" in result.output) == (1, True)

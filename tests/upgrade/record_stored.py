@@ -6,6 +6,7 @@ That commit's own lab and test fixtures run, so it needs root and that commit's 
 """
 
 import contextlib
+import gzip
 import json
 import os
 import shutil
@@ -59,7 +60,7 @@ def record_lab(source, output_directory):
         pid = next(item["pid"] for item in processes if item["node"] == "control-0")
         psql = ("runuser", "-u", "postgres", "--", "psql", "-XAtd", "journal", "-c", JOURNAL_SQL)
         rows = subprocess.check_output(["nsenter", f"--target={pid}", "--mount", "--net", *psql])
-        (output_directory / "journal.txt").write_bytes(rows)
+        (output_directory / "journal.txt.gz").write_bytes(gzip.compress(rows))
         nodes_directory = lab_directory / "nodes"
         for name in ("control-0", "host-0"):
             path = next((nodes_directory / name).rglob("node-state.jsonl"))
@@ -67,7 +68,7 @@ def record_lab(source, output_directory):
         for path in (nodes_directory / "control-0").rglob("data.epoch"):
             shutil.copy(path, output_directory)
         for path in (nodes_directory / "storage-0").rglob("volume-records"):
-            shutil.copytree(path, output_directory / path.name)
+            shutil.make_archive(str(output_directory / path.name), "gztar", path)
         for path in (lab_directory / "bundles").iterdir():
             manifest = zipfile.ZipFile(path).read("manifest.toml")
             (output_directory / f"manifest-{path.stem}.toml").write_bytes(manifest)

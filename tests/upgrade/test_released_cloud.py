@@ -49,7 +49,7 @@ def test_missing_commit_is_named():
 
 
 @contextlib.asynccontextmanager
-async def observe_released_lab(directory, upgrade):
+async def observe_released_lab(directory, upgrade, **expected):
     """The CLI is the released one too, until the test clears `python_path`."""
     source = released.extract_commit(directory / "released") / "src"
     install_version = installations.install_version
@@ -69,7 +69,7 @@ async def observe_released_lab(directory, upgrade):
         fleet={"own_installations": True},
         guests={"sizes": [{"memory_mib": 4, "count": 24}]},  # More than two hosts hold.
         probes={"fast_interval_ms": 10 if count_cpus() >= 4 else 20},
-        expected={"required_pauses": [{"reason": "operator_hold"}]},
+        expected=expected,
         faults=[],
     )
     async with contextlib.AsyncExitStack() as stack:
@@ -171,7 +171,8 @@ async def test_daemons_and_then_the_cloud_are_upgraded_rolled_back_and_finalized
 @pytest.mark.lab
 async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path):
     upgrade = {"releases": [released.RELEASE - 1, released.RELEASE]}
-    async with observe_released_lab(tmp_path, upgrade) as lab:
+    pauses = [{"reason": "operator_hold"}]
+    async with observe_released_lab(tmp_path, upgrade, required_pauses=pauses) as lab:
         lab.observation.record_operation("upgrade", released.RELEASE)
         await pause_after_record(lab, released.RELEASE, "0s", MigrationFinished)
         lab.python_path = ""

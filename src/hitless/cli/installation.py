@@ -8,10 +8,11 @@ from hitless.cli.options import report_errors
 from hitless.cli.release import INPUT_FILE, key_option
 from hitless.linux.files import write_file
 from hitless.node.self_upgrade.daemons import list_daemons
-from hitless.node.self_upgrade.installations import InstallationError, get_installations
+from hitless.node.self_upgrade.installations import get_installations
 from hitless.node.self_upgrade.replacement import Replacement
 from hitless.protocol.bundle import pack_bundle
-from hitless.protocol.installation import collect_bundle_files
+from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.installation import check_predecessor, collect_bundle_files
 
 
 @click.group("self")
@@ -31,7 +32,9 @@ def installation() -> None:
 @key_option
 def pack_wheels(wheels: tuple[Path, ...], upgrades_from: tuple[str, ...], key: Path) -> None:
     """Sign the wheel of hitless, and those of changed dependencies, as hitless-VERSION.bundle."""
-    with report_errors(ValueError, TypeError):
+    with report_errors(ConfigurationError, ValueError, TypeError):
+        for version in upgrades_from:
+            check_predecessor(version)
         contents = {path.name: path.read_bytes() for path in wheels}
         release, files = collect_bundle_files(contents, upgrades_from)
         output = Path(f"{release}.bundle")
@@ -46,8 +49,9 @@ def replace_daemons() -> None:
     Services, guests and PostgreSQL keep running. If a daemon does not answer, all return to the
     version that the link `current` named.
     """
-    with report_errors(InstallationError):
+    with report_errors(ConfigurationError):
         installations = get_installations()
+        check_predecessor(installations.get_selected_version())
         replacement = Replacement(installations)
         with replacement.acquire_lock():
             replacement.replace_daemons(installations.running_version)

@@ -94,16 +94,12 @@ def _print_node_status(
 ) -> None:
     import msgspec
 
-    from hitless.cli.client import ApiError
     from hitless.cli.formatting import format_table
     from hitless.cli.session import print_json, print_lines, run_with_client
 
     async def run(client: "OperatorClient") -> None:
         status = await request(client)
-        try:
-            version = (await client.get_installation(status.name)).agent_version
-        except ApiError:  # A server of 0.1.0 lacks the route.
-            version = "unknown"
+        version = (await client.get_installation(status.name)).agent_version
         if as_json:
             print_json(msgspec.structs.asdict(status) | {"agent_version": version})
             return

@@ -8,7 +8,7 @@ from typing import Any
 import click
 import msgspec
 
-from hitless.cli.client import ApiError, OperatorClient
+from hitless.cli.client import OperatorClient
 from hitless.cli.durations import DURATION, WINDOW
 from hitless.cli.options import EXIT_BLOCKED, json_option, release_option, yes_option
 from hitless.cli.plan_view import format_plan
@@ -170,12 +170,7 @@ async def _follow(client: OperatorClient, status: Status, detach: bool, wait: bo
 @pass_client
 async def check_release(client: OperatorClient, release: str | None, as_json: bool) -> None:
     """Run the preflight only."""
-    try:
-        reply = await client.check(release)
-    except ApiError as error:
-        if release is None and error.code == "invalid_request":
-            raise click.UsageError("the leader runs hitless 0.2.0 or older; pass --to") from None
-        raise
+    reply = await client.check(release)
     if as_json:
         print_json(reply)
     if reply.blockers:

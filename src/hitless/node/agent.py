@@ -19,7 +19,6 @@ import msgspec
 from hitless.linux.notify import notify_ready
 from hitless.node.certificates.certificate_keeper import CertificateKeeper
 from hitless.node.certificates.daemon_certificates import list_daemon_tls_configs
-from hitless.node.certificates.held_certificates import HeldCertificates
 from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.queries import NodeQueries
 from hitless.node.readiness import check_readiness
@@ -29,7 +28,7 @@ from hitless.node.self_upgrade.installation_steps import InstallationSteps
 from hitless.node.self_upgrade.installations import InstallationError
 from hitless.node.state import NodeState, Selection, StepRecord
 from hitless.node.steps import RUNNING, StepRunner
-from hitless.node.supervision.process import ServiceError, ServiceProcess
+from hitless.node.supervision.process import ServiceError
 from hitless.node.supervision.services import ComponentManager
 from hitless.node.supervision.supervisor import ProcessSupervisor
 from hitless.protocol import node_messages
@@ -85,7 +84,6 @@ class NodeAgent:
         self._installation = InstallationSteps(config.release_key)
         self._queries = NodeQueries(config.hardware_class or None, self._boot_id, self._services)
         self._certificates = CertificateKeeper(config)
-        self._held_certificates = HeldCertificates(config)
         self._tasks = TaskSet()
 
     async def run(self) -> None:
@@ -95,7 +93,6 @@ class NodeAgent:
         listener = socket.create_server(split_address(self._config.listen))
         self._resolve_running_steps()
         await self._services.start(self._choose_selection())
-        self._held_certificates.record_processes(self._list_supervised_processes())
         try:
             self._state.append(Selection(self._services.get_selection()))
         except OSError as error:
@@ -242,22 +239,8 @@ class NodeAgent:
         report = await asyncio.to_thread(
             check_readiness, self._config, self._releases, tls_configs, request
         )
-        processes = self._list_supervised_processes()
-        problems = (
-            *report.problems,
-            *await self._certificates.update_haproxy(),
-            *await self._held_certificates.find_problems(processes, request.valid_for_s),
-        )
+        problems = (*report.problems, *await self._certificates.update_haproxy())
         return msgspec.structs.replace(report, problems=problems)
-
-    def _list_supervised_processes(self) -> list[ServiceProcess]:
-        return [
-            process
-            for supervisor in self._services.supervisors.values()
-            if isinstance(supervisor, ProcessSupervisor)
-            for process in supervisor.processes
-            if process.is_supervised
-        ]
 
     async def _list_service_tls_configs(self) -> list[TlsConfig]:
         serving = [

@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import logging
 import ssl
 import weakref
 from collections.abc import Awaitable, Callable
@@ -30,7 +29,6 @@ REPLY_TIMEOUT_S = 4.0
 _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
 _READ_METHODS = ("get_status", "check_readiness", "get_installation")
-_log = logging.getLogger(__name__)
 
 
 class NodeClient:
@@ -59,18 +57,7 @@ class NodeClient:
 
     async def check_readiness(self, node: str, request: ReadinessRequest) -> ReadinessReport:
         content = msgspec.msgpack.encode(request)
-        try:
-            reply = await self._call(node, "check_readiness", NodeRequest(content=content))
-        except _StaleSessionError:  # An agent without this method expects a session first.
-            _log.warning("the node agent of %s is too old to check certificates and disks", node)
-            return ReadinessReport(
-                tuple(
-                    f"its node agent cannot read the manifest of release {bundle.release}"
-                    f" (format_version={bundle.manifest_version}); upgrade hitless on this node"
-                    for bundle in request.bundles
-                    if bundle.manifest_version > 1
-                )
-            )
+        reply = await self._call(node, "check_readiness", NodeRequest(content=content))
         return msgspec.msgpack.decode(reply, type=ReadinessReport)
 
     async def stage(self, node: str, bundle: Bundle) -> None:
@@ -78,10 +65,7 @@ class NodeClient:
             await self._call_with_epoch(node, "stage", content=bundle.content)
 
     async def get_installation(self, node: str) -> InstallationStatus:
-        try:
-            reply = await self._call(node, "get_installation", NodeRequest())
-        except _StaleSessionError:  # Only the first version lacks this method.
-            return InstallationStatus("0.1.0")
+        reply = await self._call(node, "get_installation", NodeRequest())
         return msgspec.msgpack.decode(reply, type=InstallationStatus)
 
     async def stage_installation(self, node: str, bundle: Bundle) -> None:
@@ -99,7 +83,6 @@ class NodeClient:
     async def switch(
         self, node: str, step_id: str, release: str, excluded: tuple[str, ...] = ()
     ) -> StepOutcome:
-        # A method of its own, so that an older node agent refuses it and switches nothing.
         method = "switch_except" if excluded else "switch"
         content = msgspec.msgpack.encode(excluded) if excluded else b""
         return await self._call_step(

@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from hitless.protocol.bundle import MANIFEST_PATH, Bundle, BundleError
+from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Component, Manifest, Role
 from hitless.protocol.node_api import NodeApi
 
@@ -20,6 +21,7 @@ COMPONENT = "hitless"  # Stands for all of a node's daemons, which are replaced 
 HOST_ROLE = "guest-host"  # Unlike a cloud's, so that no older node agent runs it as a service.
 INFRASTRUCTURE_ROLE = "infrastructure"  # Every node that runs no guests.
 LOCAL_DIGEST = "local"  # Of an installation that the operator made, and that has run on its node.
+_UNSUPPORTED_PREDECESSORS = ("0.1.0", "0.2.0")
 
 
 class Daemon(msgspec.Struct, frozen=True):
@@ -53,6 +55,14 @@ class InstallationApi(NodeApi, Protocol):
 
 def is_hitless_release(release: str) -> bool:
     return release.startswith(RELEASE_PREFIX)
+
+
+def check_predecessor(version: str) -> None:
+    """Raise ConfigurationError if this version of hitless cannot run beside `version`."""
+    if version in _UNSUPPORTED_PREDECESSORS:
+        raise ConfigurationError(
+            f"this version cannot run beside hitless {version}; upgrade to 0.2.1 first"
+        )
 
 
 def build_manifest(version: str, upgrades_from: Iterable[str] = ()) -> Manifest:

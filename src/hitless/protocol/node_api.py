@@ -113,7 +113,7 @@ class NodeApi(Protocol):
         """Store `content` durably, unless this epoch has stored a later `revision` of `name`."""
 
     async def load_replica(self, node: str, name: str) -> bytes:
-        """Return no bytes if the node has no replica `name`. An older node agent keeps none."""
+        """Return no bytes if the node has no replica `name`."""
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         """Ask the serving process of `component` a read-only question."""

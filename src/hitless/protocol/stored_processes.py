@@ -11,6 +11,5 @@ STORED_PROCESSES_QUERY = "stored_processes"
 
 
 async def fetch_process_keys(nodes: NodeApi, node: str, component: str) -> list[str]:
-    """A node agent older than 0.2.1 raises NodeRefusedError."""
     reply = await nodes.query(node, NODE_AGENT, STORED_PROCESSES_QUERY, component.encode())
     return msgspec.msgpack.decode(reply, type=list[str])

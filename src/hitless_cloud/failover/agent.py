@@ -100,9 +100,6 @@ class Agent:
                     self._update(system_id=self._postgres.wal.control.system_id)
                     await self._begin(self._lead(), role="primary")
                     return
-        if not self.status.epoch:
-            # Patroni has left this server running. After a crash, its start would sync every file.
-            await self._postgres.stop(is_clean=True)
         await self._begin_holding()
 
     def _record_voter(self) -> None:

@@ -143,8 +143,7 @@ def _select_scope(next_hops: tuple[NextHop, ...]) -> int:
     """Spread tunnel destinations over the buckets that the kernel's `fib_find_info` searches.
 
     Its hash covers the scope and the interface but not the tunnel, so with one scope each
-    insertion is linear in the number of tunnel destinations (journal/design/scale.md). The protocol
-    must not vary, since an agent of hitless 0.1.0 deletes only static routes.
+    insertion is linear in the number of tunnel destinations (journal/design/scale.md).
     """
     if len(next_hops) != 1 or not (address := next_hops[0].tunnel_destination):
         return 0

@@ -224,13 +224,6 @@ class ServiceProcess:
         await asyncio.wait([future], timeout=DIAGNOSTICS_TIMEOUT_S)
         return decode_diagnostics(b"" if future.cancel() else future.result().payload)
 
-    async def lacks_diagnostics(self) -> bool:
-        """Whether the process answers, and does not know that query."""
-        future = self.send_command("query", DIAGNOSTICS_QUERY)
-        await asyncio.wait([future], timeout=DIAGNOSTICS_TIMEOUT_S)
-        is_answered = not future.cancel() and self.channel is not None and not self.exited.is_set()
-        return is_answered and not future.result().payload
-
     def receive_reply(self, reply: Reply) -> None:
         future = self._replies.get(reply.command_id)
         if future is not None and not future.done():

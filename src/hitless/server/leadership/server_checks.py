@@ -121,9 +121,9 @@ def _describe_problem(status: CertificateStatus, valid_for_s: float) -> str:
 
 
 async def _request_health(client: httpx.AsyncClient, url: str) -> str:
-    """Return the cause of a failure. A server of hitless 0.1.0 lacks the route, and answers 404."""
+    """Return the cause of a failure."""
     try:
         response = await client.get(f"{url}/health")
     except (httpx.HTTPError, ssl.SSLError) as error:
         return repr(error)
-    return "" if response.status_code in (200, 404) else f"{response.status_code} {response.text}"
+    return "" if response.status_code == 200 else f"{response.status_code} {response.text}"

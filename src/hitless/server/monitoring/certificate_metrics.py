@@ -62,7 +62,6 @@ class CertificateMetrics:
 
     async def _collect_statuses(self, leadership: Leadership, term: Term) -> None:
         async def query_node(node: str) -> None:
-            # An older node agent refuses the query.
             with contextlib.suppress(OSError, NodeUnreachableError, NodeRefusedError):
                 async with asyncio.timeout(_QUERY_TIMEOUT_S):
                     reply = await term.nodes.query(node, NODE_AGENT, CERTIFICATES_QUERY)

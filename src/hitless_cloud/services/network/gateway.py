@@ -101,7 +101,7 @@ class GatewayNetworkAgent(NetworkAgent):
         self._replaced_routes: dict[str, Route] = {}  # By address, where a host's list prevails.
         # By address, since when only hosts other than the routed one have listed it.
         self._disputed_since: dict[str, float] = {}
-        self._listing_hosts: set[str] = set()  # An agent older than 0.2.1 sends no list.
+        self._listing_hosts: set[str] = set()  # Those that have sent a list of guests.
         self._host_addresses: set[str] = set()  # Tunnel addresses.
         self._link_problem = ""  # Why this node cannot forward, whatever its routes.
         self._draining = False

@@ -33,7 +33,7 @@ def build_marking_rules() -> Ruleset:
 
 def build_guard_commands(prefix: str, base: Ruleset) -> list[str]:
     """Create the tables of the agent whose generation has `prefix`, with `base`'s isolation."""
-    # hitless 0.1.0 lists the family inet as JSON, which libnftables 1.0.6 fails on with this flag.
+    # Not in the family inet, which libnftables 1.0.6 cannot list as JSON with an owned table.
     isolation = base.chains["isolation"]
     # A match on the IPv4 header applies to no IPv6 packet.
     ipv6_rules = tuple(rule for rule in isolation.rules if " ip " not in f" {rule}")

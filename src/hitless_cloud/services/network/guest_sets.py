@@ -28,16 +28,13 @@ class GuestSets:
         self._netlink = netlink
         self._saved_flows = SavedFlows(Path(runtime_directory, "network-flows"), netlink)
         self._unused_sets: list[str] = []
-        self._is_resized = False
 
     def create_sets(self, generation: Generation, ports: Mapping[str, Port]) -> None:
         """Create the missing sets, restore lost content, and mark the servers."""
         installed_sets = self._netlink.list_sets(TABLE_ID)
         self._unused_sets = replies.list_unused_sets(installed_sets, ports)
-        commands = [] if self._is_resized else replies.build_resize_commands(installed_sets, ports)
-        if commands := commands + replies.build_set_commands(installed_sets, ports):
+        if commands := replies.build_set_commands(installed_sets, ports):
             generation.commit_beside(commands)
-        self._is_resized = True
         marked = {
             address
             for address, port in ports.items()

@@ -137,10 +137,6 @@ class HostNetworkAgent(NetworkAgent):
         prefixes = generation.list_other_prefixes()
         if self._ports and not replies.is_filter_recording(self.nftables.netlink, prefixes):
             generation.commit_beside(replies.build_incomplete_commands(self._ports))
-        if self._ports and replies.is_filter_stateless(self.nftables.netlink, prefixes):
-            generation.commit_beside(
-                replies.build_reset_commands(self._ports, self._sets.server_addresses)
-            )
 
     def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
         self._sets.delete_unused_sets(generation, self._ports, reread=reread)
@@ -246,7 +242,7 @@ class HostNetworkAgent(NetworkAgent):
         previous = self._ports_in_sets
         if previous is None:
             previous = load_ports(self._ports_path, self.read_applied_view().revision)
-        if previous is None:  # An earlier bundle's agent does not say whose sets they are.
+        if previous is None:  # No current record says whose sets they are.
             previous = self._ports
         # Without an interface, a guest that is not migrating here has never run.
         unstarted = [

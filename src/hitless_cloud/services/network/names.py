@@ -5,11 +5,11 @@ from hitless_cloud.linux.nftables_netlink import INET_FAMILY, Table
 TABLE_ID = Table(INET_FAMILY, "hitless")
 FIRST_EPHEMERAL_PORT, LAST_EPHEMERAL_PORT = 32768, 60999
 GATE_PROBE_PORT = 60999  # Every released orchestrator's gate sends its ACKs there.
-# The layouts record every UDP flow in SHARED_SET, which is all that hitless 0.1.0 reads.
+# The released layouts record the UDP flows of all guests in SHARED_SET too.
 SHARED_SET, DEPARTED_SET = "udp_flows", "departed_guests"
 # Each is followed by the guest's address.
 UDP_FLOWS, SERVED_PORTS, EXCEPTIONS = "udp_flows_", "served_ports_", "exceptions_"
-# Its name starts like EXCEPTIONS, so the agents of earlier bundles delete it with the guest.
+# Its name starts like EXCEPTIONS, so it is deleted with the guest.
 EXTRA_EXCEPTIONS = "exceptions_extra_"
 TCP_PEERS = "exceptions_peers_"  # Likewise.
 MAX_EXCEPTION_COUNT = MAX_UDP_FLOW_COUNT = 16384

@@ -55,7 +55,7 @@ from hitless_cloud.services.network.ruleset import TABLE, Ruleset, compute_diges
 
 HOST_ENTRY_CHAIN = "host"  # Runs the layout's entry chain between the rules of this module.
 _UNTRACKED_SET = "untracked_guests"
-UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that an earlier filter did not record.
+UNTRACKED_TIMEOUT_S = 5  # For replies to the echo requests that another host did not record.
 _EXCEPTION_TYPE = "inet_proto . inet_service . ipv4_addr . inet_service"
 _UDP_FLOW_TYPE = "ipv4_addr . inet_service . ipv4_addr . inet_service"
 _GUEST_SETS = {  # Key type, default and longest timeout, size.
@@ -69,8 +69,8 @@ _GUEST_SETS = {  # Key type, default and longest timeout, size.
 _RECORDING_CHAIN = "records_peers"  # Empty. It marks the generations that keep TCP_PEERS complete.
 _COMPLETE_MARKER = "ip saddr & 0.0.0.0 . th sport & 0"
 _SERVER_MARKER = "0 . 0"
-# In SERVED_PORTS too: the guest has run under a filter that recorded no connection.
-_STATELESS_MARKER, _STATELESS_MARKER_KEY = "0 . 1", bytes.fromhex("00000000 00010000")
+# In SERVED_PORTS too: the guest has run under hitless 0.1.0, whose filter recorded no connection.
+STATELESS_MARKER_KEY = bytes.fromhex("00000000 00010000")
 _MAX_PRESUMED_PORT_COUNT = 64
 _SEGMENT = f"tcp dport {EPHEMERAL_PORTS} tcp flags & (ack | rst) != 0"
 # Every field that could affect a connection is constant, and it has no payload.
@@ -98,12 +98,6 @@ def build_set_commands(installed: Collection[str], addresses: Collection[str]) -
     return commands
 
 
-def build_resize_commands(installed: Collection[str], addresses: Collection[str]) -> list[str]:
-    """An earlier bundle's agent created these sets with a third of the size."""
-    existing = (address for address in addresses if UDP_FLOWS + address in installed)
-    return [_declare_set(UDP_FLOWS, address, is_sized=True) for address in existing]
-
-
 def _declare_set(kind: str, address: str, *, is_sized: bool) -> str:
     key_type, timeout, size = _GUEST_SETS[kind]
     options = f"type {key_type}; flags dynamic, timeout; timeout {timeout}; gc-interval 30s;"
@@ -113,12 +107,6 @@ def _declare_set(kind: str, address: str, *, is_sized: bool) -> str:
 def list_unused_sets(installed: Collection[str], addresses: Collection[str]) -> list[str]:
     names = (name for name in installed if name.startswith(tuple(_GUEST_SETS)))
     return [name for name in names if name.rpartition("_")[2] not in addresses]
-
-
-def is_filter_stateless(netlink: NftablesNetlink, prefixes: Collection[str]) -> bool:
-    """Return whether packets enter one of these generations directly, as with hitless 0.1.0."""
-    digests = netlink.list_comments(TABLE_ID, "dispatch")
-    return any(compute_digest(f"goto {prefix}{ENTRY_CHAIN}") in digests for prefix in prefixes)
 
 
 def is_filter_recording(netlink: NftablesNetlink, prefixes: Collection[str]) -> bool:
@@ -156,22 +144,13 @@ def is_marked_as_server(netlink: NftablesNetlink, address: str) -> bool:
 
 
 def has_unrecorded_connections(netlink: NftablesNetlink, address: str) -> bool:
-    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, _STATELESS_MARKER_KEY)
+    return netlink.has_element(TABLE_ID, SERVED_PORTS + address, STATELESS_MARKER_KEY)
 
 
 def build_marker_commands(addresses: Collection[str]) -> list[str]:
     return [
         f"add element {TABLE} {SERVED_PORTS}{item} {{ {_SERVER_MARKER} }}" for item in addresses
     ]
-
-
-def build_reset_commands(addresses: Collection[str], servers: Collection[str]) -> list[str]:
-    """Under a stateless generation, a guest may have opened a connection from a served port."""
-    commands = [f"flush set {TABLE} {SERVED_PORTS}{address}" for address in servers]
-    commands += [
-        f"add element {TABLE} {SERVED_PORTS}{item} {{ {_STATELESS_MARKER} }}" for item in servers
-    ]
-    return commands + build_marker_commands(servers) + build_untracked_commands(addresses)
 
 
 def build_flush_commands(addresses: Collection[str]) -> list[str]:

@@ -65,13 +65,13 @@ def export_flows(address: str) -> list[tuple[bytes, int]]:
             flows |= netlink.list_expiring_keys(TABLE_ID, name, packed_address, _KEY_SIZE)
         keys = netlink.list_expiring_keys(TABLE_ID, SERVED_PORTS + address, b"", 8)
         keys |= _list_exceptions(netlink, address)
-    flows = _select_longest_lived(flows, MAX_UDP_FLOW_COUNT)  # What earlier bundles' sets hold.
+    flows = _select_longest_lived(flows, MAX_UDP_FLOW_COUNT)
     flows |= {packed_address + key: time_ms for key, time_ms in keys.items()}
     return [item for item in flows.items() if item[1]]
 
 
 def _list_exceptions(netlink: NftablesNetlink, address: str) -> dict[bytes, int]:
-    """Return no more keys than fit into EXCEPTIONS, where earlier bundles put all of them."""
+    """Return no more keys than fit into EXCEPTIONS, where `import_flows` puts all of them."""
     keys = netlink.list_expiring_keys(TABLE_ID, EXCEPTIONS + address, b"", _KEY_SIZE)
     extra_keys = netlink.list_expiring_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, b"", _KEY_SIZE)
     keys |= {key: time_ms for key, time_ms in extra_keys.items() if not _has_guest_port(key)}
@@ -111,11 +111,11 @@ def import_flows(address: str, flows: Sequence[tuple[bytes, int]]) -> None:
             for size, kind in _SETS_BY_EXPORTED_SIZE.items():
                 keys = [(key[4:], time_ms) for key, time_ms in by_size[size]]
                 netlink.add_keys(TABLE_ID, kind + address, keys)
-        except FileNotFoundError:  # The network agent is that of hitless 0.1.0.
+        except FileNotFoundError:  # The network agent has yet to create the guest's sets.
             netlink.add_keys(TABLE_ID, SHARED_SET, by_size[_KEY_SIZE])
         keys = [(key[4:], time_ms) for key, time_ms in by_size[_EXCEPTION_SIZE]]
         keys = [item for item in keys if _is_extra_exception(*item)]
-        with contextlib.suppress(FileNotFoundError):  # The network agent is an earlier bundle's.
+        with contextlib.suppress(FileNotFoundError):
             netlink.add_keys(TABLE_ID, EXTRA_EXCEPTIONS + address, keys)
 
 
@@ -165,7 +165,7 @@ def _record_peer_flows(packets: list[bytes]) -> None:
                 recorded.add(key)
                 datagrams.append(packet)
     if datagrams:
-        # The set is missing under the network agent of hitless 0.1.0, and can be full.
+        # The set can be full, or missing after a flush of the ruleset.
         with _open_netlink() as netlink, contextlib.suppress(OSError):
             prefix = bytes((socket.IPPROTO_UDP, 0, 0, 0))
             keys = [

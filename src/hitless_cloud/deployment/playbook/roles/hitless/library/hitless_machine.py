@@ -32,14 +32,11 @@ def find_problems(module: AnsibleModule) -> Iterator[str]:
         installed, version = os.path.basename(os.readlink(CURRENT_LINK)), module.params["version"]
         if parse_version(installed) < parse_version(version):
             yield f"hitless {installed} may refuse the files of {version}; upgrade the node first"
-    if "hitless-database" in module.params["units"]:
-        if os.path.exists("/etc/systemd/system/patroni.service"):
-            yield "Patroni owns the database; follow docs/leaving-patroni.md first"
-        if os.path.exists("/etc/postgresql/15/main"):
-            yield (
-                "Debian's PostgreSQL cluster uses the database's port; if nothing needs its data,"
-                " run `pg_dropcluster --stop 15 main`"
-            )
+    if "hitless-database" in module.params["units"] and os.path.exists("/etc/postgresql/15/main"):
+        yield (
+            "Debian's PostgreSQL cluster uses the database's port; if nothing needs its data,"
+            " run `pg_dropcluster --stop 15 main`"
+        )
 
 
 def list_missing_packages(module: AnsibleModule) -> list[str]:
