@@ -226,6 +226,7 @@ class SimulatedDriver:
         return [_LOSS]
 
     async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
+        await self._world.wait_for_informative_evidence()
         targets = (self._world.nodes[node.name] for node in nodes)
         return [
             Sample(node.name, _LOSS.name, _PROBE_COUNT, round(_PROBE_COUNT * loss_ratio))

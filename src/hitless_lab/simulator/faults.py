@@ -63,6 +63,8 @@ class Faults:
                 return self._disable(fault, event)
             case "partition_network" | "set_rack_uplink" | "extend_reboot":
                 return self._inject_slowdown(fault, event)
+            case "fail_reboot" | "slow_host" | "fail_migrations":
+                return self._degrade_hosts(fault, event)
             case "create_guests" | "delete_guest" | "set_dirty_rate":
                 return await self._change_guests(fault, event)
             case "add_host" if fault.host:
@@ -169,6 +171,32 @@ class Faults:
         return _create_injection(
             node.name, lambda: world.network.set_capacity(name, normal_mib_per_s), fault.duration_s
         )
+
+    def _degrade_hosts(self, fault: Fault, event: LabEvent) -> Injection | None:
+        """A rack stands for all of its hosts. Without a target, migrations fail everywhere."""
+        world, target = self._world, fault.target or Target()
+        if target.rack is not None and target.host is None:
+            nodes = [node for node in world.nodes.values() if node.rack == f"rack-{target.rack}"]
+        else:
+            nodes = list(filter(None, [self._find_node(target, event, "hypervisor")]))
+        if not nodes:
+            return None
+        names = frozenset(node.name for node in nodes) if fault.target else None
+
+        def set_active(is_active: bool) -> None:
+            if fault.action == "fail_migrations":
+                rules = world.migrator.failure_rules
+                (rules.append if is_active else rules.remove)((names, fault.ratio or 0))
+            for node in nodes:
+                if fault.action == "fail_reboot":
+                    (node.can_boot.clear if is_active else node.can_boot.set)()
+                elif fault.speed_ratio:
+                    node.speed_ratio = fault.speed_ratio if is_active else 1
+                    mib_per_s = world.ledger.plans[node.name].migration_mib_per_s
+                    world.network.set_capacity(node.name, mib_per_s * node.speed_ratio)
+
+        set_active(True)
+        return _create_injection(nodes[0].name, lambda: set_active(False), fault.duration_s)
 
     async def _change_guests(self, fault: Fault, event: LabEvent) -> Injection | None:
         if burst := fault.guests:

@@ -1,7 +1,7 @@
 """Simulated live migrations: pre-copy rounds over shared links, at the true dirty rates."""
 
 import asyncio
-import collections
+import random
 from collections.abc import Callable, Collection, Sequence
 from typing import Literal
 
@@ -19,24 +19,29 @@ from hitless_lab.simulator import timings
 from hitless_lab.simulator.checker import CapacityChecker
 from hitless_lab.simulator.ledger import Ledger, SimulatedGuest
 from hitless_lab.simulator.loop import get_time
-from hitless_lab.simulator.network import Network
+from hitless_lab.simulator.network import Flow, Network
 
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
 
 class Migrator:
-    def __init__(self, ledger: Ledger, network: Network, checker: CapacityChecker) -> None:
+    def __init__(
+        self, ledger: Ledger, network: Network, checker: CapacityChecker, seed: int
+    ) -> None:
+        self._random = random.Random(f"migrations-{seed}")
         self._ledger = ledger
         self._network = network
         self._checker = checker
         self._report_progress: Callable[[Move, float], None] = lambda move, ratio: None
         self._copy_tasks: dict[str, asyncio.Task[bool]] = {}  # Until the switchover is decided.
         self._abort_reasons: dict[str, AbortReason] = {}
-        self._copied_mib: dict[str, float] = collections.defaultdict(float)
+        self._flows: dict[str, Flow] = {}  # Of the unfinished migrations that have copied.
         self._tasks: set[asyncio.Task[None]] = set()
         self._progress_step_count = 1
         self.unfinished: dict[str, Migration] = {}
         self.finished: dict[str, Migration] = {}
+        # The hosts whose migrations fail, or None for all, and the share of their attempts.
+        self.failure_rules: list[tuple[frozenset[str] | None, float]] = []
         self.pauses_ms: list[float] = []
         self.migrated_mib = 0
         self.change_count = 0
@@ -48,6 +53,8 @@ class Migrator:
 
     def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         finished_ids = sorted(self.finished.keys() & migration_ids)
+        for key, flow in self._flows.items():
+            self.unfinished[key] = replace(self.unfinished[key], copied_mib=flow.sent_mib)
         return [*self.unfinished.values(), *(self.finished[key] for key in finished_ids)]
 
     def reserve(self, moves: Sequence[Move]) -> None:
@@ -114,29 +121,42 @@ class Migrator:
                 break
         else:
             return False
-        for index in range(MAX_ROUND_COUNT):
-            dirtied_mib, previous_mib = guest.get_dirtied_mib(), round_mib
-            duration_s = await self._copy_round(move, round_mib, is_first=index == 0)
-            round_mib = min((guest.get_dirtied_mib() - dirtied_mib) * speed, working_set_mib)
-            final_copy_s = round_mib * duration_s / previous_mib
-            if final_copy_s <= TARGET_FINAL_COPY_S or round_mib >= previous_mib * 0.999:
-                break
-        if final_copy_s > MAX_FINAL_COPY_S:
-            return False
-        pause_s = await self._copy_round(move, round_mib) + timings.MIGRATION_SWITCHOVER_S
+        plans = self._ledger.plans
+        with self._network.open_flow(plans[move.source], plans[move.destination]) as flow:
+            self._flows[move.migration_id] = flow
+            if (failure_ratio := self._draw_failure(move)) is not None:
+                await flow.transfer(round_mib * failure_ratio)
+                raise TimeoutError("the copy has failed")
+            for index in range(MAX_ROUND_COUNT):
+                dirtied_mib, previous_mib = guest.get_dirtied_mib(), round_mib
+                duration_s = await self._copy_round(move, flow, round_mib, is_first=index == 0)
+                round_mib = min((guest.get_dirtied_mib() - dirtied_mib) * speed, working_set_mib)
+                final_copy_s = round_mib * duration_s / previous_mib
+                if final_copy_s <= TARGET_FINAL_COPY_S or round_mib >= previous_mib * 0.999:
+                    break
+            if final_copy_s > MAX_FINAL_COPY_S:
+                return False
+            pause_s = await self._copy_round(move, flow, round_mib) + timings.MIGRATION_SWITCHOVER_S
         self.pauses_ms.append(pause_s * 1000)
         return True
 
-    async def _copy_round(self, move: Move, mib: float, is_first: bool = False) -> float:
-        start_time, plans = get_time(), self._ledger.plans
+    def _draw_failure(self, move: Move) -> float | None:
+        """Return the share of its first round after which this attempt fails, if it does."""
+        for hosts, ratio in self.failure_rules:
+            is_affected = hosts is None or not hosts.isdisjoint((move.source, move.destination))
+            if is_affected and self._random.random() < ratio:
+                return self._random.random()
+        return None
+
+    async def _copy_round(
+        self, move: Move, flow: Flow, mib: float, is_first: bool = False
+    ) -> float:
+        start_time = get_time()
         step_count = self._progress_step_count if is_first else 1
         for index in range(step_count):
             if is_first:
                 self._report_progress(move, index / step_count)
-            await self._network.transfer(
-                plans[move.source], plans[move.destination], mib / step_count
-            )
-            self._copied_mib[move.migration_id] += mib / step_count
+            await flow.transfer(mib / step_count)
         if is_first:
             self._report_progress(move, 1)
         return get_time() - start_time
@@ -154,7 +174,7 @@ class Migrator:
             self.unfinished.pop(move.migration_id),
             state="aborted" if reason else "completed",
             reason=reason or "",
-            copied_mib=self._copied_mib.pop(move.migration_id, 0),
+            copied_mib=flow.sent_mib if (flow := self._flows.pop(move.migration_id, None)) else 0,
         )
         self.change_count += 1
         self.changed.notify()

@@ -32,6 +32,9 @@ class SimulatedNode:
     ) -> None:
         self.name, self.role, self.rack = name, role, ""
         self.reboot_duration_s = 0.0
+        self.speed_ratio = 1.0  # Of its CPUs.
+        self.can_boot = asyncio.Event()  # While it is clear, no reboot ends.
+        self.can_boot.set()
         self.components = [component.name for component in manifest.get_components(role)]
         self.release = manifest.release
         self.installed_release = self.booted_release = upgrade.get_kernel(manifest.release)
@@ -103,7 +106,7 @@ class SimulatedNode:
         if self.staged.get(release) != digest:
             if release == self.release and release in self.staged:
                 raise NodeRefusedError(f"release {release} is in use with another digest")
-            await asyncio.sleep(timings.STAGE_S)
+            await self._compute(timings.STAGE_S)
             self.staged[release] = digest
 
     async def prepare(self, release: str) -> None:
@@ -137,7 +140,7 @@ class SimulatedNode:
                 return StepOutcome("failed", self.components[0], "it exited at its start")
             self._checker.observe_node_effect(self.name, "switch", release)
             is_control = self.role == "control"
-            await asyncio.sleep(timings.CONTROL_SWITCH_S if is_control else timings.SWITCH_S)
+            await self._compute(timings.CONTROL_SWITCH_S if is_control else timings.SWITCH_S)
             self._run_release(release)
             return SUCCEEDED
 
@@ -146,7 +149,7 @@ class SimulatedNode:
 
     async def restart_services(self, step_id: str) -> StepOutcome:
         async def restart() -> StepOutcome:
-            await asyncio.sleep(timings.SWITCH_S)
+            await self._compute(timings.SWITCH_S)
             self._run_release(self.release)
             return SUCCEEDED
 
@@ -162,7 +165,7 @@ class SimulatedNode:
         target = self._upgrade.get_kernel(self._upgrade.get_source(release) if is_undo else release)
 
         async def run_command() -> StepOutcome:
-            await asyncio.sleep(timings.COMMAND_S)
+            await self._compute(timings.COMMAND_S)
             if action in ("install", "undo"):
                 self._checker.observe_node_effect(
                     self.name, action, self._upgrade.get_kernel(release)
@@ -187,19 +190,23 @@ class SimulatedNode:
         return await self._run_step(step_id, start_reboot)
 
     async def _reboot(self, step_id: str, boot_release: str) -> None:
-        await asyncio.sleep(timings.COMMAND_S)
+        await self._compute(timings.COMMAND_S)
         self.is_powered = False
         self._report_members(self)
         elapsed_s = 0.0
         while (remaining_s := self.reboot_duration_s - elapsed_s) > 0:  # A fault may extend it.
             elapsed_s = self.reboot_duration_s
             await asyncio.sleep(remaining_s)
+        await self.can_boot.wait()
         self.boot_count += 1
         self.booted_release, self.epoch = self.installed_release, 0
         self._outcomes[step_id] = SUCCEEDED
-        await asyncio.sleep(timings.SERVICE_START_S)
+        await self._compute(timings.SERVICE_START_S)
         self.is_powered = True
         self._run_release(boot_release)
+
+    async def _compute(self, duration_s: float) -> None:
+        await asyncio.sleep(duration_s / self.speed_ratio)
 
     def _run_release(self, release: str) -> None:
         self._checker.observe_release(self.name, release)
@@ -210,7 +217,7 @@ class SimulatedNode:
     async def _start_successors(self, release: str) -> None:
         if release not in (self.release, self.successor_release):
             self.successor_release = release  # A status lists a process that is starting.
-            await asyncio.sleep(timings.PREPARE_S)
+            await self._compute(timings.PREPARE_S)
             if release == self.unstartable_release:
                 self.successor_release = ""
 

@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.model.plan import Forecast
+from hitless.orchestrator.model.records import Entry, Event, MaintenanceEnded
+from hitless.orchestrator.model.report import build_reports
+from hitless.orchestrator.model.timing import Timing
 from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.orchestrator.planning.forecast import compute_forecast
 from hitless_lab.layout import Layout, expand_scenario
@@ -25,13 +29,21 @@ _SETTLE_S = 60.0  # After the last state, for delayed requests and stale leaders
 
 
 def simulate_scenario(
-    scenario: Scenario, create_drain_planner: DrainPlannerFactory = create_planner
+    scenario: Scenario,
+    create_drain_planner: DrainPlannerFactory = create_planner,
+    report_progress: Callable[[float, int], None] | None = None,
 ) -> Report:
-    """Raises ScenarioError if the scenario's guests do not fit its hosts."""
+    """Raises ScenarioError if the scenario's guests do not fit its hosts.
+
+    `report_progress` receives the simulated seconds and the count of completed hosts.
+    """
     layout = expand_scenario(scenario)
 
     async def simulate() -> Report:
-        return await Simulation(scenario, layout, create_drain_planner).run()
+        simulation = Simulation(scenario, layout, create_drain_planner)
+        if report_progress:
+            simulation.follow_progress(report_progress)
+        return await simulation.run()
 
     return run_virtual(simulate())
 
@@ -53,6 +65,19 @@ class Simulation:
         self.operator = Operator(self.world, self.leaders, self.policy)
         self.tenants = Tenants(self.world)
         self.faults = Faults(self.world, self.leaders, self.operator, self.tenants).schedule
+
+    def follow_progress(self, report_progress: Callable[[float, int], None]) -> None:
+        def handle_event(event: Event) -> None:
+            operation = self.leaders.current.orchestrator.state.operation
+            if operation and isinstance(event, Entry) and type(event.record) is MaintenanceEnded:
+                report_progress(get_time(), len(operation.completed_hosts))
+
+        self.world.event_listeners.append(handle_event)
+
+    def summarize_timing(self) -> Timing | None:
+        """Return where the first upgrade's time went."""
+        upgrades = build_reports(self.world.journal)
+        return upgrades[0][0].timing if upgrades else None
 
     async def run(self) -> Report:
         self.tenants.start()
@@ -138,6 +163,10 @@ class Simulation:
             seed=self.scenario.seed,
             simulated=True,
         )
+        if timing := self.summarize_timing():
+            report.eligible_hosts_done_s = timing.hosts_done_s
+            ratios = timing.slot_time_ratios
+            report.slot_time_ratios = {use: ratios[use] for use in ratios} if ratios else None
         expected = self.scenario.expected
         report.violations = [*world.findings.violations, *check_expectations(expected, report)]
         report.result = decide_result(report.violations, report.invalid_reasons)

@@ -10,9 +10,11 @@ from collections.abc import Callable
 import msgspec
 
 from hitless.orchestrator.driver import CloudVersion, Member
+from hitless.orchestrator.model import records
 from hitless.orchestrator.model.records import Entry, Event
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
+from hitless.rpc.tasks import Signal
 from hitless_lab.layout import Layout, PlannedHost
 from hitless_lab.scenario import Scenario
 from hitless_lab.simulator import timings
@@ -39,10 +41,12 @@ class World:
         self.capacity_checker = CapacityChecker(scenario, self.findings)
         self.order_checker = OrderChecker(scenario, self.findings, self.capacity_checker)
         # Each receives every committed entry once, and the notices of every leader.
-        self.event_listeners: list[Callable[[Event], None]] = []
+        self.event_listeners: list[Callable[[Event], None]] = [self._follow_soaks]
+        self._soaks: set[str | int] = set()
+        self._soak_started = Signal()
         self.network = Network(timings.MIGRATION_STALL_TIMEOUT_S)
         self.ledger = Ledger(self.capacity_checker, scenario.migration.rack_uplink_mib_per_s)
-        self.migrator = Migrator(self.ledger, self.network, self.capacity_checker)
+        self.migrator = Migrator(self.ledger, self.network, self.capacity_checker, scenario.seed)
         self.nodes: dict[str, SimulatedNode] = {}
         self.removed_nodes: dict[str, int] = {}  # To the start count, which a return raises.
         self.reboot_nodes = {host.name for host in layout.hosts if host.reboot_required}
@@ -52,6 +56,7 @@ class World:
         self.journal: list[Entry] = []
         self.leader_epoch = self.fenced_epoch = 0
         self.database_outage_count = self.schema_lock_count = 0
+        self._racks: set[str] = set()
         self._members: dict[str, list[Member]] = {}
         self._unreachable_members: dict[str, list[Member]] = {}
         self._build_cloud(first)
@@ -60,9 +65,30 @@ class World:
         for listener in self.event_listeners:
             listener(event)
 
+    async def wait_for_informative_evidence(self) -> None:
+        """Lengthen an interval of evidence in a drain, unless a soak or a defect needs it.
+
+        Without a defect all samples are equal, and a sample a second was half of a run's cost.
+        """
+        is_quiet = not self._soaks and self.migrator.unfinished
+        if is_quiet and not any(node.loss_ratios for node in self.nodes.values()):
+            await self._soak_started.wait(timings.QUIET_EVIDENCE_INTERVAL_S)
+
+    def _follow_soaks(self, event: Event) -> None:
+        match event:
+            case Entry(record=records.SoakStarted(soak) | records.StepSoakStarted(soak)):
+                self._soaks.add(soak)
+                self._soak_started.notify()
+            case Entry(record=records.SoakFinished(soak) | records.StepSoakFinished(soak)):
+                self._soaks.discard(soak)
+
     def add_host(self, plan: PlannedHost, release: str) -> None:
         self.ledger.add_host(plan)
         self.network.set_capacity(plan.name, plan.migration_mib_per_s)
+        if plan.rack not in self._racks:
+            self._racks.add(plan.rack)
+            uplink_mib_per_s = self.scenario.migration.rack_uplink_mib_per_s
+            self.network.set_capacity(plan.rack, uplink_mib_per_s or math.inf)
         node = self._add_node(plan.name, "host", release)
         node.rack, node.reboot_duration_s = plan.rack, plan.reboot_duration_s
         defect, new_release = self.scenario.upgrade.defect, str(self.scenario.upgrade.releases[1])
@@ -109,8 +135,6 @@ class World:
             self._add_node(name, role, release).reboot_duration_s = fleet.reboot_duration_s
         for host in self.layout.hosts:
             self.add_host(host, release)
-            uplink_mib_per_s = self.scenario.migration.rack_uplink_mib_per_s
-            self.network.set_capacity(host.rack, uplink_mib_per_s or math.inf)
         for guest in self.layout.guests:
             self.ledger.add_guest(guest, running=True)
 

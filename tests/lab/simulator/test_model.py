@@ -1,6 +1,8 @@
 """The simulator's own parts, and that its checker notices a broken planner or cloud."""
 
 import asyncio
+import contextlib
+import random
 import tomllib
 
 import pytest
@@ -32,12 +34,64 @@ def test_links_are_shared_by_max_min_fairness():
             network.set_capacity(name, mib_per_s)
 
         async def transfer(destination, mib):
-            await network.transfer(hosts["a"], hosts[destination], mib)
+            with network.open_flow(hosts["a"], hosts[destination]) as flow:
+                await flow.transfer(mib)
             return get_time()
 
         return await asyncio.gather(transfer("slow", 20), transfer("b", 180))
 
     assert run_virtual(measure_transfers()) == pytest.approx([1, 2])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_every_flow_has_a_bottleneck_after_any_change(seed):
+    """Max-min fairness: no link is overloaded, and each flow is the fastest on a saturated one."""
+    generator = random.Random(seed)
+    hosts = [PlannedHost(f"h{i}", f"r{i % 3}", "general", 1, 0, 0, False) for i in range(12)]
+    names = [host.name for host in hosts] + ["r0", "r1", "r2"]
+
+    async def change_flows():
+        network, stacks = Network(stall_timeout_s=10), {}
+        for name in names:
+            network.set_capacity(name, generator.choice([100, 100, 250]))
+        for _ in range(400):
+            if generator.random() < 0.1:
+                network.set_capacity(generator.choice(names), generator.choice([0, 10, 100, 400]))
+            elif len(stacks) > generator.randrange(24):
+                stacks.pop(generator.choice(list(stacks))).close()
+            else:
+                stack = contextlib.ExitStack()
+                stacks[stack.enter_context(network.open_flow(*generator.sample(hosts, 2)))] = stack
+            for flow in stacks:
+                spare = {
+                    link: link.capacity_mib_per_s - sum(item.mib_per_s for item in link.flows)
+                    for link in flow.links
+                }
+                assert min(spare.values()) > -1e-6
+                assert any(
+                    value < 1e-6 and all(o.mib_per_s < flow.mib_per_s + 1e-6 for o in link.flows)
+                    for link, value in spare.items()
+                )
+
+    run_virtual(change_flows())
+
+
+def simulate_fault(**fields):
+    fault = {"id": "fault", "when": {"event": "upgrade_started"}} | fields
+    expected = {"allowed_pauses": [{"reason": "member_unreachable"}]}
+    report = simulate_scenario(build_scenario(faults=[fault], expected=expected))
+    assert report.result == "pass", report.violations
+    return report
+
+
+def test_host_faults_cost_time_or_attempts():
+    healthy = simulate_scenario(build_scenario())
+    slow = simulate_fault(action="slow_host", target={"rack": 0}, speed_ratio=0.1)
+    assert slow.slot_time_ratios["copying"] > healthy.slot_time_ratios["copying"]
+    late = simulate_fault(action="fail_reboot", target={"host": 0}, duration_s=900)
+    assert late.eligible_hosts_done_s > 900 > healthy.eligible_hosts_done_s
+    failing = simulate_fault(action="fail_migrations", ratio=0.1)
+    assert failing.extra["aborted_migration_count"] > healthy.extra["aborted_migration_count"]
 
 
 def ignore_groups(monkeypatch):
