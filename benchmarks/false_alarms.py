@@ -21,8 +21,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
-from hitless.orchestrator.control.analysis.model import Interval, Recording
 from hitless.orchestrator.control.analysis.sequential import FALSE_ALARM_RATE
+from hitless.orchestrator.model.analysis import Interval, Recording
 
 MEAN_BLOCK_LENGTH = 60  # In intervals.
 

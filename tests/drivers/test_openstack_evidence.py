@@ -7,8 +7,8 @@ import time
 import pytest
 
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
-from hitless.orchestrator.control.analysis.model import Interval, NodeState
 from hitless.orchestrator.driver import Node
+from hitless.orchestrator.model.analysis import Interval, NodeState
 from hitless_openstack import evidence as evidence_module
 from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.config import CanaryConfig

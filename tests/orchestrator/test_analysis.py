@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
-from hitless.orchestrator.control.analysis.model import Interval, NodeState
 from hitless.orchestrator.control.analysis.sequential import Grade, SequentialTest
 from hitless.orchestrator.driver import Metric, Sample
+from hitless.orchestrator.model.analysis import Interval, NodeState
 
 LOSS = Metric("loss", "ratio", ("host",), min_effect=0.002)
 LATENCY = Metric("latency", "latency", ("host",), min_effect=20)

@@ -3,8 +3,8 @@
 import pytest
 
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
-from hitless.orchestrator.control.analysis.model import Interval, NodeState
 from hitless.orchestrator.driver import Sample
+from hitless.orchestrator.model.analysis import Interval, NodeState
 from hitless_cloud.driver.probes.measurements import METRICS
 
 USUAL_LATENCIES_MS = {("control", "api.write_latency"): 15, ("host", "packets.latency"): 0.2}

@@ -16,8 +16,8 @@ import httpx
 import msgspec
 
 from hitless.linux.files import read_secret
-from hitless.orchestrator.control.analysis.model import Recording
 from hitless.orchestrator.driver import Member
+from hitless.orchestrator.model.analysis import Recording
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.records import Entry, Event, Heartbeat
 from hitless.orchestrator.model.status import HostStatus, ReleaseStatus, Status

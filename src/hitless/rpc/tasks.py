@@ -64,6 +64,18 @@ class TaskSet:
         return task
 
 
+async def run_concurrently(*coroutines: Coroutine[Any, Any, T]) -> list[T]:
+    """Like asyncio.gather, but no coroutine outlives the call."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        return await asyncio.gather(*tasks)
+    except BaseException:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        raise
+
+
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
     """Return whether `event` was set within `timeout_s`."""
     with contextlib.suppress(TimeoutError):

@@ -14,7 +14,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.plan import NodePlan, PlanStep, Strategy
 from hitless.orchestrator.model.signals import SignalGate
-from hitless.orchestrator.runtime.survey import Survey
+from hitless.orchestrator.planning.survey import Survey
 from hitless.protocol.manifest import Role
 
 T = TypeVar("T")

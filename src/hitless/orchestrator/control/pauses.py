@@ -9,9 +9,9 @@ from hitless.orchestrator.control.limits import has_active_job
 from hitless.orchestrator.control.observations import Failure, JobObservations, PassObservations
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.policy import CLOUD_RETRY_S
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.orchestrator.planning.planner import build_rollback_steps
-from hitless.orchestrator.runtime.calls import CLOUD_RETRY_S
 
 CHECK_INTERVAL_S = 1.0
 MAX_BLOCKER_COUNT = 200  # In one pause.

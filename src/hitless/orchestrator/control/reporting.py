@@ -3,10 +3,10 @@
 import collections
 from collections.abc import Iterable
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.control.soaks import get_soak_s
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.state import JournalState, Maintenance, Operation
 from hitless.orchestrator.model.status import (

@@ -21,10 +21,10 @@ from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import PlanStep
+from hitless.orchestrator.model.policy import MAX_BASELINE_S
 from hitless.orchestrator.model.state import Operation
 
 EVIDENCE_INTERVAL_S = 1.0
-MAX_BASELINE_S = 30.0
 _MISSING_EVIDENCE_TIMEOUT_S = 25.0
 _INCONCLUSIVE_EVIDENCE_TIMEOUT_S = 60.0
 # A new leader has none of the earlier samples, so it observes this much of a soak itself.

@@ -5,7 +5,7 @@ the remaining components and the reboot. A part's name is the subject of its pla
 `role` of its maintenances.
 """
 
-from hitless.orchestrator.runtime.environment import Transition
+from hitless.orchestrator.model.transition import Transition
 
 
 def get_role_name(part: str) -> str:

@@ -9,6 +9,8 @@ from hitless.protocol.configuration import Strict
 
 MAX_DURATION_S = 30 * 86400
 DEFAULT_WINDOW_S = 8 * 3600.0
+MAX_BASELINE_S = 30.0  # Of the soak after `stage`, which measures the past.
+CLOUD_RETRY_S = 30.0  # Covers a database failover.
 HostCount = Annotated[int, Meta(ge=1, le=100_000)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 Ratio = Annotated[float, Meta(ge=0, le=1)]

@@ -11,8 +11,8 @@ from typing import Literal
 
 import msgspec
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.driver import Blocker, Move
+from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.node_api import StepState

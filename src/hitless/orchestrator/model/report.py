@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 import msgspec
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.plan import Direction
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.replay import apply_entry

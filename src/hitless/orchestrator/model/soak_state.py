@@ -2,9 +2,9 @@
 
 import dataclasses
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.analysis import Comparison
 
 
 @dataclasses.dataclass

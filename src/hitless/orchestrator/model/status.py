@@ -5,8 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.driver import Blocker, CloudVersion, PauseReason
+from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.plan import Direction, Strategy
 from hitless.orchestrator.model.policy import Policy
 

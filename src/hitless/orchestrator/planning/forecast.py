@@ -10,11 +10,12 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 
-from hitless.orchestrator.control.soaks import MAX_BASELINE_S
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep, Strategy
+from hitless.orchestrator.model.policy import MAX_BASELINE_S
 from hitless.orchestrator.planning.drain.destinations import describe_shortage, plan_drain
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.guests import (
@@ -24,7 +25,6 @@ from hitless.orchestrator.planning.drain.guests import (
 )
 from hitless.orchestrator.planning.drain.links import get_drain_rate
 from hitless.orchestrator.planning.drain.ordering import HostQueue, compute_memory_budget_s
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER
 from hitless.placement.model import Host
 
 # Orders of magnitude, measured on the built-in cloud. The backfill overlaps the hosts.
@@ -122,7 +122,7 @@ def _reset_host(host: Host, is_pending: bool) -> Host:
     return msgspec.structs.replace(
         host,
         claimed_mib=sum(guest.memory_mib for guest in host.guests),
-        cordons=tuple(owner for owner in host.cordons if owner != CORDON_OWNER),
+        cordons=tuple(owner for owner in host.cordons if owner != UPGRADE_OWNER),
         preferred=not is_pending,
         incoming=(),
     )

@@ -9,12 +9,13 @@ from collections.abc import Collection, Iterable, Sequence
 import msgspec
 
 from hitless.orchestrator.driver import Blocker, Guarantees
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import ComponentPlan, NodePlan, Plan, PlanStep, StepKind
 from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.replacement import has_same_platform
 from hitless.orchestrator.planning.service_order import order_service_steps, remove_schema_steps
-from hitless.orchestrator.runtime.environment import RefusedError, Transition
 from hitless.protocol.manifest import Manifest
 
 

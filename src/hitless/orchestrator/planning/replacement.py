@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from hitless.orchestrator.model.state import JournalState
-from hitless.orchestrator.runtime.environment import Transition
+from hitless.orchestrator.model.transition import Transition
 from hitless.protocol.bundle import MANIFEST_PATH, Bundle
 from hitless.protocol.manifest import SchemaStep
 

@@ -8,8 +8,9 @@ from typing import TypeVar
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import list_excluded_components
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime.calls import call_with_retry
-from hitless.orchestrator.runtime.environment import Environment, Transition
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs.rules import runs_other_bundle
 from hitless.orchestrator.runtime.preflight import check_nodes
 from hitless.protocol.bundle import Bundle

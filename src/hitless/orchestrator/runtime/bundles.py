@@ -4,7 +4,8 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Protocol
 
-from hitless.orchestrator.runtime.environment import NotFoundError, RefusedError, Transition
+from hitless.orchestrator.model.errors import NotFoundError, RefusedError
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import LOCAL_DIGEST, RELEASE_PREFIX, build_manifest

@@ -1,16 +1,17 @@
 """Retries and bounded concurrency for calls to the driver and to node agents."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Coroutine
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Collection
+from typing import TypeVar
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model.policy import CLOUD_RETRY_S
 from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
+from hitless.rpc.tasks import run_concurrently as run_concurrently
 
 T = TypeVar("T")
 R = TypeVar("R")
 NODE_RETRY_S = 5.0  # Covers the restart of a node agent.
-CLOUD_RETRY_S = 30.0  # Covers a database failover.
 FLEET_CONCURRENCY = 32
 
 
@@ -34,18 +35,6 @@ async def call_with_retry(
                 raise BlockedError(Blocker("api_unhealthy", "cloud", str(error))) from None
         await asyncio.sleep(interval_s)
         interval_s = min(interval_s * 2, 0.5)
-
-
-async def run_concurrently(*coroutines: Coroutine[Any, Any, T]) -> list[T]:
-    """Like asyncio.gather, but no coroutine outlives the call."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        return await asyncio.gather(*tasks)
-    except BaseException:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        raise
 
 
 async def map_concurrently(

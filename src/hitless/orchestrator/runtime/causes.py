@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from hitless.orchestrator.driver import Blocker
-from hitless.orchestrator.runtime.calls import run_concurrently
 from hitless.protocol.diagnostics import DIAGNOSTICS_QUERY, decode_diagnostics
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError
+from hitless.rpc.tasks import run_concurrently
 
 _MAX_QUERY_COUNT = 8  # More failures than this usually share their cause.
 _QUERY_TIMEOUT_S = 0.25  # A stopped process must not delay the health monitor.

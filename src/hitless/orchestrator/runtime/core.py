@@ -19,6 +19,7 @@ from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Dri
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.hooks import Hooks
 from hitless.orchestrator.model.journal import Journal
@@ -28,16 +29,13 @@ from hitless.orchestrator.model.reboot_state import carry_platforms, carry_reboo
 from hitless.orchestrator.model.signals import MIXED_FLEET_GATES, Signals
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.model.status import Status
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
 from hitless.orchestrator.planning.replacement import find_replacement_problems, has_same_platform
+from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
 from hitless.orchestrator.runtime.bundles import BundleCatalog, BundleStore
-from hitless.orchestrator.runtime.calls import flatten_blockers, run_concurrently
-from hitless.orchestrator.runtime.environment import (
-    Environment,
-    RefusedError,
-    ServerChecks,
-    Transition,
-)
+from hitless.orchestrator.runtime.calls import flatten_blockers
+from hitless.orchestrator.runtime.environment import Environment, ServerChecks
 from hitless.orchestrator.runtime.executor import Executor
 from hitless.orchestrator.runtime.gates import describe_unreachable
 from hitless.orchestrator.runtime.observed import (
@@ -51,8 +49,6 @@ from hitless.orchestrator.runtime.recorder import Recorder, Subscriber
 from hitless.orchestrator.runtime.recovery.restore import UpgradeRecovery
 from hitless.orchestrator.runtime.survey import (
     add_hardware_classes,
-    find_remaining_nodes,
-    find_survey_blockers,
     list_hosts,
     stage_bundle,
     survey_nodes,
@@ -60,6 +56,7 @@ from hitless.orchestrator.runtime.survey import (
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeApi, StaleEpochError
+from hitless.rpc.tasks import run_concurrently
 
 # The first status should show an unrecorded upgrade, but a slow cloud must not delay a takeover.
 _RECOVERY_WAIT_S = 1.0

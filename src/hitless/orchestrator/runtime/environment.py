@@ -8,9 +8,12 @@ from typing import Protocol
 from hitless.orchestrator.driver import Blocker, Driver, Node
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
+from hitless.orchestrator.model.errors import NotFoundError as NotFoundError
+from hitless.orchestrator.model.errors import RefusedError as RefusedError
 from hitless.orchestrator.model.hooks import HookKind, Hooks
-from hitless.orchestrator.model.plan import Direction, Plan
+from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.signals import SignalGate, Signals
+from hitless.orchestrator.model.transition import Transition as Transition
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
@@ -23,33 +26,6 @@ class ServerChecks(Protocol):
 
     async def check_replacements(self, node: str, nodes: Sequence[Node]) -> list[Blocker]:
         """If `node` runs a server, those on the other `nodes` must be able to replace it."""
-
-
-class RefusedError(Exception):
-    """The command does not fit the current state, and had no effect."""
-
-
-class NotFoundError(RefusedError):
-    pass
-
-
-@dataclasses.dataclass(frozen=True)
-class Transition:
-    direction: Direction
-    old: Bundle
-    new: Bundle
-    replaced: tuple[Bundle, ...] = ()  # Earlier targets of the upgrade, oldest first.
-
-    def list_bundles(self) -> tuple[Bundle, ...]:
-        return self.old, *self.replaced, self.new
-
-    @property
-    def source(self) -> Bundle:
-        return self.old if self.direction == "upgrade" else self.new
-
-    @property
-    def target(self) -> Bundle:
-        return self.new if self.direction == "upgrade" else self.old
 
 
 @dataclasses.dataclass(frozen=True)

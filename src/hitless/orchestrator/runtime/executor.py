@@ -26,10 +26,11 @@ from hitless.orchestrator.control.observations import (
 )
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.effects.dispatch import OperationEffects
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
-from hitless.orchestrator.runtime.environment import Environment, RefusedError
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs.queue import JobQueue
 from hitless.protocol.node_api import StaleEpochError
 

@@ -6,12 +6,13 @@ from typing import Any
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
-from hitless.orchestrator.runtime.calls import call_with_retry, run_concurrently
+from hitless.orchestrator.planning.survey import is_on_release
+from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
-from hitless.orchestrator.runtime.survey import is_on_release
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeStatus
+from hitless.rpc.tasks import run_concurrently
 
 SWITCH_GATE_TIMEOUT_S = 5.0
 _MIN_BOOT_GATE_TIMEOUT_S = 60.0

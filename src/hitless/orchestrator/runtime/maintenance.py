@@ -21,17 +21,18 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.hooks import HookKind
 from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.drain.guests import find_guest_blocker, list_guests
 from hitless.orchestrator.planning.replacement import has_same_platform
+from hitless.orchestrator.planning.survey import is_reboot_postponed
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.actions import NodeActions
-from hitless.orchestrator.runtime.calls import run_concurrently
 from hitless.orchestrator.runtime.drain_support import DrainSupport
-from hitless.orchestrator.runtime.environment import Environment, Transition
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs.runner import FAILURE_CORDON_OWNER
-from hitless.orchestrator.runtime.survey import is_reboot_postponed
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
+from hitless.rpc.tasks import run_concurrently
 
 CORDON_OWNER = "upgrade"
 _MAX_REACHABILITY_AGE_S = 1.0

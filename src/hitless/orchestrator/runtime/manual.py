@@ -6,11 +6,11 @@ from collections.abc import AsyncIterator
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.status import HostState, HostStatus
 from hitless.orchestrator.planning.manifest_checks import find_component_blockers
-from hitless.orchestrator.runtime.calls import call_with_retry, run_concurrently
+from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import NotFoundError, RefusedError
 from hitless.orchestrator.runtime.gates import check_members
 from hitless.orchestrator.runtime.jobs.effects import (
     OPERATOR_CORDON_OWNER,
@@ -22,6 +22,7 @@ from hitless.orchestrator.runtime.observed import Observed, require_no_later_opp
 from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeStatus
+from hitless.rpc.tasks import run_concurrently
 
 
 class ManualOperations:

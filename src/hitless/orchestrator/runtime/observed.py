@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.state import JournalState, Operation
-from hitless.orchestrator.runtime.environment import RefusedError
 
 _OPPOSITE_COMMANDS = {
     "host cordon": ("host uncordon",),

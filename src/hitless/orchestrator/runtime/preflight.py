@@ -7,21 +7,18 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.policy import DEFAULT_WINDOW_S
 from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.manifest_checks import (
     find_component_blockers,
     find_steps_without_node,
     find_unmatched_reboot_patterns,
 )
 from hitless.orchestrator.planning.replacement import has_same_platform
+from hitless.orchestrator.planning.survey import Survey, is_on_release, is_reboot_postponed
 from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
-from hitless.orchestrator.runtime.environment import Environment, Transition
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.gates import describe_unreachable
-from hitless.orchestrator.runtime.survey import (
-    Survey,
-    is_on_release,
-    is_reboot_postponed,
-    survey_nodes,
-)
+from hitless.orchestrator.runtime.survey import survey_nodes
 from hitless.protocol.bundle import Bundle, verify_signature
 from hitless.protocol.node_api import NodeApi
 from hitless.protocol.readiness import ReadinessRequest, summarize_bundle

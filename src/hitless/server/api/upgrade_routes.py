@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 
-from hitless.orchestrator.control.analysis.model import Recording
 from hitless.orchestrator.driver import CloudVersion
+from hitless.orchestrator.model.analysis import Recording
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import Entry, Event

@@ -5,9 +5,9 @@ from typing import Literal
 
 import msgspec
 
-from hitless.orchestrator.control.analysis.model import Comparison
 from hitless.orchestrator.driver import Member, Migration
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.status import HostState, HostStatus, Status
 from hitless.orchestrator.model.timing import Timing

@@ -9,10 +9,10 @@ import dataclasses
 import statistics
 from collections.abc import Iterable, Mapping
 
-from hitless.orchestrator.control.analysis.model import Comparison, Interval, NodeState
 from hitless.orchestrator.control.analysis.sequential import SequentialTest
 from hitless.orchestrator.control.analysis.series import SERIES_TYPES, Series, compute_quantile
 from hitless.orchestrator.driver import Metric
+from hitless.orchestrator.model.analysis import Comparison, Interval, NodeState
 
 MAX_SAMPLE_AGE_S = 30.0
 _UNDECIDED_SCORE = 0.05

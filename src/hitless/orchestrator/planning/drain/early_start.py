@@ -6,11 +6,11 @@ at a time, and no other starts meanwhile. So only tenants' creates can take that
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.planning.drain.destinations import DrainPlan, plan_drain
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.guests import is_path_too_slow
 from hitless.orchestrator.planning.drain.links import Link
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import get_failure_domain
 
@@ -35,7 +35,7 @@ class EarlyStarts:
     def iterate_returning_hosts(self, pool: str) -> Iterator[Host]:
         for host in filter(None, map(self._fleet.hosts.get, self._emptied_hosts)):
             is_reserved = host.name not in self.waiting_hosts
-            if is_reserved and (host.pool, host.cordons) == (pool, (CORDON_OWNER,)):
+            if is_reserved and (host.pool, host.cordons) == (pool, (UPGRADE_OWNER,)):
                 yield host
 
     def find_host(self, hosts: Iterable[Host], backlog_mib: Mapping[Link, float]) -> str | None:

@@ -6,6 +6,7 @@ import contextlib
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member, Move, ReservationRefusedError
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainContext, DrainPlanner, DrainScope
 from hitless.orchestrator.planning.drain.destinations import (
     Assignment,
@@ -26,10 +27,8 @@ from hitless.orchestrator.planning.drain.migrations import Drain, Migrations, Tr
 from hitless.orchestrator.planning.drain.rebalance import plan_rebalance
 from hitless.orchestrator.planning.drain.search import search_drain
 from hitless.orchestrator.planning.drain.selection import HostSelector
-from hitless.orchestrator.runtime.calls import run_concurrently
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER
 from hitless.placement.model import Host
-from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tasks import run_concurrently, wait_for_event
 
 MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before the operation pauses.
 _MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan and its reservation.
@@ -148,7 +147,7 @@ class Planner:
         if not blockers:
             with self._register_drain(host) as drain:
                 blockers = await self._empty_host(host, scope, drain)
-        if blockers and self._context.owner != CORDON_OWNER:
+        if blockers and self._context.owner != UPGRADE_OWNER:
             raise BlockedError(*blockers)  # A manual drain has no other host to go on with.
         return not blockers
 
@@ -405,7 +404,7 @@ class Planner:
                 await self._context.wait_until_running()
                 await migrations.refresh_host(host)
                 source = self._fleet.hosts.get(host)
-                if source is None and self._context.owner != CORDON_OWNER:
+                if source is None and self._context.owner != UPGRADE_OWNER:
                     return [Blocker("member_unreachable", host, "an operator removed it")]
                 if source is None or not (list_guests(source, scope) or source.incoming):
                     self._stall_time = None

@@ -10,13 +10,6 @@ import msgspec
 
 from hitless.orchestrator.control.actions import CollectEvidence, Evidence
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
-from hitless.orchestrator.control.analysis.model import (
-    Comparison,
-    Interval,
-    NodeState,
-    Phase,
-    Recording,
-)
 from hitless.orchestrator.control.analysis.series import reduce_values
 from hitless.orchestrator.control.observations import Failure
 from hitless.orchestrator.control.pauses import get_subject_node, merge_failures
@@ -24,11 +17,19 @@ from hitless.orchestrator.control.reporting import find_rollback_boundary
 from hitless.orchestrator.control.soaks import is_soak_due
 from hitless.orchestrator.driver import Blocker, Driver, Node, Sample
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.analysis import (
+    Comparison,
+    Interval,
+    NodeState,
+    Phase,
+    Recording,
+)
 from hitless.orchestrator.model.plan import Plan, PlanStep
 from hitless.orchestrator.model.state import Operation
-from hitless.orchestrator.runtime.calls import call_with_retry, run_concurrently
+from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.usage import UsageEvidence
+from hitless.rpc.tasks import run_concurrently
 
 _MAX_NODE_COUNT = 16  # Observed in each role.
 _REFERENCE_COUNT = 5

@@ -8,17 +8,16 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.orchestrator.model.state import Operation
-from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers
-from hitless.orchestrator.runtime.environment import Environment, Transition
-from hitless.orchestrator.runtime.survey import (
+from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.planning.survey import (
     Survey,
     find_remaining_nodes,
     find_survey_blockers,
-    list_hosts,
     select_part,
-    stage_bundle,
-    survey_nodes,
 )
+from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.survey import list_hosts, stage_bundle, survey_nodes
 from hitless.protocol.installation import LOCAL_DIGEST
 from hitless.protocol.manifest import Role
 

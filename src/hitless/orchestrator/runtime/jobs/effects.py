@@ -6,9 +6,10 @@ import logging
 from hitless.orchestrator.control.actions import DrainTarget, JobRequest
 from hitless.orchestrator.driver import BlockedError, Blocker, Node
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.runtime.calls import call_with_retry
-from hitless.orchestrator.runtime.environment import Environment, NotFoundError, RefusedError
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.jobs.drain import empty_host
 from hitless.orchestrator.runtime.jobs.runner import JobRunner, end_job, list_guests

@@ -12,9 +12,10 @@ from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.actions import JobRequest
 from hitless.orchestrator.control.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.status import BlockerStatus, describe_blockers
 from hitless.orchestrator.runtime.calls import flatten_blockers
-from hitless.orchestrator.runtime.environment import Environment, RefusedError
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import drain, effects, rules
 from hitless.orchestrator.runtime.jobs.scan import NodeScanner
 from hitless.protocol.node_api import StaleEpochError

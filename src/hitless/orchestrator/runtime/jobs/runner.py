@@ -12,10 +12,11 @@ that fails is not restored: the release that it came from cannot join the cloud.
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.hooks import HookKind
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.actions import NodeActions
 from hitless.orchestrator.runtime.calls import call_with_retry
-from hitless.orchestrator.runtime.environment import Environment, Transition
+from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs.drain import empty_host
 from hitless.orchestrator.runtime.jobs.rules import find_handoff_blockers
 from hitless.placement.model import Guest

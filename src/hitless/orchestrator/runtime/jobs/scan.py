@@ -5,11 +5,11 @@ from collections.abc import Collection
 
 from hitless.orchestrator.driver import Blocker, Member
 from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.planning.survey import has_other_successors
 from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.jobs.effects import get_node_status
-from hitless.orchestrator.runtime.survey import has_other_successors
 from hitless.protocol.installation import is_hitless_release
 
 _Observation = tuple[int, frozenset[Member]]  # The latest operation's ID, and a node's members.
