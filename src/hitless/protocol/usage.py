@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.protocol.node_api import NodeApi
+from hitless.protocol.node_api import NodeApi, NodeRefusedError
 
 NODE_AGENT = ""  # The `component` of these queries.
 USAGE_QUERY = "usage"
@@ -47,12 +47,24 @@ class ProbeTrace(msgspec.Struct, frozen=True):
 
 
 async def fetch_usage(nodes: NodeApi, node: str) -> NodeUsage:
-    """Raises NodeUnreachableError."""
-    reply = await nodes.query(node, NODE_AGENT, USAGE_QUERY)
+    """Raises NodeUnreachableError. A node that refuses the query reports only incarnations."""
+    try:
+        reply = await nodes.query(node, NODE_AGENT, USAGE_QUERY)
+    except NodeRefusedError:
+        status = await nodes.get_status(node)
+        services = {
+            process.component: ServiceUsage(process.release, process.incarnation)
+            for process in status.processes
+            if process.phase == "serving"
+        }
+        return NodeUsage("", status.boot_id, services)
     return msgspec.msgpack.decode(reply, type=NodeUsage)
 
 
 async def ping_services(nodes: NodeApi, node: str) -> dict[str, str]:
-    """Raises NodeUnreachableError."""
-    reply = await nodes.query(node, NODE_AGENT, PING_QUERY)
+    """Raises NodeUnreachableError. A node that refuses the query reports no component."""
+    try:
+        reply = await nodes.query(node, NODE_AGENT, PING_QUERY)
+    except NodeRefusedError:
+        return {}
     return msgspec.msgpack.decode(reply, type=dict[str, str])
